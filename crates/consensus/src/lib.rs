@@ -1,0 +1,1 @@
+//! Simplex consensus, vote aggregation and recovery.

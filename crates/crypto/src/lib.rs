@@ -1,0 +1,5 @@
+//! Signatures and committee certificates.
+
+mod provider;
+
+pub use provider::*;

@@ -1,0 +1,1 @@
+//! Index, REST and WebSocket gateway.

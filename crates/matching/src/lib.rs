@@ -1,0 +1,1 @@
+//! Order books, reservations and receipt batches.

@@ -1,0 +1,1 @@
+//! Drives a replica with sockets, disks and clocks.

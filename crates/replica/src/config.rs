@@ -1,0 +1,108 @@
+//! What a replica needs at start.
+
+use std::sync::Arc;
+
+use bexley_crypto::{BlsSigner, Ed25519Signer, SharedCrypto};
+use bexley_types::{Epoch, GenesisHeader, MILLISECOND_US, NodeKey, Store};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Follows the settlement chain, and votes on it if its node key is in the genesis header.
+    Validator,
+    /// Follows both chains, and votes on the order log in each epoch whose set has its node key.
+    /// A standby matcher, an order log archive and a gateway have this role.
+    Matcher,
+}
+
+pub struct EpochKey {
+    pub signer: Arc<dyn BlsSigner>,
+    /// Whether the vote log has been intact since this key was generated.
+    pub has_complete_vote_log: bool,
+}
+
+/// The node's BLS keys. A matcher's key for a later epoch may appear while the node runs.
+pub trait KeySource: Send + Sync {
+    fn load_epoch_key(&self, epoch: Epoch) -> Option<EpochKey>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerAddress {
+    pub node_key: NodeKey,
+    pub address: String,
+}
+
+/// The local settings of one chain. None affects safety.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainConfig {
+    /// The least time between two proposals of this leader.
+    pub min_block_interval_us: u64,
+    /// The time after which a leader proposes an empty block.
+    pub idle_block_interval_us: u64,
+    /// The least view timeout, beyond the block interval. The timeout adapts upward from it.
+    pub min_view_timeout_us: u64,
+    /// An archive keeps every block, and refills from genesis after it loses its disk.
+    pub is_archive: bool,
+    /// The nodes that keep every block of this chain.
+    pub archives: Vec<PeerAddress>,
+    /// A block is pruned only when this many of `archives` report it durable.
+    pub required_archive_count: usize,
+}
+
+impl ChainConfig {
+    pub fn for_settlement() -> Self {
+        Self {
+            min_block_interval_us: 25 * MILLISECOND_US,
+            idle_block_interval_us: 200 * MILLISECOND_US,
+            min_view_timeout_us: 250 * MILLISECOND_US,
+            is_archive: false,
+            archives: Vec::new(),
+            required_archive_count: 3,
+        }
+    }
+
+    pub fn for_order_log() -> Self {
+        Self {
+            min_block_interval_us: 3 * MILLISECOND_US,
+            idle_block_interval_us: 100 * MILLISECOND_US,
+            min_view_timeout_us: 150 * MILLISECOND_US,
+            ..Self::for_settlement()
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaConfig {
+    pub role: Role,
+    pub settlement: ChainConfig,
+    /// Unused by a validator.
+    pub order_log: ChainConfig,
+    /// How far a proposal's timestamp may be from this node's clock.
+    pub clock_tolerance_us: u64,
+    /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
+    pub publishes_book_events: bool,
+}
+
+impl ReplicaConfig {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            settlement: ChainConfig::for_settlement(),
+            order_log: ChainConfig::for_order_log(),
+            clock_tolerance_us: 2_000 * MILLISECOND_US,
+            publishes_book_events: false,
+        }
+    }
+}
+
+pub struct ReplicaSetup {
+    pub config: ReplicaConfig,
+    pub genesis: Arc<GenesisHeader>,
+    pub crypto: SharedCrypto,
+    pub node_signer: Arc<dyn Ed25519Signer>,
+    pub keys: Arc<dyn KeySource>,
+    pub store: Arc<dyn Store>,
+    /// The vote log's surviving records, oldest first. Empty if the log was missing or damaged.
+    pub vote_records: Vec<Vec<u8>>,
+    /// Fresh secret randomness for this start.
+    pub random_seed: [u8; 32],
+}

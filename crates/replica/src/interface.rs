@@ -1,0 +1,150 @@
+//! The contract between a replica and its driver: the node process or the simulator.
+
+use std::{any::Any, sync::Arc};
+
+use bexley_types::{
+    BlockHeight, CertifiedBatch, MonotonicTime, NodeKey, SettlementBlock, Store, Tier, Timestamp,
+    client_protocol::{NodeStatus, Query, Response},
+};
+use bytes::Bytes;
+
+/// Fits an order log block at its limits.
+pub const MAX_PEER_FRAME_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub wall: Timestamp,
+    pub monotonic: MonotonicTime,
+}
+
+/// Routes a response to the call that caused it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// Unique for the life of the process.
+    pub connection_id: u64,
+    pub call_id: u64,
+}
+
+pub enum Input {
+    /// `sender` is authenticated, but may be any key.
+    FrameReceived {
+        sender: NodeKey,
+        frame: Bytes,
+    },
+    /// `is_connected` is false after a link closes or a dial fails.
+    LinkChanged {
+        peer: NodeKey,
+        is_connected: bool,
+    },
+    /// Gets exactly one `Output::Respond`.
+    QueryReceived {
+        caller: Caller,
+        query: Query,
+    },
+    /// The first `record_count` records that this replica instance appended are durable.
+    VoteLogSynced {
+        record_count: u64,
+    },
+    JobCompleted(JobResult),
+}
+
+/// Writes take effect in the order of the outputs.
+pub enum Output {
+    /// Best effort and FIFO per peer. The driver dials a peer with a known address on demand, and
+    /// drops frames that it cannot deliver.
+    SendFrame {
+        recipients: Vec<NodeKey>,
+        frame: Bytes,
+    },
+    /// Registers an address. With `is_persistent`, the driver keeps the link open and redials.
+    AddPeer {
+        peer: NodeKey,
+        address: String,
+        is_persistent: bool,
+    },
+    Respond {
+        caller: Caller,
+        response: Response,
+    },
+    AppendVoteRecord(Vec<u8>),
+    /// Requests a `VoteLogSynced` that covers every record appended so far.
+    SyncVoteLog,
+    /// The driver syncs the vote log and both block logs. It may then delete the records from
+    /// earlier instances, and the first `record_count` of this one.
+    CompactVoteLog {
+        record_count: u64,
+    },
+    /// Discards stored blocks at or above `height`, then appends. A gap before `height` is valid.
+    AppendBlock {
+        tier: Tier,
+        height: BlockHeight,
+        encoded_block: Vec<u8>,
+    },
+    /// Makes the appended blocks durable in the background, which advances `get_durable_end`.
+    SyncBlocks,
+    /// The driver may delete blocks below `end_height`.
+    PruneBlocks {
+        tier: Tier,
+        end_height: BlockHeight,
+    },
+    RunJob {
+        priority: JobPriority,
+        job: Job,
+    },
+    Publish(Event),
+    RecordMetric(Metric),
+    /// The replica cannot continue. The driver logs `reason` and exits with a failure.
+    Stop {
+        reason: String,
+    },
+}
+
+/// Runs off the replica's thread. Its result returns as `Input::JobCompleted`.
+pub type Job = Box<dyn FnOnce(&dyn Store) -> JobResult + Send>;
+
+/// Opaque to the driver.
+pub struct JobResult(pub(crate) Box<dyn Any + Send>);
+
+/// Each priority has its own threads. Jobs may complete in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobPriority {
+    /// Signature checks on the latency path.
+    Critical,
+    /// Disk reads for peers and clients.
+    Read,
+    /// Snapshots, which take seconds and must yield the CPU.
+    Background,
+}
+
+/// Finalized facts, for subscriptions and indexes. Blocks replayed at start are not published.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Follows its `AppendBlock`. Heights are consecutive, except after a snapshot is installed.
+    SettlementFinalized(Arc<SettlementBlock>),
+    /// In `batch_sequence` order. It skips batches that are resolved before they are certified.
+    BatchCertified(CertifiedBatch),
+    /// Follows its `AppendBlock`.
+    OrderLogExecuted { height: BlockHeight },
+}
+
+/// Names are Prometheus names without the `bexley_` prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Metric {
+    Counter { name: &'static str, increment: u64 },
+    Gauge { name: &'static str, value: u64 },
+    Duration { name: &'static str, duration_us: u64 },
+}
+
+pub trait Replica {
+    /// Does the cheap part of the work. The driver sends the resulting frames before it calls
+    /// `poll`, so a relay forwards a message before it verifies it.
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>);
+
+    /// Does deferred work and fires timers. Call it after each group of inputs, and at
+    /// `get_deadline`. It stops after an expensive step, and leaves the deadline in the past.
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>);
+
+    fn get_deadline(&self) -> MonotonicTime;
+
+    fn get_status(&self) -> NodeStatus;
+}

@@ -1,0 +1,1 @@
+//! Drives the production replicas with seeded faults.

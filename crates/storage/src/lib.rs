@@ -1,0 +1,1 @@
+//! Checksummed segment logs and snapshots.

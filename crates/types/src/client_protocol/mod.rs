@@ -1,0 +1,162 @@
+//! The messages between the SDK and a node. Each frame holds one Borsh value.
+
+mod views;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use views::*;
+
+use crate::{
+    AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
+    ClientOrderId, Ed25519PublicKey, MarketId, OrderLogBlock, RequestResult, SettlementBlock,
+    SignedRequest, Transaction, TransactionOutcome, wire_types,
+};
+
+/// Fits a full receipt batch, which is the largest request.
+pub const MAX_CLIENT_FRAME_BYTES: usize = 320 << 10;
+/// Fits an order log block at its limits.
+pub const MAX_SERVER_FRAME_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClientFrame {
+    /// Chosen by the client, and echoed in each response.
+    pub call_id: u64,
+    pub call: Call,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ServerFrame {
+    pub call_id: u64,
+    pub response: Response,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Call {
+    /// Gets one response.
+    Query(Query),
+    /// Gets a response per item, until `Unsubscribe` or an error.
+    Subscribe(Subscription),
+    /// Ends the subscription with this frame's `call_id`. It gets no response.
+    Unsubscribe,
+}
+
+/// The calls that a replica answers. A `min_height` above the node's gets `CallError::Behind`, so
+/// a client never reads a state older than one that it has seen.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// Matchers only. Answered with `Request`.
+    SubmitRequest(SignedRequest),
+    /// Validators only. Answered with `Transaction` once it is final, or at once if it is invalid.
+    SubmitTransaction(Box<Transaction>),
+    /// Validators only. Answered with `BatchAccepted` once the certificate is verified.
+    SubmitBatch(CertifiedBatch),
+    /// Answered even while the node is syncing.
+    GetStatus,
+    GetLedger {
+        min_height: BlockHeight,
+    },
+    GetAccount {
+        selector: AccountSelector,
+        min_height: BlockHeight,
+    },
+    GetBalanceProof {
+        account: AccountId,
+    },
+    /// Order log nodes only, like the two below.
+    GetTradingAccount {
+        account: AccountId,
+        min_log_height: BlockHeight,
+    },
+    GetOrder {
+        account: AccountId,
+        client_order_id: ClientOrderId,
+        min_log_height: BlockHeight,
+    },
+    GetOrderBook {
+        market: MarketId,
+        max_level_count: u32,
+        min_log_height: BlockHeight,
+    },
+}
+
+/// The calls that a node answers from its stored chains and its event feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Subscription {
+    /// Every settlement block from `from_height`, as `Block`.
+    Blocks { from_height: BlockHeight },
+    /// Every settlement block from `from_height`, as `BlockExtract` with `market`'s receipts.
+    MarketBlocks { market: MarketId, from_height: BlockHeight },
+    /// Order log nodes only. The certified batches with a receipt of `market`, as
+    /// `CertifiedExtract`, starting with those that are unresolved.
+    CertifiedReceipts { market: MarketId },
+    /// Order log nodes only. Every stored block from `from_height`, as `OrderLogBlock`.
+    OrderLog { from_height: BlockHeight },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Error(CallError),
+    Request(RequestResult),
+    /// `height` is `None` if the transaction was refused without entering a block.
+    Transaction {
+        height: Option<BlockHeight>,
+        outcome: TransactionOutcome,
+    },
+    BatchAccepted,
+    Status(Box<NodeStatus>),
+    Ledger(Box<LedgerView>),
+    Account {
+        height: BlockHeight,
+        account: Option<Box<AccountView>>,
+    },
+    BalanceProof(Box<BalanceProof>),
+    TradingAccount {
+        position: LogPosition,
+        account: Option<Box<TradingAccountView>>,
+    },
+    /// `None` is definite for a request once `position.log_time` is past its `expires_at`, and
+    /// until `result_retention_us` after that.
+    Order {
+        position: LogPosition,
+        order: Option<Box<OrderView>>,
+    },
+    OrderBook {
+        position: LogPosition,
+        book: Option<Box<OrderBookView>>,
+    },
+    Block(Arc<SettlementBlock>),
+    BlockExtract(Arc<BlockExtract>),
+    CertifiedExtract(Arc<CertifiedExtract>),
+    OrderLogBlock(Arc<OrderLogBlock>),
+}
+
+wire_types! {
+    #[derive(Copy)]
+    pub enum AccountSelector {
+        Id(AccountId),
+        OwnerKey(Ed25519PublicKey),
+    }
+
+    #[derive(thiserror::Error)]
+    pub enum CallError {
+        #[error("malformed call: {reason}")]
+        Malformed { reason: String },
+        #[error("the frame of {byte_count} bytes exceeds the limit of {limit}")]
+        FrameTooLarge { byte_count: u64, limit: u64 },
+        #[error("this node's role does not serve the call")]
+        Unsupported,
+        #[error("the node is syncing")]
+        Syncing,
+        #[error("the node is at height {height}, below min_height")]
+        Behind { height: BlockHeight },
+        #[error("the node's history starts at height {first_height}; ask an archive")]
+        Pruned { first_height: BlockHeight },
+        #[error("the node's queue or this client's budget is exhausted; retry")]
+        Overloaded,
+        #[error("the call is unavailable: {reason}")]
+        Unavailable { reason: String },
+        #[error("the batch is refused: {reason}")]
+        BatchRefused { reason: String },
+    }
+}

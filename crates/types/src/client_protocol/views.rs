@@ -1,0 +1,156 @@
+//! Read-only views of finalized state. They are one node's claim, not proofs.
+
+use crate::{
+    AccountId, Amount, Asset, AssetId, BlockHeight, BookGeneration, Digest, Ed25519PublicKey,
+    Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder, Timestamp, TradingKey,
+    View, wire_types,
+};
+
+wire_types! {
+    pub struct NodeStatus {
+        /// False while the node is syncing.
+        pub is_ready: bool,
+        pub matcher_epoch: Epoch,
+        pub book_generation: BookGeneration,
+        pub settlement: ChainStatus,
+        /// `None` on a validator.
+        pub order_log: Option<ChainStatus>,
+        pub log_position: Option<LogPosition>,
+        /// Whether the node is an active matcher that accepts requests now.
+        pub accepts_requests: bool,
+        pub unresolved_receipt_count: u64,
+    }
+
+    pub struct ChainStatus {
+        pub height: BlockHeight,
+        pub block_digest: Digest,
+        pub timestamp: Timestamp,
+        pub view: View,
+        pub is_voting: bool,
+        pub is_leader: bool,
+        pub is_archive: bool,
+    }
+
+    /// The last order log block that the matching state includes.
+    #[derive(Copy)]
+    pub struct LogPosition {
+        pub log_height: BlockHeight,
+        pub log_time: Timestamp,
+        pub settlement_height: BlockHeight,
+        pub book_generation: BookGeneration,
+    }
+
+    pub struct LedgerView {
+        pub height: BlockHeight,
+        /// With `ledger_clock`, it converts a deadline to an estimated wall time.
+        pub timestamp: Timestamp,
+        pub ledger_clock: LedgerTime,
+        pub state_digest: Digest,
+        pub account_count: u32,
+        /// Indexed by `AssetId`.
+        pub assets: Vec<AssetView>,
+        /// Indexed by `MarketId`.
+        pub markets: Vec<Market>,
+        /// Every epoch that has been active, ascending.
+        pub epochs: Vec<EpochView>,
+        pub scheduled_set: Option<MatcherSet>,
+        /// The epoch that a `ScheduleMatchers` must name.
+        pub next_epoch: Epoch,
+        pub book_generation: BookGeneration,
+        pub next_batch_sequence: u64,
+        pub next_governance_nonce: u64,
+    }
+
+    pub struct AssetView {
+        pub asset: Asset,
+        pub supply: Amount,
+        pub next_deposit_sequence: u64,
+    }
+
+    pub struct EpochView {
+        pub matcher_set: MatcherSet,
+        pub status: EpochStatus,
+        pub start: EpochStart,
+    }
+
+    /// The state from which an epoch's order log starts.
+    #[derive(Copy)]
+    pub enum EpochStart {
+        /// Empty books on the ledger state after `settlement_height`.
+        EmptyBooks { settlement_height: BlockHeight, book_generation: BookGeneration },
+        /// The state after the last block of the previous epoch.
+        Handover { final_log_height: BlockHeight, final_log_digest: Digest },
+    }
+
+    /// An account as of a block. If `lock_deadline` has passed, it shows the refund.
+    pub struct AccountView {
+        pub account: AccountId,
+        pub owner_key: Ed25519PublicKey,
+        pub next_nonce: u64,
+        pub lock_deadline: LedgerTime,
+        pub lock_generation: u32,
+        pub trading_keys: Vec<TradingKey>,
+        /// Ascending by asset.
+        pub balances: Vec<BalanceView>,
+    }
+
+    #[derive(Copy)]
+    pub struct BalanceView {
+        pub asset: AssetId,
+        pub available: Amount,
+        pub locked: Amount,
+    }
+
+    /// The matchers' view of an account.
+    pub struct TradingAccountView {
+        pub funds: Vec<TradingFundsView>,
+        pub open_orders: Vec<OrderView>,
+        pub cancel_all_trigger_at: Option<Timestamp>,
+    }
+
+    /// Spendable funds are `locked - reserved - pending`, floored at zero.
+    #[derive(Copy)]
+    pub struct TradingFundsView {
+        pub asset: AssetId,
+        pub locked: Amount,
+        /// Held for open orders.
+        pub reserved: Amount,
+        /// Debits in unresolved receipts.
+        pub pending: Amount,
+    }
+
+    #[derive(Copy)]
+    pub struct OrderView {
+        /// `price_ticks` is the current price, and `quantity_lots` the filled plus the remaining
+        /// quantity as of the last place or amend.
+        pub order: NewOrder,
+        pub status: OrderStatus,
+        pub filled_lots: u64,
+        pub resting_lots: u64,
+    }
+
+    #[derive(Copy)]
+    pub enum OrderStatus {
+        Resting,
+        Filled,
+        /// Cancelled, or an `ioc` that dropped its remainder.
+        Cancelled,
+        /// Its `expires_at` or its account's lock passed.
+        Expired,
+        Rejected,
+    }
+
+    pub struct OrderBookView {
+        pub market: MarketId,
+        /// Best price first.
+        pub bids: Vec<PriceLevelView>,
+        pub asks: Vec<PriceLevelView>,
+        pub next_fill_sequence: u64,
+    }
+
+    #[derive(Copy)]
+    pub struct PriceLevelView {
+        pub price_ticks: u64,
+        pub quantity_lots: u64,
+    }
+}

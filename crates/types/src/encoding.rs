@@ -1,0 +1,69 @@
+//! Borsh encoding and domain-separated hashing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Digest;
+
+/// Input bytes that are not a valid encoding.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {type_name}: {reason}")]
+pub struct DecodeError {
+    pub type_name: &'static str,
+    pub reason: String,
+}
+
+impl DecodeError {
+    pub fn new<T>(reason: impl ToString) -> Self {
+        Self { type_name: std::any::type_name::<T>(), reason: reason.to_string() }
+    }
+}
+
+pub fn encode_value<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+}
+
+/// Decodes all of `bytes`. Allocation is proportional to `bytes.len()`, which the caller bounds.
+pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(bytes).map_err(DecodeError::new::<T>)
+}
+
+/// The first byte of every BLAKE3 input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum HashDomain {
+    MerkleLeaf = 0,
+    MerkleNode = 1,
+    Genesis = 2,
+    BlockHeader = 3,
+    BatchHeader = 4,
+    RequestBatch = 5,
+    Transaction = 6,
+    TransactionList = 7,
+    MatcherSet = 8,
+    EpochSeal = 9,
+    StateDigest = 10,
+    MerkleRoot = 11,
+}
+
+pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {
+    Digest(*blake3::Hasher::new().update(&[domain as u8]).update(bytes).finalize().as_bytes())
+}
+
+pub fn hash_value<T: BorshSerialize + ?Sized>(domain: HashDomain, value: &T) -> Digest {
+    hash_bytes(domain, &encode_value(value))
+}
+
+/// Derives comparison, Borsh and Serde for each enclosed item.
+#[macro_export]
+macro_rules! wire_types {
+    ($($item:item)*) => {
+        $(
+            #[derive(
+                Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize,
+                serde::Serialize, serde::Deserialize,
+            )]
+            #[serde(rename_all = "snake_case")]
+            $item
+        )*
+    };
+}

@@ -1,0 +1,53 @@
+//! Identifiers, amounts and wire formats shared by every Bexley crate.
+//!
+//! Structures are encoded with Borsh, except [`Receipt`], which uses Postcard varints because
+//! every validator downloads every fill. This crate checks no signature.
+
+mod amount;
+mod block;
+mod byte_arrays;
+mod certificate;
+pub mod client_protocol;
+mod committee;
+mod encoding;
+mod finalized_block;
+mod genesis;
+mod identifiers;
+mod listing;
+pub mod merkle;
+mod order_log;
+mod paged_vector;
+mod proof;
+mod receipt;
+mod receipt_batch;
+mod request;
+mod request_result;
+mod signing;
+mod store;
+mod time;
+mod transaction;
+
+pub use amount::*;
+pub use block::*;
+pub use byte_arrays::*;
+pub use certificate::*;
+pub use committee::*;
+pub use encoding::*;
+pub use finalized_block::*;
+pub use genesis::*;
+pub use identifiers::*;
+pub use listing::*;
+pub use order_log::*;
+pub use paged_vector::*;
+pub use proof::*;
+pub use receipt::*;
+pub use receipt_batch::*;
+pub use request::*;
+pub use request_result::*;
+pub use signing::*;
+pub use store::*;
+pub use time::*;
+pub use transaction::*;
+
+/// The version in every signed message, handshake and genesis header.
+pub const PROTOCOL_VERSION: u16 = 1;

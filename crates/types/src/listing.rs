@@ -1,0 +1,57 @@
+//! Assets and markets.
+
+use crate::{Amount, AssetId, Ed25519PublicKey, wire_types};
+
+pub const MAX_SYMBOL_BYTES: usize = 16;
+
+wire_types! {
+    pub struct Asset {
+        /// 1 to `MAX_SYMBOL_BYTES` ASCII capitals and digits, unique among assets.
+        pub symbol: String,
+        /// One unit is `10^decimals` atoms. Only displays use it.
+        pub decimals: u8,
+        /// Signs deposits.
+        pub issuer_key: Ed25519PublicKey,
+    }
+
+    #[derive(Copy)]
+    pub enum MarketStatus {
+        Open,
+        /// Only cancels execute.
+        CancelOnly,
+        /// The book is emptied, and no order is accepted.
+        Halted,
+    }
+
+    #[derive(Copy, Default)]
+    pub struct FeeRates {
+        pub maker_ppm: u32,
+        pub taker_ppm: u32,
+    }
+
+    /// Only `fee_rates` and `status` change after listing.
+    #[derive(Copy)]
+    pub struct Market {
+        pub base_asset: AssetId,
+        pub quote_asset: AssetId,
+        pub base_atoms_per_lot: u64,
+        pub quote_atoms_per_tick_lot: u64,
+        pub max_price_ticks: u64,
+        pub max_quantity_lots: u64,
+        pub fee_rates: FeeRates,
+        pub status: MarketStatus,
+    }
+}
+
+impl Market {
+    /// Returns `None` on overflow.
+    pub fn compute_base_amount(&self, quantity_lots: u64) -> Option<Amount> {
+        quantity_lots.checked_mul(self.base_atoms_per_lot).map(Amount)
+    }
+
+    /// Returns `None` on overflow.
+    pub fn compute_quote_amount(&self, price_ticks: u64, quantity_lots: u64) -> Option<Amount> {
+        let tick_lots = price_ticks.checked_mul(quantity_lots)?;
+        tick_lots.checked_mul(self.quote_atoms_per_tick_lot).map(Amount)
+    }
+}

@@ -1,0 +1,91 @@
+//! The payloads of the order log. The log embeds the settlement blocks that it advances over, so
+//! it replays without the settlement chain.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Digest, FinalizedBlock, HashDomain, Payload, SettlementBlock, SignedRequest, decode_value,
+    encode_value, hash_bytes,
+};
+
+pub const MAX_REQUEST_BATCH_BYTES: usize = 256 << 10;
+
+pub type OrderLogBlock = FinalizedBlock<LogPayload>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogPayload {
+    Settlement(Arc<SettlementBlock>),
+    Requests(RequestBatch),
+}
+
+impl Payload for LogPayload {
+    fn get_digest(&self) -> Digest {
+        match self {
+            Self::Settlement(settlement) => settlement.block.get_digest(),
+            Self::Requests(batch) => batch.0.digest,
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Settlement(settlement) => {
+                let block_bytes = borsh::object_length(&settlement.block).unwrap_or(usize::MAX);
+                block_bytes + settlement.payloads.iter().map(Payload::count_bytes).sum::<usize>()
+            }
+            Self::Requests(batch) => batch.0.encoded.len(),
+        }
+    }
+}
+
+/// Requests that one matcher accepted, in arrival order. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestBatch(Arc<RequestBatchParts>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct RequestBatchParts {
+    digest: Digest,
+    requests: Vec<SignedRequest>,
+    /// `borsh((nonce, requests))`.
+    encoded: Vec<u8>,
+}
+
+impl RequestBatch {
+    /// `nonce` gives a batch of retries a digest of its own.
+    pub fn new(nonce: u128, requests: Vec<SignedRequest>) -> Self {
+        Self::from_parts(encode_value(&(nonce, &requests)), requests)
+    }
+
+    fn from_parts(encoded: Vec<u8>, requests: Vec<SignedRequest>) -> Self {
+        let digest = hash_bytes(HashDomain::RequestBatch, &encoded);
+        Self(Arc::new(RequestBatchParts { digest, requests, encoded }))
+    }
+
+    pub fn get_requests(&self) -> &[SignedRequest] {
+        &self.0.requests
+    }
+
+    pub fn get_digest(&self) -> Digest {
+        self.0.digest
+    }
+}
+
+impl BorshSerialize for RequestBatch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.encoded.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RequestBatch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let encoded = Vec::<u8>::deserialize_reader(reader)?;
+        if encoded.len() > MAX_REQUEST_BATCH_BYTES {
+            let length = encoded.len();
+            let message = format!("batch of {length} bytes exceeds {MAX_REQUEST_BATCH_BYTES}");
+            return Err(io::Error::other(message));
+        }
+        let (_nonce, requests): (u128, _) = decode_value(&encoded).map_err(io::Error::other)?;
+        Ok(Self::from_parts(encoded, requests))
+    }
+}

@@ -1,0 +1,116 @@
+//! Receipts and their outcomes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, AssetId, BookGeneration, ClientOrderId, DecodeError, FeeRates, MarketId, Side,
+    wire_types,
+};
+
+/// A fill takes at most 51 bytes, so a receipt's length fits its `u16` prefix.
+pub const MAX_FILLS_PER_RECEIPT: usize = 512;
+
+/// One market's consecutive fills, or one unlock. Its batch header binds the chain, the epoch and
+/// the deadline, and its ID is `(epoch, market, sequence)`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub market: MarketId,
+    /// Counts from 0 in each market, across epochs and generations.
+    pub sequence: u64,
+    pub body: ReceiptBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptBody {
+    Fills {
+        first_fill_sequence: u64,
+        fee_rates: FeeRates,
+        fills: Vec<Fill>,
+    },
+    /// Only in the market `MarketId::UNLOCK`.
+    Unlock {
+        account: AccountId,
+        asset: AssetId,
+        atoms: u64,
+    },
+}
+
+wire_types! {
+    #[derive(Copy)]
+    pub struct Fill {
+        pub maker_account: AccountId,
+        pub maker_client_order_id: ClientOrderId,
+        pub taker_account: AccountId,
+        pub taker_client_order_id: ClientOrderId,
+        pub taker_side: Side,
+        pub price_ticks: u64,
+        pub quantity_lots: u64,
+    }
+
+    /// Identifies a fill in every stream, query and proof.
+    #[derive(Copy, PartialOrd, Ord, Hash)]
+    pub struct FillId {
+        pub book_generation: BookGeneration,
+        pub market: MarketId,
+        /// Counts from 1 in each market and generation.
+        pub fill_sequence: u64,
+    }
+
+    #[derive(Copy)]
+    pub enum ReceiptOutcome {
+        Settled,
+        Expired,
+        Rejected(RejectionReason),
+    }
+
+    #[derive(Copy, thiserror::Error)]
+    pub enum RejectionReason {
+        #[error("the receipt is malformed")]
+        Malformed,
+        #[error("the market is not listed")]
+        UnknownMarket,
+        #[error("the sequence is not the market's next")]
+        UnexpectedSequence,
+        #[error("an account does not exist")]
+        UnknownAccount,
+        #[error("a fee rate exceeds max_fee_rate_ppm")]
+        FeeRateTooHigh,
+        #[error("an amount overflows")]
+        Overflow,
+        #[error("the deadline is after an account's lock_deadline")]
+        LockDeadlineTooNear,
+        #[error("an account has insufficient locked funds")]
+        InsufficientLockedFunds,
+    }
+}
+
+impl Receipt {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("writing to a Vec cannot fail")
+    }
+
+    /// Decodes all of `bytes`. The ledger checks the values.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match postcard::take_from_bytes(bytes).map_err(DecodeError::new::<Self>)? {
+            (receipt, []) => Ok(receipt),
+            (_, rest) => Err(DecodeError::new::<Self>(format!("{} trailing bytes", rest.len()))),
+        }
+    }
+
+    /// Decodes only `market` and `sequence`, which a receipt with a malformed body still has.
+    pub fn decode_id(bytes: &[u8]) -> Option<(MarketId, u64)> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// Yields each fill with its `fill_sequence`.
+    pub fn iter_fills(&self) -> impl Iterator<Item = (u64, &Fill)> {
+        let (first_fill_sequence, fills) = match &self.body {
+            ReceiptBody::Fills { first_fill_sequence, fills, .. } => {
+                (*first_fill_sequence, fills.as_slice())
+            }
+            ReceiptBody::Unlock { .. } => (0, [].as_slice()),
+        };
+        (first_fill_sequence..=u64::MAX).zip(fills)
+    }
+}

@@ -1,0 +1,115 @@
+//! A trader's signed instructions to the matchers.
+
+use crate::{
+    AccountId, Amount, AssetId, BookGeneration, ChainId, ClientOrderId, Ed25519PublicKey,
+    Ed25519Signature, MarketId, SECOND_US, SigningDomain, SigningMessage, Timestamp, wire_types,
+};
+
+pub const MAX_ACTIONS_PER_REQUEST: usize = 256;
+/// The furthest that `expires_at` may be ahead of log time.
+pub const MAX_REQUEST_LIFETIME_US: u64 = 60 * SECOND_US;
+
+wire_types! {
+    #[derive(Copy, PartialOrd, Ord, Hash)]
+    pub enum Side {
+        Buy,
+        Sell,
+    }
+
+    #[derive(Copy)]
+    pub enum TimeInForce {
+        Gtc,
+        /// Rests until log time passes `expires_at`.
+        GoodTillTime { expires_at: Timestamp },
+        /// Drops its remainder. A market order is an `Ioc` whose price is its cap.
+        Ioc,
+        Fok,
+        PostOnly,
+    }
+
+    /// What happens when an incoming order reaches a resting order of the same account.
+    #[derive(Copy, Default)]
+    pub enum SelfTradeMode {
+        #[default]
+        CancelMaker,
+        CancelTaker,
+        CancelBoth,
+    }
+
+    #[derive(Copy)]
+    pub struct NewOrder {
+        pub client_order_id: ClientOrderId,
+        pub market: MarketId,
+        pub side: Side,
+        pub time_in_force: TimeInForce,
+        pub self_trade_mode: SelfTradeMode,
+        pub price_ticks: u64,
+        pub quantity_lots: u64,
+    }
+
+    #[derive(Copy)]
+    pub enum Action {
+        Place(NewOrder),
+        /// `quantity_lots` is the new remaining quantity.
+        Amend {
+            client_order_id: ClientOrderId,
+            market: MarketId,
+            price_ticks: u64,
+            quantity_lots: u64,
+        },
+        Cancel { client_order_id: ClientOrderId, market: MarketId },
+        /// `None` selects every market.
+        CancelAll { market: Option<MarketId> },
+        /// Cancels all of the account's orders when log time passes `trigger_at`. It replaces the
+        /// previous schedule; `None` removes it.
+        ScheduleCancelAll { trigger_at: Option<Timestamp> },
+        /// Releases unreserved locked funds through a receipt. It needs the owner's key.
+        Unlock { asset: AssetId, amount: Amount },
+    }
+
+    /// `(account, request_id)` identifies a request; a retry returns the first result.
+    pub struct Request {
+        pub book_generation: BookGeneration,
+        pub account: AccountId,
+        /// The account's owner key or one of its trading keys.
+        pub public_key: Ed25519PublicKey,
+        pub request_id: u64,
+        pub expires_at: Timestamp,
+        pub actions: Vec<Action>,
+    }
+
+    pub struct SignedRequest {
+        pub request: Request,
+        pub signature: Ed25519Signature,
+    }
+}
+
+impl Side {
+    #[must_use]
+    pub fn get_opposite(self) -> Self {
+        match self {
+            Self::Buy => Self::Sell,
+            Self::Sell => Self::Buy,
+        }
+    }
+}
+
+impl Action {
+    /// Returns whether the action only removes orders, so that backpressure admits it.
+    pub fn is_cancel(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancel { .. } | Self::CancelAll { .. } | Self::ScheduleCancelAll { .. }
+        )
+    }
+}
+
+impl Request {
+    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::Request, chain_id, self)
+    }
+
+    pub fn is_cancel_only(&self) -> bool {
+        self.actions.iter().all(Action::is_cancel)
+    }
+}

@@ -1,0 +1,121 @@
+//! What the matchers answer to a request.
+
+use crate::{
+    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId, Timestamp,
+    wire_types,
+};
+
+pub type RequestResult = Result<RequestAck, RequestError>;
+pub type ActionResult = Result<ActionEffect, ActionError>;
+
+wire_types! {
+    /// The result of a request that is final in the order log. Every retry gets an equal value.
+    pub struct RequestAck {
+        pub log_height: BlockHeight,
+        /// One per action.
+        pub results: Vec<ActionResult>,
+    }
+
+    #[derive(Copy)]
+    pub enum ActionEffect {
+        /// A place or an amend.
+        Order(OrderEffect),
+        Cancelled { order_count: u32 },
+        CancelScheduled,
+        /// `receipt_sequence` is in the market `MarketId::UNLOCK`.
+        UnlockIssued { receipt_sequence: u64 },
+    }
+
+    /// What one place or amend did on entry.
+    #[derive(Copy, Default)]
+    pub struct OrderEffect {
+        pub filled_lots: u64,
+        pub resting_lots: u64,
+        /// The fills are `first_fill_sequence..first_fill_sequence + fill_count` of the market.
+        /// It is 0 if `fill_count` is 0.
+        pub first_fill_sequence: u64,
+        pub fill_count: u32,
+    }
+
+    /// Why one action changed nothing. The request's other actions are unaffected.
+    #[derive(Copy, thiserror::Error)]
+    pub enum ActionError {
+        #[error("market {market} is not listed")]
+        UnknownMarket { market: MarketId },
+        #[error("market {market} is halted or cancel-only")]
+        MarketNotOpen { market: MarketId },
+        #[error("price_ticks must be from 1 to {max_price_ticks}")]
+        InvalidPrice { max_price_ticks: u64 },
+        #[error("quantity_lots must be from 1 to {max_quantity_lots}")]
+        InvalidQuantity { max_quantity_lots: u64 },
+        #[error("the amount is zero or exceeds 2^64 - 1 atoms")]
+        InvalidAmount,
+        #[error("{required} atoms of asset {asset} are required, but {spendable} are spendable")]
+        InsufficientFunds { asset: AssetId, required: Amount, spendable: Amount },
+        #[error("the account's lock_deadline is before the receipt deadline; extend it")]
+        LockDeadlineTooNear,
+        #[error("client_order_id {client_order_id} is in use")]
+        DuplicateClientOrderId { client_order_id: ClientOrderId },
+        #[error("order {client_order_id} is not resting in that market")]
+        OrderNotResting { client_order_id: ClientOrderId },
+        #[error("the post_only order would cross the book")]
+        PostOnlyWouldCross,
+        #[error("the fok order cannot execute in full")]
+        FokNotFillable,
+        #[error("the expiry or trigger time is not after log time")]
+        TimeInPast,
+        #[error("the account has reached its limit of {limit} open orders")]
+        TooManyOpenOrders { limit: u32 },
+        #[error("an unlock must be signed with the owner key")]
+        OwnerKeyRequired,
+        #[error("settlement is behind; send the action again in a new request")]
+        SettlementBacklog,
+    }
+
+    /// Why a whole request did not execute on this attempt. It is not recorded, so another copy
+    /// of the request may still execute until `expires_at`.
+    #[derive(Copy, thiserror::Error)]
+    pub enum RequestError {
+        #[error("action_count {action_count} is not from 1 to 256")]
+        InvalidActionCount { action_count: u32 },
+        #[error("the signature is not valid for this request, public_key and chain")]
+        InvalidSignature,
+        #[error("account {account} does not exist")]
+        UnknownAccount { account: AccountId },
+        #[error("public_key is neither the owner key nor a valid trading key of account {account}")]
+        UnauthorizedKey { account: AccountId },
+        #[error("expires_at is before log time {log_time}, and no result is retained")]
+        Expired { log_time: Timestamp },
+        #[error("expires_at is more than 60 s after log time {log_time}")]
+        ExpiryTooFar { log_time: Timestamp },
+        #[error("the books restarted as generation {book_generation}; the outcome is unknown")]
+        OutcomeUnknown { book_generation: BookGeneration },
+        #[error("the request's book_generation is after the current one, {book_generation}")]
+        FutureGeneration { book_generation: BookGeneration },
+        #[error("settlement is behind, so only cancels are accepted; retry")]
+        SettlementBacklog,
+        #[error("the matcher's request queue is full; retry")]
+        Overloaded,
+        #[error("the matcher is syncing; retry on another matcher")]
+        Syncing,
+        #[error("the node is not in the active matcher set; refresh the set and retry")]
+        NotActiveMatcher,
+        #[error("the matchers have no quorum, so trading is stalled; retry")]
+        NoQuorum,
+    }
+}
+
+impl RequestError {
+    /// Returns whether the same bytes may succeed later or on another matcher.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::FutureGeneration { .. }
+                | Self::SettlementBacklog
+                | Self::Overloaded
+                | Self::Syncing
+                | Self::NotActiveMatcher
+                | Self::NoQuorum
+        )
+    }
+}

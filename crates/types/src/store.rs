@@ -1,0 +1,51 @@
+//! The interface between a replica and its disk.
+
+use std::ops::Range;
+
+use crate::{BlockHeight, Digest, Tier};
+
+/// Snapshot chunks never exceed this.
+pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotId {
+    pub tier: Tier,
+    pub height: BlockHeight,
+}
+
+impl SnapshotId {
+    /// The genesis ledger, which every store holds and never deletes.
+    pub const GENESIS: Self = Self { tier: Tier::Settlement, height: BlockHeight(0) };
+}
+
+/// Finalized blocks and snapshots. A read returns `None` for data that is absent or fails its
+/// checksum. A failed write or sync stops the process, so no method returns an error.
+pub trait Store: Send + Sync {
+    /// Returns an encoded `FinalizedBlock`. It may block on the disk.
+    fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>>;
+
+    /// Returns the stored heights as ascending, disjoint, non-adjacent ranges. It does not block.
+    fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>>;
+
+    /// Every stored block below the returned height survives a power loss. It does not block.
+    fn get_durable_end(&self, tier: Tier) -> BlockHeight;
+
+    /// Returns the heights of the complete snapshots, ascending, without the genesis ledger.
+    fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight>;
+
+    /// Returns `merkle::hash_leaf` of each chunk.
+    fn read_snapshot_manifest(&self, id: SnapshotId) -> Option<Vec<Digest>>;
+
+    fn read_snapshot_chunk(&self, id: SnapshotId, chunk_index: u32) -> Option<Vec<u8>>;
+
+    /// Writes `chunks` durably and atomically, replacing any snapshot `id`, and returns the
+    /// manifest. It blocks.
+    fn write_snapshot(
+        &self,
+        id: SnapshotId,
+        chunks: &mut dyn Iterator<Item = Vec<u8>>,
+    ) -> Vec<Digest>;
+
+    /// It may block.
+    fn delete_snapshot(&self, id: SnapshotId);
+}

@@ -1,0 +1,160 @@
+//! Ledger transactions. Each executes at most once, by a counter in the ledger.
+
+use crate::{
+    AccountId, AggregateCertificate, Amount, Asset, AssetId, ChainId, Digest, Ed25519PublicKey,
+    Ed25519Signature, Epoch, EpochSeal, FeeRates, HashDomain, LedgerTime, Market, MarketId,
+    MarketStatus, MatcherSet, SigningDomain, SigningMessage, Timestamp, hash_value, wire_types,
+};
+
+pub const MAX_TRADING_KEYS_PER_ACCOUNT: usize = 16;
+pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
+
+pub type TransactionOutcome = Result<TransactionEffect, TransactionError>;
+
+wire_types! {
+    /// Each variant carries its signers' keys, so a signature check needs no account state.
+    pub enum Transaction {
+        Deposit { deposit: Deposit, issuer_key: Ed25519PublicKey, signature: Ed25519Signature },
+        Owner { command: OwnerCommand, owner_key: Ed25519PublicKey, signature: Ed25519Signature },
+        Governance { proposal: GovernanceProposal, approvals: Vec<Approval> },
+        Seal { seal: EpochSeal, certificate: AggregateCertificate },
+    }
+
+    /// Credits `available` of the account of `owner_key`, and opens it if there is none.
+    pub struct Deposit {
+        pub asset: AssetId,
+        /// Must equal the asset's `next_deposit_sequence`.
+        pub deposit_sequence: u64,
+        pub owner_key: Ed25519PublicKey,
+        pub amount: Amount,
+    }
+
+    pub struct OwnerCommand {
+        pub account: AccountId,
+        /// Must equal the account's `next_nonce`.
+        pub nonce: u64,
+        pub operation: OwnerOperation,
+    }
+
+    pub enum OwnerOperation {
+        /// Burns available funds. The issuer pays `destination` outside the ledger.
+        Withdraw { asset: AssetId, amount: Amount, destination: String },
+        Transfer { recipient: AccountId, asset: AssetId, amount: Amount },
+        /// Moves `amount` to `locked`, and raises the account's deadline to at least
+        /// `lock_deadline` and `clock + receipt_ttl`.
+        Lock { asset: AssetId, amount: Amount, lock_deadline: LedgerTime },
+        /// The value is clamped up to `clock + receipt_ttl`.
+        SetLockDeadline { lock_deadline: LedgerTime },
+        AddTradingKey(TradingKey),
+        RevokeTradingKey { public_key: Ed25519PublicKey },
+    }
+
+    #[derive(Copy)]
+    pub struct TradingKey {
+        pub public_key: Ed25519PublicKey,
+        /// Compared with log time. `None` never expires.
+        pub expires_at: Option<Timestamp>,
+    }
+
+    pub struct GovernanceProposal {
+        /// Must equal the ledger's `next_governance_nonce`.
+        pub nonce: u64,
+        pub operation: GovernanceOperation,
+    }
+
+    #[derive(Copy)]
+    pub struct Approval {
+        pub public_key: Ed25519PublicKey,
+        pub signature: Ed25519Signature,
+    }
+
+    pub enum GovernanceOperation {
+        ListAsset(Asset),
+        ListMarket(Market),
+        SetFeeRates { market: MarketId, fee_rates: FeeRates },
+        SetMarketStatus { market: MarketId, status: MarketStatus },
+        /// Sets or replaces the next matcher set. Its epoch must be the ledger's `next_epoch`.
+        ScheduleMatchers(MatcherSet),
+        /// Closes `epoch` by force, and voids every later epoch and the schedule.
+        CloseEpoch { epoch: Epoch, expected_status: EpochStatus, drain_period_us: u64 },
+    }
+
+    #[derive(Copy)]
+    pub enum EpochStatus {
+        Active,
+        /// Only the batches that its seal lists can still settle.
+        Sealed,
+        /// Closed by force; its batches settle until the drain period ends.
+        Draining,
+        /// Closed by force, or voided; none of its batches can settle.
+        Closed,
+    }
+
+    #[derive(Copy)]
+    pub enum TransactionEffect {
+        Applied,
+        Deposited { account: AccountId },
+        AssetListed { asset: AssetId },
+        MarketListed { market: MarketId },
+    }
+
+    /// An authorized transaction with the expected sequence consumes it even if it fails.
+    #[derive(thiserror::Error)]
+    pub enum TransactionError {
+        #[error("a signature, certificate or proof of possession is invalid")]
+        InvalidSignature,
+        #[error("the signer is not authorized for this transaction")]
+        Unauthorized,
+        #[error("the nonce or deposit_sequence was already used; the next is {expected}")]
+        SequenceUsed { expected: u64 },
+        #[error("the nonce or deposit_sequence is ahead of the next, {expected}")]
+        SequenceAhead { expected: u64 },
+        #[error("account {account} does not exist")]
+        UnknownAccount { account: AccountId },
+        #[error("asset {asset} is not listed")]
+        UnknownAsset { asset: AssetId },
+        #[error("market {market} is not listed")]
+        UnknownMarket { market: MarketId },
+        #[error("{required} atoms are required, but {available} are available")]
+        InsufficientFunds { required: Amount, available: Amount },
+        #[error("the asset's supply would exceed 2^64 - 1 atoms")]
+        SupplyOverflow,
+        #[error("invalid argument: {reason}")]
+        InvalidArgument { reason: String },
+        #[error("the matcher epochs are not in the expected state: {reason}")]
+        EpochConflict { reason: String },
+    }
+
+    pub struct ExecutedTransaction {
+        pub transaction: Transaction,
+        pub outcome: TransactionOutcome,
+    }
+}
+
+impl Transaction {
+    pub fn compute_digest(&self) -> Digest {
+        hash_value(HashDomain::Transaction, self)
+    }
+}
+
+impl Deposit {
+    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::Deposit, chain_id, self)
+    }
+}
+
+impl OwnerCommand {
+    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::OwnerTransaction, chain_id, self)
+    }
+}
+
+impl GovernanceProposal {
+    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::Governance, chain_id, self)
+    }
+}
+
+pub fn hash_transactions(transactions: &[ExecutedTransaction]) -> Digest {
+    hash_value(HashDomain::TransactionList, transactions)
+}
