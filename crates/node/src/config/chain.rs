@@ -1,0 +1,81 @@
+//! The `[settlement]` and `[order_log]` tables.
+
+use std::collections::BTreeSet;
+
+use bexley_replica::{ChainConfig, PeerAddress};
+use bexley_types::NodeKey;
+use serde::{Deserialize, Serialize};
+
+use super::check_positive;
+
+pub type SettlementSettings = ChainSettings<false>;
+pub type OrderLogSettings = ChainSettings<true>;
+
+/// The file form of [`ChainConfig`]. `IS_ORDER_LOG` selects the defaults of omitted keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChainSettings<const IS_ORDER_LOG: bool> {
+    pub min_block_interval_us: u64,
+    pub idle_block_interval_us: u64,
+    pub min_view_timeout_us: u64,
+    pub is_archive: bool,
+    pub required_archive_count: usize,
+    pub archives: Vec<ArchiveAddress>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveAddress {
+    pub node_key: NodeKey,
+    /// The archive's peer `host:port`.
+    pub address: String,
+}
+
+impl<const IS_ORDER_LOG: bool> Default for ChainSettings<IS_ORDER_LOG> {
+    fn default() -> Self {
+        let defaults =
+            if IS_ORDER_LOG { ChainConfig::for_order_log() } else { ChainConfig::for_settlement() };
+        Self {
+            min_block_interval_us: defaults.min_block_interval_us,
+            idle_block_interval_us: defaults.idle_block_interval_us,
+            min_view_timeout_us: defaults.min_view_timeout_us,
+            is_archive: defaults.is_archive,
+            required_archive_count: defaults.required_archive_count,
+            archives: Vec::new(),
+        }
+    }
+}
+
+impl<const IS_ORDER_LOG: bool> ChainSettings<IS_ORDER_LOG> {
+    pub(super) fn check_fields(&self) -> Result<(), String> {
+        let table = if IS_ORDER_LOG { "order_log" } else { "settlement" };
+        let (min_us, idle_us) = (self.min_block_interval_us, self.idle_block_interval_us);
+        if min_us > idle_us {
+            return Err(format!(
+                "{table}.min_block_interval_us {min_us} exceeds idle_block_interval_us {idle_us}"
+            ));
+        }
+        let mut node_keys = BTreeSet::new();
+        if let Some(archive) = self.archives.iter().find(|peer| !node_keys.insert(peer.node_key)) {
+            return Err(format!("{table}.archives lists node_key {} twice", archive.node_key));
+        }
+        check_positive(&[
+            ("idle_block_interval_us", idle_us),
+            ("min_view_timeout_us", self.min_view_timeout_us),
+            // With 0, every node could prune a block that no archive holds.
+            ("required_archive_count", self.required_archive_count as u64),
+        ])
+        .map_err(|reason| format!("{table}.{reason}"))
+    }
+
+    pub(super) fn apply_to(&self, config: &mut ChainConfig) {
+        config.min_block_interval_us = self.min_block_interval_us;
+        config.idle_block_interval_us = self.idle_block_interval_us;
+        config.min_view_timeout_us = self.min_view_timeout_us;
+        config.is_archive = self.is_archive;
+        config.required_archive_count = self.required_archive_count;
+        config.archives = (self.archives.iter().cloned())
+            .map(|ArchiveAddress { node_key, address }| PeerAddress { node_key, address })
+            .collect();
+    }
+}

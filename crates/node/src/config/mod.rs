@@ -1,0 +1,205 @@
+//! The node's TOML file. No setting affects safety, and an unknown key is an error.
+
+mod chain;
+mod render;
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use bexley_replica::{ReplicaConfig, Role};
+pub use chain::{ArchiveAddress, ChainSettings, OrderLogSettings, SettlementSettings};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+
+/// `docs/configuration.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    pub role: NodeRole,
+    pub genesis_file: PathBuf,
+    pub genesis_snapshot_file: PathBuf,
+    pub key_directory: PathBuf,
+    pub data_directory: PathBuf,
+    pub peer_listen_address: SocketAddr,
+    pub client_listen_address: SocketAddr,
+    pub metrics_address: Option<SocketAddr>,
+    #[serde(default = "get_default_clock_tolerance_us")]
+    pub clock_tolerance_us: u64,
+    #[serde(default)]
+    pub log: LogSettings,
+    #[serde(default)]
+    pub settlement: SettlementSettings,
+    #[serde(default)]
+    pub order_log: OrderLogSettings,
+    #[serde(default)]
+    pub limits: LimitSettings,
+    /// Present exactly if `role` is `Gateway`.
+    pub gateway: Option<GatewaySettings>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Validator,
+    Matcher,
+    /// A follower of both chains that publishes book events.
+    Gateway,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogSettings {
+    pub format: LogFormat,
+    pub level: LogLevel,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+    Trace,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitSettings {
+    pub max_client_connections: usize,
+    pub max_pending_queries: usize,
+    pub max_pending_queries_per_connection: usize,
+    pub max_subscriptions_per_connection: usize,
+    /// 0 selects a count from the role and the core count.
+    pub client_thread_count: usize,
+    /// 0 selects the core count, up to 6.
+    pub signature_thread_count: usize,
+}
+
+impl Default for LimitSettings {
+    fn default() -> Self {
+        Self {
+            max_client_connections: 100_000,
+            // About one second of peak load.
+            max_pending_queries: 65_536,
+            max_pending_queries_per_connection: 16_384,
+            max_subscriptions_per_connection: 1_024,
+            client_thread_count: 0,
+            signature_thread_count: 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaySettings {
+    pub http_address: SocketAddr,
+}
+
+fn get_default_clock_tolerance_us() -> u64 {
+    ReplicaConfig::new(Role::Validator).clock_tolerance_us
+}
+
+impl NodeConfig {
+    /// Returns the defaults, with every path inside the file's own directory.
+    pub fn new(
+        name: impl Into<String>,
+        role: NodeRole,
+        peer_listen_address: SocketAddr,
+        client_listen_address: SocketAddr,
+    ) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            genesis_file: "genesis.json".into(),
+            genesis_snapshot_file: "genesis.snapshot".into(),
+            key_directory: "keys".into(),
+            data_directory: "data".into(),
+            peer_listen_address,
+            client_listen_address,
+            metrics_address: None,
+            clock_tolerance_us: get_default_clock_tolerance_us(),
+            log: LogSettings::default(),
+            settlement: SettlementSettings::default(),
+            order_log: OrderLogSettings::default(),
+            limits: LimitSettings::default(),
+            gateway: None,
+        }
+    }
+
+    /// Reads and validates `path`, and resolves relative paths against its directory.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, NodeError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path).map_err(NodeError::for_file("read", path))?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| NodeError::for_content(path, error))?;
+        config.validate()?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    /// Prefixes each relative path with `base_directory`.
+    pub fn resolve_paths(&mut self, base_directory: &Path) {
+        for path in [
+            &mut self.genesis_file,
+            &mut self.genesis_snapshot_file,
+            &mut self.key_directory,
+            &mut self.data_directory,
+        ] {
+            *path = base_directory.join(&*path);
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), NodeError> {
+        self.check_fields().map_err(|reason| NodeError::InvalidConfig { reason })
+    }
+
+    fn check_fields(&self) -> Result<(), String> {
+        if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
+            return Err("role = \"gateway\" and the [gateway] table require each other".into());
+        }
+        self.settlement.check_fields()?;
+        self.order_log.check_fields()?;
+        let limits = &self.limits;
+        check_positive(&[
+            ("clock_tolerance_us", self.clock_tolerance_us),
+            ("limits.max_client_connections", limits.max_client_connections as u64),
+            ("limits.max_pending_queries", limits.max_pending_queries as u64),
+            (
+                "limits.max_pending_queries_per_connection",
+                limits.max_pending_queries_per_connection as u64,
+            ),
+        ])
+    }
+
+    pub fn to_replica_config(&self) -> ReplicaConfig {
+        let role = if self.role == NodeRole::Validator { Role::Validator } else { Role::Matcher };
+        let mut config = ReplicaConfig::new(role);
+        self.settlement.apply_to(&mut config.settlement);
+        self.order_log.apply_to(&mut config.order_log);
+        config.clock_tolerance_us = self.clock_tolerance_us;
+        config.publishes_book_events = self.role == NodeRole::Gateway;
+        config
+    }
+}
+
+fn check_positive(fields: &[(&str, u64)]) -> Result<(), String> {
+    match fields.iter().find(|(_, value)| *value == 0) {
+        Some((name, _)) => Err(format!("{name} is 0, but must be positive")),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,50 @@
+//! Renders a configuration as commented TOML.
+
+use super::NodeConfig;
+use crate::NodeError;
+
+const PREAMBLE: &str = "# A Bexley node. Relative paths start at this file's directory.\n\n";
+
+const KEY_COMMENTS: &[(&str, &str)] = &[
+    ("name", "Labels the node in logs and metrics."),
+    ("role", "\"validator\", \"matcher\" or \"gateway\"."),
+    ("genesis_file", "The genesis header, which determines the chain ID."),
+    ("genesis_snapshot_file", "The genesis ledger. Its root must equal the header's state_root."),
+    ("key_directory", "Holds node.key and epoch-N.key, each with mode 0600."),
+    ("data_directory", "Holds the vote log, blocks and snapshots. One process may use it."),
+    ("peer_listen_address", "Accepts other nodes."),
+    ("client_listen_address", "Accepts SDK clients."),
+    ("metrics_address", "Serves /metrics and /health without authentication. Optional."),
+    ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),
+    ("format", "\"text\" or \"json\", on stderr."),
+    ("level", "\"error\", \"warn\", \"info\", \"debug\" or \"trace\"."),
+    ("min_block_interval_us", "The least time between two proposals of this node."),
+    ("idle_block_interval_us", "The time after which this node proposes an empty block."),
+    ("min_view_timeout_us", "The least view timeout. The timeout adapts upward from it."),
+    ("is_archive", "Whether this node keeps every block of the chain."),
+    ("required_archive_count", "A block is pruned only once this many archives hold it durably."),
+    ("max_client_connections", "Further connections are closed at once."),
+    ("max_pending_queries", "Unanswered queries of all clients. Cancels get 25% more."),
+    ("max_pending_queries_per_connection", "The same limit for one connection."),
+    ("max_subscriptions_per_connection", "Further subscriptions are refused."),
+    ("client_thread_count", "Threads that serve clients. 0 selects by role and core count."),
+    ("signature_thread_count", "Threads that verify signatures. 0 selects by core count."),
+    ("http_address", "Serves the gateway's REST API, WebSocket and web page."),
+];
+
+impl NodeConfig {
+    /// Returns the file that `load` reads, with a comment above each key.
+    pub fn render_toml(&self) -> Result<String, NodeError> {
+        let plain_text = toml::to_string(self)
+            .map_err(|error| NodeError::InvalidConfig { reason: error.to_string() })?;
+        let mut text = PREAMBLE.to_owned();
+        for line in plain_text.lines() {
+            let key = line.split_once(" = ").map(|(key, _)| key);
+            if let Some((_, comment)) = KEY_COMMENTS.iter().find(|(name, _)| Some(*name) == key) {
+                text.extend(["# ", comment, "\n"]);
+            }
+            text.extend([line, "\n"]);
+        }
+        Ok(text)
+    }
+}

@@ -1,0 +1,26 @@
+//! Loads the genesis files.
+
+use std::{fs, path::Path};
+
+use bexley_types::{GenesisHeader, PROTOCOL_VERSION};
+use serde::Deserialize;
+
+use crate::NodeError;
+
+/// Reads a JSON genesis header, and refuses one of another protocol version.
+pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> {
+    /// Parsed first, because another version may have other fields.
+    #[derive(Deserialize)]
+    struct Versioned {
+        protocol_version: u16,
+    }
+
+    let path = path.as_ref();
+    let bytes = fs::read(path).map_err(NodeError::for_file("read", path))?;
+    let convert_error = |error| NodeError::for_content(path, error);
+    let Versioned { protocol_version } = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    if protocol_version != PROTOCOL_VERSION {
+        return Err(NodeError::ProtocolVersion { path: path.into(), version: protocol_version });
+    }
+    serde_json::from_slice(&bytes).map_err(convert_error)
+}

@@ -1,0 +1,106 @@
+//! Key files. Each holds one seed as 64 hexadecimal digits.
+//!
+//! A key file is never overwritten, and is refused if its group or other users have any access.
+
+use std::{
+    fs::{DirBuilder, File, OpenOptions},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use bexley_crypto::SecretSeed;
+use bexley_types::Epoch;
+
+use crate::NodeError;
+
+const MAX_KEY_FILE_BYTES: u64 = 128;
+
+/// A node's keys: `node.key` (Ed25519), and `epoch-N.key` (BLS) for each of its epochs.
+#[derive(Clone, Debug)]
+pub struct KeyDirectory(PathBuf);
+
+impl KeyDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn get_node_key_path(&self) -> PathBuf {
+        self.0.join("node.key")
+    }
+
+    pub fn get_epoch_key_path(&self, epoch: Epoch) -> PathBuf {
+        self.0.join(format!("epoch-{epoch}.key"))
+    }
+
+    pub fn create_node_seed(&self) -> Result<SecretSeed, NodeError> {
+        create_seed_file(self.get_node_key_path())
+    }
+
+    pub fn read_node_seed(&self) -> Result<SecretSeed, NodeError> {
+        read_seed_file(self.get_node_key_path())
+    }
+
+    /// After it succeeds, and only then, call `bexley_storage::register_epoch_key`.
+    pub fn create_epoch_seed(&self, epoch: Epoch) -> Result<SecretSeed, NodeError> {
+        create_seed_file(self.get_epoch_key_path(epoch))
+    }
+
+    /// Returns `None` if the node has no key for `epoch`.
+    pub fn read_epoch_seed(&self, epoch: Epoch) -> Result<Option<SecretSeed>, NodeError> {
+        match read_seed_file(self.get_epoch_key_path(epoch)) {
+            Err(NodeError::File { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
+
+/// Draws a seed from the operating system.
+pub fn generate_seed() -> Result<SecretSeed, NodeError> {
+    let mut seed = SecretSeed([0; 32]);
+    getrandom::fill(&mut seed.0)
+        .map_err(|error| NodeError::for_system("draw randomness")(error.into()))?;
+    Ok(seed)
+}
+
+/// Generates a seed and stores it with [`write_seed_file`].
+pub fn create_seed_file(path: impl AsRef<Path>) -> Result<SecretSeed, NodeError> {
+    let seed = generate_seed()?;
+    write_seed_file(path, &seed)?;
+    Ok(seed)
+}
+
+/// Durably creates `path` with mode 0600, and its missing ancestors with mode 0700. It fails if
+/// `path` exists.
+pub fn write_seed_file(path: impl AsRef<Path>, seed: &SecretSeed) -> Result<(), NodeError> {
+    let path = path.as_ref();
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let directory = parent.unwrap_or(Path::new("."));
+    let write_file = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{}\n", hex::encode(seed.0)).as_bytes())?;
+        file.sync_all()?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(NodeError::for_file("create key file", path))
+}
+
+pub fn read_seed_file(path: impl AsRef<Path>) -> Result<SecretSeed, NodeError> {
+    let path = path.as_ref();
+    let convert_error = NodeError::for_file("read key file", path);
+    let file = File::open(path).map_err(&convert_error)?;
+    let mode = file.metadata().map_err(&convert_error)?.mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(NodeError::KeyPermissions { path: path.into(), mode });
+    }
+    let mut text = Vec::new();
+    file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut text).map_err(&convert_error)?;
+    let mut seed = SecretSeed([0; 32]);
+    // The decoder's error quotes the file's content, so it is omitted.
+    hex::decode_to_slice(text.trim_ascii(), &mut seed.0)
+        .map_err(|_| NodeError::for_content(path, "expected 64 hexadecimal digits"))?;
+    Ok(seed)
+}
