@@ -4,17 +4,14 @@ use std::collections::BTreeSet;
 
 use bexley_replica::{ChainConfig, PeerAddress};
 use bexley_types::NodeKey;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::check_positive;
 
-pub type SettlementSettings = ChainSettings<false>;
-pub type OrderLogSettings = ChainSettings<true>;
-
-/// The file form of [`ChainConfig`]. `IS_ORDER_LOG` selects the defaults of omitted keys.
+/// The file form of [`ChainConfig`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ChainSettings<const IS_ORDER_LOG: bool> {
+#[serde(deny_unknown_fields)]
+pub struct ChainSettings {
     pub min_block_interval_us: u64,
     pub idle_block_interval_us: u64,
     pub min_view_timeout_us: u64,
@@ -31,10 +28,16 @@ pub struct ArchiveAddress {
     pub address: String,
 }
 
-impl<const IS_ORDER_LOG: bool> Default for ChainSettings<IS_ORDER_LOG> {
-    fn default() -> Self {
-        let defaults =
-            if IS_ORDER_LOG { ChainConfig::for_order_log() } else { ChainConfig::for_settlement() };
+impl ChainSettings {
+    pub fn for_settlement() -> Self {
+        Self::from_defaults(ChainConfig::for_settlement())
+    }
+
+    pub fn for_order_log() -> Self {
+        Self::from_defaults(ChainConfig::for_order_log())
+    }
+
+    fn from_defaults(defaults: ChainConfig) -> Self {
         Self {
             min_block_interval_us: defaults.min_block_interval_us,
             idle_block_interval_us: defaults.idle_block_interval_us,
@@ -44,11 +47,27 @@ impl<const IS_ORDER_LOG: bool> Default for ChainSettings<IS_ORDER_LOG> {
             archives: Vec::new(),
         }
     }
-}
 
-impl<const IS_ORDER_LOG: bool> ChainSettings<IS_ORDER_LOG> {
-    pub(super) fn check_fields(&self) -> Result<(), String> {
-        let table = if IS_ORDER_LOG { "order_log" } else { "settlement" };
+    pub(super) fn deserialize_settlement<'de, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Self, D::Error> {
+        Self::for_settlement().deserialize_overrides(input)
+    }
+
+    pub(super) fn deserialize_order_log<'de, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Self, D::Error> {
+        Self::for_order_log().deserialize_overrides(input)
+    }
+
+    /// Takes the keys that `input` omits from `self`, because each chain has its own defaults.
+    fn deserialize_overrides<'de, D: Deserializer<'de>>(self, input: D) -> Result<Self, D::Error> {
+        let mut table = toml::Table::try_from(self).map_err(D::Error::custom)?;
+        table.extend(toml::Table::deserialize(input)?);
+        table.try_into().map_err(D::Error::custom)
+    }
+
+    pub(super) fn check_fields(&self, table: &str) -> Result<(), String> {
         let (min_us, idle_us) = (self.min_block_interval_us, self.idle_block_interval_us);
         if min_us > idle_us {
             return Err(format!(

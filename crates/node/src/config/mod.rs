@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_replica::{ReplicaConfig, Role};
-pub use chain::{ArchiveAddress, ChainSettings, OrderLogSettings, SettlementSettings};
+pub use chain::{ArchiveAddress, ChainSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
@@ -32,10 +32,12 @@ pub struct NodeConfig {
     pub clock_tolerance_us: u64,
     #[serde(default)]
     pub log: LogSettings,
-    #[serde(default)]
-    pub settlement: SettlementSettings,
-    #[serde(default)]
-    pub order_log: OrderLogSettings,
+    #[serde(default = "ChainSettings::for_settlement")]
+    #[serde(deserialize_with = "ChainSettings::deserialize_settlement")]
+    pub settlement: ChainSettings,
+    #[serde(default = "ChainSettings::for_order_log")]
+    #[serde(deserialize_with = "ChainSettings::deserialize_order_log")]
+    pub order_log: ChainSettings,
     #[serde(default)]
     pub limits: LimitSettings,
     /// Present exactly if `role` is `Gateway`.
@@ -134,8 +136,8 @@ impl NodeConfig {
             metrics_address: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
             log: LogSettings::default(),
-            settlement: SettlementSettings::default(),
-            order_log: OrderLogSettings::default(),
+            settlement: ChainSettings::for_settlement(),
+            order_log: ChainSettings::for_order_log(),
             limits: LimitSettings::default(),
             gateway: None,
         }
@@ -172,8 +174,8 @@ impl NodeConfig {
         if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
             return Err("role = \"gateway\" and the [gateway] table require each other".into());
         }
-        self.settlement.check_fields()?;
-        self.order_log.check_fields()?;
+        self.settlement.check_fields("settlement")?;
+        self.order_log.check_fields("order_log")?;
         let limits = &self.limits;
         check_positive(&[
             ("clock_tolerance_us", self.clock_tolerance_us),
