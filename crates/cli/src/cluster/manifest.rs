@@ -1,0 +1,128 @@
+//! The layout of a generated cluster's directory.
+//!
+//! ```text
+//! cluster.json  genesis.json  genesis.snapshot
+//! keys/{issuer,fee-account,governance-N}.key
+//! nodes/NAME/{config.toml,keys/,data/,node.log,node.pid}
+//! ```
+//!
+//! Paths inside the directory are relative, so it can be copied to another host.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use bexley_node::{NodeConfig, NodeRole, read_genesis};
+use bexley_types::{GenesisHeader, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use crate::files::read_json;
+
+pub const MANIFEST_VERSION: u16 = 1;
+pub const MANIFEST_FILE: &str = "cluster.json";
+pub const GENESIS_FILE: &str = "genesis.json";
+pub const GENESIS_SNAPSHOT_FILE: &str = "genesis.snapshot";
+
+/// The content of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterManifest {
+    pub version: u16,
+    /// The owner key of each test account is `derive_test_seed(account_seed, account)`.
+    pub account_seed: u64,
+    /// The test accounts are `0..account_count`. The fee account follows them.
+    pub account_count: u32,
+    /// Market `m` trades asset `m + 1` against asset 0.
+    pub market_count: u16,
+    /// The matchers of epoch 0, then the standby matchers, then the validators.
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    pub name: String,
+    pub role: NodeRole,
+    /// The name that `cluster start --host` selects.
+    pub host: String,
+    pub node_key: NodeKey,
+    pub peer_address: String,
+    pub client_address: String,
+    /// Serves `/metrics` and `/health`.
+    pub metrics_address: String,
+    /// A validator archives the settlement chain, and a matcher the order log.
+    pub is_archive: bool,
+}
+
+/// A generated cluster's directory.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// An absolute path.
+    pub directory: PathBuf,
+    pub manifest: ClusterManifest,
+    pub genesis: Arc<GenesisHeader>,
+}
+
+impl Cluster {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let describe_error = || {
+            format!("{} is not a cluster directory; see `bexley cluster init`", directory.display())
+        };
+        let directory = directory.canonicalize().with_context(describe_error)?;
+        let manifest: ClusterManifest =
+            read_json(&directory.join(MANIFEST_FILE)).with_context(describe_error)?;
+        ensure!(
+            manifest.version == MANIFEST_VERSION,
+            "{MANIFEST_FILE} has version {}, but this build reads {MANIFEST_VERSION}",
+            manifest.version
+        );
+        let genesis = Arc::new(read_genesis(directory.join(GENESIS_FILE))?);
+        Ok(Self { directory, manifest, genesis })
+    }
+
+    pub fn list_nodes(&self, role: NodeRole) -> impl Iterator<Item = &NodeEntry> {
+        self.manifest.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn find_node(&self, name: &str) -> Result<&NodeEntry> {
+        let node = self.manifest.nodes.iter().find(|node| node.name == name);
+        node.with_context(|| format!("{} has no node named {name:?}", self.directory.display()))
+    }
+
+    pub fn get_genesis_snapshot_path(&self) -> PathBuf {
+        self.directory.join(GENESIS_SNAPSHOT_FILE)
+    }
+
+    pub fn get_node_directory(&self, node: &NodeEntry) -> PathBuf {
+        get_node_directory(&self.directory, &node.name)
+    }
+
+    pub fn get_config_path(&self, node: &NodeEntry) -> PathBuf {
+        self.get_node_directory(node).join("config.toml")
+    }
+
+    /// Returns the configuration with absolute paths, `data_directory` among them.
+    pub fn load_node_config(&self, node: &NodeEntry) -> Result<NodeConfig> {
+        Ok(NodeConfig::load(self.get_config_path(node))?)
+    }
+}
+
+pub fn get_node_directory(cluster_directory: &Path, node_name: &str) -> PathBuf {
+    cluster_directory.join("nodes").join(node_name)
+}
+
+/// One key issues every generated asset.
+pub fn get_issuer_key_path(cluster_directory: &Path) -> PathBuf {
+    cluster_directory.join("keys/issuer.key")
+}
+
+pub fn get_fee_account_key_path(cluster_directory: &Path) -> PathBuf {
+    cluster_directory.join("keys/fee-account.key")
+}
+
+/// `index` counts the keys of `GenesisHeader::governance`.
+pub fn get_governance_key_path(cluster_directory: &Path, index: usize) -> PathBuf {
+    cluster_directory.join(format!("keys/governance-{index}.key"))
+}

@@ -1,0 +1,48 @@
+//! The top-level commands.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+
+use crate::output::Output;
+
+/// An order-book exchange settled by certified execution receipts
+#[derive(Parser)]
+#[command(name = "bexley", version)]
+pub struct Arguments {
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+impl Arguments {
+    pub fn run_command(self) -> Result<()> {
+        let _output = Output::new(self.json);
+        match self.command {}
+    }
+}
+
+/// Parses the process's arguments, runs the command and prints its error.
+pub fn run_main() -> ExitCode {
+    match Arguments::parse().run_command() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs `future` on a new multi-threaded runtime.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

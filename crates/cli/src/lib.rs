@@ -1,0 +1,12 @@
+//! The `bexley` command, as a library.
+//!
+//! A command prints its result on stdout, as one JSON object with `--json`. Progress and logs go
+//! to stderr. A failure exits with a non-zero code and a message that names the cause.
+
+pub mod cluster;
+mod command;
+pub mod files;
+pub mod output;
+pub mod progress;
+
+pub use command::{Arguments, block_on, run_main};
