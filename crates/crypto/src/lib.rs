@@ -1,5 +1,20 @@
 //! Signatures and committee certificates.
+//!
+//! Every result is a function of the arguments: this crate reads no clock and no randomness.
 
+mod aggregation;
+mod bls;
+mod committee;
+mod ed25519;
+#[cfg(feature = "test-crypto")]
+mod fake;
+mod native;
 mod provider;
+mod registration;
 
+pub use committee::*;
+#[cfg(feature = "test-crypto")]
+pub use fake::FakeCrypto;
+pub use native::*;
 pub use provider::*;
+pub use registration::*;

@@ -75,7 +75,7 @@ pub trait CryptoProvider: Send + Sync {
     /// decode.
     fn load_bls_keys(&self, public_keys: &[BlsPublicKey]) -> Option<Arc<dyn BlsKeySet>>;
 
-    /// Adds unverified points. Returns `None` if one is not on the curve.
+    /// Adds unverified points. Returns `None` if there is none, or one is not on the curve.
     fn sum_bls_shares(&self, shares: &[BlsShare]) -> Option<BlsShare>;
 
     /// Returns `None` if `share` is not on the curve.
