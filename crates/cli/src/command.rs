@@ -19,12 +19,18 @@ pub struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Create traces of trader actions
+    #[command(subcommand)]
+    Workload(crate::workload::WorkloadCommand),
+}
 
 impl Arguments {
     pub fn run_command(self) -> Result<()> {
-        let _output = Output::new(self.json);
-        match self.command {}
+        let output = Output::new(self.json);
+        match self.command {
+            Command::Workload(command) => crate::workload::run_workload(command, output),
+        }
     }
 }
 

@@ -8,5 +8,7 @@ mod command;
 pub mod files;
 pub mod output;
 pub mod progress;
+pub mod trace;
+pub mod workload;
 
 pub use command::{Arguments, block_on, run_main};

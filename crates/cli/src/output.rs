@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -26,6 +27,12 @@ impl Output {
 
     pub fn print_report(self, report: &(impl Serialize + Display)) -> Result<()> {
         self.print_result(report, report)
+    }
+
+    /// Reports a CSV file that the command wrote.
+    pub fn print_row_count(self, row_count: u64, path: &Path) -> Result<()> {
+        let value = serde_json::json!({ "row_count": row_count, "output": path.to_string_lossy() });
+        self.print_result(&value, format_args!("Wrote {row_count} rows to {}", path.display()))
     }
 }
 
