@@ -1,1 +1,34 @@
-//! The settlement state machine.
+//! The settlement state machine: accounts, locks, listings, matcher epochs and the replay record.
+//!
+//! Execution is deterministic. A bad signature, certificate, header chain or epoch invalidates a
+//! block as a whole, so no outcome depends on a signature check, and a follower that skips those
+//! checks for a finalized block computes the same result. `docs/ledger.md` has the rules.
+
+mod account_record;
+mod account_store;
+mod account_table;
+mod epochs;
+mod error;
+mod execution;
+#[cfg(feature = "test-fixtures")]
+pub mod fixtures;
+mod genesis;
+mod ledger;
+mod listings;
+mod owner_index;
+mod replay_record;
+mod snapshot;
+mod verifier;
+mod write_set;
+
+pub use account_record::LockStatus;
+pub use error::{BatchError, BlockError, SnapshotError};
+pub use execution::{BlockInput, BlockResult};
+pub use genesis::GenesisLedgerBuilder;
+pub use ledger::{KeyRole, Ledger};
+pub use listings::{MAX_ASSET_COUNT, MAX_MARKET_COUNT};
+pub use replay_record::{ReplayPosition, ReplayRecord};
+pub use snapshot::{
+    ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,
+};
+pub use verifier::SignatureVerifier;

@@ -1,0 +1,134 @@
+//! One account's stored state, and the lazy refund that its view shows.
+//!
+//! A lock has expired once `clock > deadline`. Nothing is written at that moment: readers treat
+//! locked funds as available and `generation` as one higher. The account's next transaction moves
+//! the funds, and the renewal of its deadline stores the higher generation.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bexley_types::{
+    AccountId, Amount, Ed25519PublicKey, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT, TradingKey,
+    client_protocol::{AccountView, BalanceView},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    account_store::{BalanceKind, Write},
+    account_table::{AssetAmount, find_amount, store_amount},
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LockStatus {
+    pub deadline: LedgerTime,
+    /// Counts the lock's expiries. An order of an older generation must not match.
+    pub generation: u32,
+}
+
+impl LockStatus {
+    pub fn is_expired(self, clock: LedgerTime) -> bool {
+        clock > self.deadline
+    }
+
+    /// Converts a stored status to the one that holds at `clock`.
+    pub(crate) fn apply_expiry(self, clock: LedgerTime) -> Self {
+        Self { generation: self.generation.wrapping_add(self.is_expired(clock).into()), ..self }
+    }
+}
+
+/// One pointer wide, because most accounts have none. `None` is the only form of an empty list.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TradingKeys(Option<Arc<Vec<TradingKey>>>);
+
+impl TradingKeys {
+    pub fn new(keys: Vec<TradingKey>) -> Self {
+        Self((!keys.is_empty()).then(|| Arc::new(keys)))
+    }
+
+    pub fn as_slice(&self) -> &[TradingKey] {
+        self.0.as_deref().map_or(&[], Vec::as_slice)
+    }
+}
+
+/// The fields that authorize an account's transactions and requests.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Credentials {
+    pub owner_key: Ed25519PublicKey,
+    pub next_nonce: u64,
+    pub trading_keys: TradingKeys,
+}
+
+impl Credentials {
+    pub fn new(owner_key: Ed25519PublicKey) -> Self {
+        Self { owner_key, next_nonce: 0, trading_keys: TradingKeys::default() }
+    }
+}
+
+impl Default for Credentials {
+    fn default() -> Self {
+        Self::new(Ed25519PublicKey::ZERO)
+    }
+}
+
+/// An account as a snapshot chunk encodes it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccountRecord {
+    pub credentials: Credentials,
+    pub lock: LockStatus,
+    pub available: Vec<AssetAmount>,
+    pub locked: Vec<AssetAmount>,
+}
+
+impl AccountRecord {
+    pub fn is_well_formed(&self, asset_count: usize) -> bool {
+        let is_canonical = |amounts: &[AssetAmount]| {
+            amounts.is_sorted_by(|left, right| left.asset.0 < right.asset.0)
+                && (amounts.iter())
+                    .all(|entry| entry.amount.0 != 0 && usize::from(entry.asset.0) < asset_count)
+        };
+        is_canonical(&self.available)
+            && is_canonical(&self.locked)
+            && self.credentials.trading_keys.as_slice().len() <= MAX_TRADING_KEYS_PER_ACCOUNT
+    }
+
+    /// Applies a write that names this account.
+    pub fn apply_write(&mut self, write: &Write) {
+        match *write {
+            Write::Balance { kind, asset, amount, .. } => {
+                let amounts = match kind {
+                    BalanceKind::Available => &mut self.available,
+                    BalanceKind::Locked => &mut self.locked,
+                };
+                store_amount(amounts, find_amount(amounts, asset), asset, amount);
+            }
+            Write::Lock { deadline, generation, .. } => {
+                self.lock = LockStatus { deadline, generation }
+            }
+            Write::Credentials { ref credentials, .. } => {
+                self.credentials = (**credentials).clone()
+            }
+            Write::OpenAccount { .. } | Write::RemoveLastAccount => {}
+        }
+    }
+
+    pub fn into_view(self, account: AccountId, clock: LedgerTime) -> AccountView {
+        let mut balances = BTreeMap::new();
+        let available = self.available.iter().map(|entry| (*entry, false));
+        let locked = self.locked.iter().map(|entry| (*entry, !self.lock.is_expired(clock)));
+        for (AssetAmount { asset, amount }, is_locked) in available.chain(locked) {
+            let empty = BalanceView { asset, available: Amount::ZERO, locked: Amount::ZERO };
+            let balance = balances.entry(asset).or_insert(empty);
+            let total = if is_locked { &mut balance.locked } else { &mut balance.available };
+            // The supply cap bounds the sum, except in the chunk of a forged proof.
+            total.0 = total.0.saturating_add(amount.0);
+        }
+        AccountView {
+            account,
+            owner_key: self.credentials.owner_key,
+            next_nonce: self.credentials.next_nonce,
+            lock_deadline: self.lock.deadline,
+            lock_generation: self.lock.apply_expiry(clock).generation,
+            trading_keys: self.credentials.trading_keys.as_slice().to_vec(),
+            balances: balances.into_values().collect(),
+        }
+    }
+}

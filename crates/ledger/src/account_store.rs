@@ -1,0 +1,221 @@
+//! All accounts, in two tables.
+//!
+//! Fills write to the lock table alone, apart from the fee account, so a snapshot under load
+//! duplicates at most that table. `asset_totals` follows every amount that is stored, whatever the
+//! rule that stored it, which makes it an independent check of each asset's supply.
+
+use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, LedgerTime};
+use borsh::BorshSerialize;
+
+use crate::{
+    LockStatus, MAX_ASSET_COUNT,
+    account_record::{AccountRecord, Credentials},
+    account_table::{AccountTable, AssetAmount},
+    owner_index::OwnerIndex,
+};
+
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) enum BalanceKind {
+    Available,
+    Locked,
+}
+
+/// A change to the accounts. `state_digest` hashes its encoding; the undo log holds its inverse.
+#[derive(Clone, BorshSerialize)]
+pub(crate) enum Write {
+    Balance {
+        kind: BalanceKind,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    },
+    Lock {
+        account: AccountId,
+        deadline: LedgerTime,
+        generation: u32,
+    },
+    Credentials {
+        account: AccountId,
+        credentials: Box<Credentials>,
+    },
+    OpenAccount {
+        owner_key: Box<Ed25519PublicKey>,
+    },
+    /// Occurs only in the undo log.
+    RemoveLastAccount,
+}
+
+impl Write {
+    pub fn modifies_account(&self, expected: AccountId) -> bool {
+        matches!(self,
+            Self::Balance { account, .. }
+            | Self::Lock { account, .. }
+            | Self::Credentials { account, .. } if *account == expected)
+    }
+}
+
+/// A `LockStatus` in 12 bytes, from 16.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct PackedLock(LedgerTime, u32);
+
+impl From<PackedLock> for LockStatus {
+    fn from(PackedLock(deadline, generation): PackedLock) -> Self {
+        Self { deadline, generation }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct AccountStore {
+    /// Credentials with available amounts.
+    owners: AccountTable<Credentials>,
+    /// Lock status with locked amounts.
+    locks: AccountTable<PackedLock>,
+    owner_index: OwnerIndex,
+    asset_totals: Vec<u128>,
+}
+
+impl AccountStore {
+    pub fn new() -> Self {
+        Self {
+            owners: AccountTable::default(),
+            locks: AccountTable::default(),
+            owner_index: OwnerIndex::default(),
+            asset_totals: vec![0; MAX_ASSET_COUNT],
+        }
+    }
+
+    pub fn get_count(&self) -> u32 {
+        self.locks.len() as u32
+    }
+
+    pub fn get_asset_totals(&self) -> &[u128] {
+        &self.asset_totals
+    }
+
+    pub fn get_credentials(&self, account: AccountId) -> Option<&Credentials> {
+        self.owners.get_record(account.0 as usize)
+    }
+
+    /// Returns the stored status, without the effect of an expiry.
+    pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
+        self.locks.get_record(account.0 as usize).map(|lock| (*lock).into())
+    }
+
+    /// `account` must exist, here and in the other methods that return no `Option`.
+    pub fn get_balance(&self, kind: BalanceKind, account: AccountId, asset: AssetId) -> Amount {
+        match kind {
+            BalanceKind::Available => self.owners.get_amount(account.0 as usize, asset),
+            BalanceKind::Locked => self.locks.get_amount(account.0 as usize, asset),
+        }
+    }
+
+    pub fn get_locked_amounts(&self, account: AccountId) -> &[AssetAmount] {
+        self.locks.get_amounts(account.0 as usize)
+    }
+
+    pub fn get_record(&self, account: AccountId) -> Option<AccountRecord> {
+        Some(AccountRecord {
+            credentials: self.get_credentials(account)?.clone(),
+            lock: self.get_lock(account)?,
+            available: self.owners.get_amounts(account.0 as usize).to_vec(),
+            locked: self.get_locked_amounts(account).to_vec(),
+        })
+    }
+
+    pub fn find_account(&self, owner_key: &Ed25519PublicKey) -> Option<AccountId> {
+        self.owner_index.find_candidates(owner_key).find(|id| self.get_owner_key(*id) == owner_key)
+    }
+
+    fn get_owner_key(&self, account: AccountId) -> &Ed25519PublicKey {
+        &self.get_credentials(account).expect("the account exists").owner_key
+    }
+
+    /// Returns the old and the new amount, or `None`, changing nothing, if `update` does.
+    #[inline]
+    pub fn update_balance(
+        &mut self,
+        kind: BalanceKind,
+        account: AccountId,
+        asset: AssetId,
+        update: impl FnOnce(Amount) -> Option<Amount>,
+    ) -> Option<(Amount, Amount)> {
+        let (old_amount, new_amount) = match kind {
+            BalanceKind::Available => self.owners.update_amount(account.0 as usize, asset, update),
+            BalanceKind::Locked => self.locks.update_amount(account.0 as usize, asset, update),
+        }?;
+        let total = &mut self.asset_totals[usize::from(asset.0)];
+        *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
+        Some((old_amount, new_amount))
+    }
+
+    /// Returns the write that undoes `write`.
+    pub fn apply_write(&mut self, write: Write) -> Write {
+        match write {
+            Write::Balance { kind, account, asset, amount } => {
+                let change = self.update_balance(kind, account, asset, |_| Some(amount));
+                Write::Balance { kind, account, asset, amount: change.expect("update is Some").0 }
+            }
+            Write::Lock { account, deadline, generation } => {
+                let lock = self.locks.get_record_mut(account.0 as usize);
+                let old_lock = std::mem::replace(lock, PackedLock(deadline, generation));
+                Write::Lock { account, deadline: old_lock.0, generation: old_lock.1 }
+            }
+            Write::Credentials { account, mut credentials } => {
+                std::mem::swap(self.owners.get_record_mut(account.0 as usize), &mut credentials);
+                Write::Credentials { account, credentials }
+            }
+            Write::OpenAccount { owner_key } => {
+                self.owner_index.insert(&owner_key, AccountId(self.get_count()));
+                self.owners.push(Credentials::new(*owner_key), &[]);
+                self.locks.push(PackedLock::default(), &[]);
+                Write::RemoveLastAccount
+            }
+            Write::RemoveLastAccount => {
+                self.locks.pop();
+                let owner_key = Box::new(self.owners.pop().owner_key);
+                self.owner_index.remove(&owner_key, AccountId(self.get_count()));
+                Write::OpenAccount { owner_key }
+            }
+        }
+    }
+
+    /// Appends a well-formed account without indexing it; `build_owner_index` follows the last.
+    pub fn push_record(&mut self, record: AccountRecord) {
+        for entry in record.available.iter().chain(&record.locked) {
+            self.asset_totals[usize::from(entry.asset.0)] += u128::from(entry.amount.0);
+        }
+        self.owners.push(record.credentials, &record.available);
+        self.locks.push(PackedLock(record.lock.deadline, record.lock.generation), &record.locked);
+    }
+
+    /// Fails with the lowest account that has the owner key of an earlier one.
+    pub fn build_owner_index(&mut self) -> Result<(), AccountId> {
+        let owner_keys = (0..self.get_count()).map(|id| self.get_owner_key(AccountId(id)));
+        self.owner_index = OwnerIndex::build(owner_keys);
+        let is_duplicate = |id: &AccountId| self.find_account(self.get_owner_key(*id)) != Some(*id);
+        self.owner_index.iter_collisions().filter(is_duplicate).min().map_or(Ok(()), Err)
+    }
+
+    pub fn into_records(self) -> impl Iterator<Item = AccountRecord> {
+        let rows = self.owners.into_rows().zip(self.locks.into_rows());
+        rows.map(|((credentials, available), (lock, locked))| AccountRecord {
+            credentials,
+            lock: lock.into(),
+            available,
+            locked,
+        })
+    }
+
+    pub fn prefetch_credentials(&self, account: AccountId) {
+        self.owners.prefetch_record(account.0 as usize);
+    }
+
+    pub fn prefetch_lock(&self, account: AccountId) {
+        self.locks.prefetch_record(account.0 as usize);
+    }
+
+    pub fn prefetch_locked_amounts(&self, account: AccountId) {
+        self.locks.prefetch_amounts(account.0 as usize);
+    }
+}

@@ -1,0 +1,215 @@
+//! Block execution: the clock, then transactions, then batches, then epoch transitions.
+//!
+//! Validators and followers run the same code. A follower passes no verifier, which can only turn
+//! an invalid block into a valid one, never change a valid block's result.
+
+mod batches;
+mod receipts;
+mod transactions;
+
+use std::sync::Arc;
+
+use bexley_types::{
+    BatchRun, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
+    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
+    SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
+};
+use borsh::BorshSerialize;
+
+use crate::{
+    BlockError, Ledger, SignatureVerifier,
+    ledger::{Globals, UndoFrame},
+    listings::Listings,
+    write_set::WriteLog,
+};
+
+#[derive(Clone, Copy)]
+pub struct BlockInput<'a> {
+    pub timestamp: Timestamp,
+    pub transactions: &'a [Transaction],
+    pub batch_runs: &'a [BatchRun],
+    pub batches: &'a [ReceiptBatch],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockResult {
+    pub content: SettlementContent,
+    /// One per transaction.
+    pub outcomes: Vec<TransactionOutcome>,
+    /// The number of fills that settled.
+    pub fill_count: u64,
+}
+
+impl Ledger {
+    /// Verifies and executes a speculative block on the newest state. On `Err` nothing changed.
+    pub fn execute_block(
+        &mut self,
+        input: BlockInput<'_>,
+        verifier: &mut SignatureVerifier,
+    ) -> Result<BlockResult, BlockError> {
+        self.push_block(input, Some(verifier))
+    }
+
+    /// Drops the newest speculative block, which must exist.
+    pub fn revert_block(&mut self) {
+        let frame = self.undo_frames.pop_back().expect("there is a speculative block");
+        self.globals = frame.parent_globals;
+        for write in frame.undo_log.into_iter().rev() {
+            self.accounts.apply_write(write);
+        }
+    }
+
+    /// Makes the oldest speculative block, which must exist, final.
+    pub fn finalize_block(&mut self) {
+        self.undo_frames.pop_front().expect("there is a speculative block");
+    }
+
+    /// Executes a block whose finality the caller has verified, without signature checks. There
+    /// must be no speculative block. On `Err` nothing changed, but this node has diverged.
+    pub fn apply_finalized_block(&mut self, block: &SettlementBlock) -> Result<(), BlockError> {
+        assert!(self.undo_frames.is_empty(), "a speculative block precedes a finalized one");
+        let (header, executed) = (block.block.get_header(), block.block.get_transactions());
+        let height = self.globals.height.next();
+        if header.height != height {
+            return Err(BlockError::UnexpectedHeight { actual: header.height, expected: height });
+        }
+        let content = header.as_settlement().ok_or(BlockError::ResultMismatch { height })?;
+        let transactions: Vec<_> = executed.iter().map(|entry| entry.transaction.clone()).collect();
+        let input = BlockInput {
+            timestamp: header.timestamp,
+            transactions: &transactions,
+            batch_runs: &content.batch_runs,
+            batches: &block.payloads,
+        };
+        let result = self.push_block(input, None)?;
+        let expected_outcomes = executed.iter().map(|entry| &entry.outcome);
+        if result.content != *content || !result.outcomes.iter().eq(expected_outcomes) {
+            self.revert_block();
+            return Err(BlockError::ResultMismatch { height });
+        }
+        self.finalize_block();
+        Ok(())
+    }
+
+    #[must_use]
+    pub fn clone_finalized(&self) -> Self {
+        let mut ledger = self.clone();
+        while !ledger.undo_frames.is_empty() {
+            ledger.revert_block();
+        }
+        ledger
+    }
+
+    fn push_block(
+        &mut self,
+        input: BlockInput<'_>,
+        verifier: Option<&mut SignatureVerifier>,
+    ) -> Result<BlockResult, BlockError> {
+        check_limits(&input)?;
+        let parent_globals = self.globals.clone();
+        let mut log = WriteLog::default();
+        let result = self.run_block(input, verifier, &parent_globals, &mut log);
+        self.undo_frames.push_back(UndoFrame { parent_globals, undo_log: log.undo_log });
+        result.inspect_err(|_| self.revert_block())
+    }
+
+    fn run_block(
+        &mut self,
+        input: BlockInput<'_>,
+        mut verifier: Option<&mut SignatureVerifier>,
+        parent_globals: &Globals,
+        log: &mut WriteLog,
+    ) -> Result<BlockResult, BlockError> {
+        self.advance_clock(input.timestamp)?;
+        let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
+        self.admit_batches(input.batch_runs, input.batches, verifier)?;
+        let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
+        self.finish_block();
+        let encoded_writes = std::mem::take(&mut log.encoded_writes);
+        self.globals.state_digest =
+            compute_state_digest(encoded_writes, parent_globals, &self.globals);
+        let registry = &self.globals.epoch_registry;
+        let content = SettlementContent {
+            batch_runs: input.batch_runs.to_vec(),
+            receipt_failures,
+            ledger_clock: self.globals.clock,
+            state_digest: self.globals.state_digest,
+            matcher_epoch: registry.get_last_epoch().matcher_set.epoch,
+            book_generation: registry.book_generation,
+        };
+        Ok(BlockResult { content, outcomes, fill_count })
+    }
+
+    fn advance_clock(&mut self, timestamp: Timestamp) -> Result<(), BlockError> {
+        let parent_timestamp = self.globals.timestamp;
+        if timestamp < parent_timestamp {
+            return Err(BlockError::TimestampRegressed { timestamp, parent_timestamp });
+        }
+        let step_us =
+            timestamp.get_us_since(parent_timestamp).min(self.get_parameters().max_clock_step_us);
+        self.globals.height = self.globals.height.next();
+        self.globals.timestamp = timestamp;
+        self.globals.clock = self.globals.clock.add_us(step_us);
+        Ok(())
+    }
+
+    fn finish_block(&mut self) {
+        let globals = &mut self.globals;
+        let position = globals.replay_record.get_position();
+        if globals.epoch_registry.has_pending_transition(position) {
+            Arc::make_mut(&mut globals.epoch_registry).finish_block(
+                globals.height,
+                globals.clock,
+                position,
+            );
+        }
+        globals.account_count = self.accounts.get_count();
+        let asset = globals.listings.find_supply_mismatch(self.accounts.get_asset_totals());
+        assert_eq!(asset, None, "supply differs from the balances at height {}", globals.height);
+    }
+}
+
+fn check_limits(input: &BlockInput<'_>) -> Result<(), BlockError> {
+    let batch_bytes = input.batches.iter().map(Payload::count_bytes).sum();
+    let count_bytes = |transaction| borsh::object_length(transaction).expect("it has an encoding");
+    let transaction_bytes = input.transactions.iter().map(count_bytes).sum();
+    for (name, actual, limit) in [
+        ("batch_count", input.batches.len(), MAX_PAYLOADS_PER_BLOCK),
+        ("batch_bytes", batch_bytes, MAX_BLOCK_BATCH_BYTES),
+        ("transaction_count", input.transactions.len(), MAX_TRANSACTIONS_PER_BLOCK),
+        ("transaction_bytes", transaction_bytes, MAX_BLOCK_TRANSACTION_BYTES),
+    ] {
+        if actual > limit {
+            return Err(BlockError::LimitExceeded { name, actual, limit });
+        }
+    }
+    Ok(())
+}
+
+/// Hashes the account writes, the small globals, and each large one that changed.
+/// The patterns are exhaustive, so a new field cannot be left out.
+fn compute_state_digest(mut bytes: Vec<u8>, parent: &Globals, globals: &Globals) -> Digest {
+    let Globals {
+        height,
+        timestamp,
+        clock,
+        state_digest: parent_state_digest,
+        account_count,
+        next_governance_nonce,
+        replay_record,
+        listings: Listings { assets, markets },
+        epoch_registry,
+    } = globals;
+    let counters = (height, timestamp, clock, account_count, next_governance_nonce);
+    let changed_sections = (
+        (*replay_record != parent.replay_record).then_some(replay_record),
+        (*assets != parent.listings.assets).then_some(assets),
+        (*markets != parent.listings.markets).then_some(markets),
+        (*epoch_registry != parent.epoch_registry).then_some(epoch_registry),
+    );
+    // The trailing length separates the writes from what follows them.
+    (parent_state_digest, counters, changed_sections, bytes.len() as u64)
+        .serialize(&mut bytes)
+        .expect("writing to a Vec cannot fail");
+    hash_bytes(HashDomain::StateDigest, &bytes)
+}

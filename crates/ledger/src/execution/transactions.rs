@@ -1,0 +1,325 @@
+//! Ledger transactions.
+//!
+//! A transaction that fails `check_transaction` changes nothing. Any other consumes its sequence,
+//! and completes the refund of an expired sender, even if its operation then fails. Each
+//! operation makes its fallible checks before its first write.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use bexley_types::{
+    AccountId, Amount, Approval, AssetId, Deposit, Ed25519PublicKey, GovernanceKeys,
+    GovernanceOperation, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, TradingKey, Transaction, TransactionEffect,
+    TransactionError, TransactionOutcome,
+};
+
+use crate::{
+    BlockError, Ledger, LockStatus, SignatureVerifier,
+    account_record::{Credentials, TradingKeys},
+    account_store::{
+        BalanceKind::{Available, Locked},
+        Write,
+    },
+    error::require_argument,
+    ledger::{ChainContext, Globals},
+    listings::check_fee_rates,
+    write_set::{WriteLog, WriteSet},
+};
+
+impl Ledger {
+    /// Checks authorization and sequence, or that a seal can apply, against the newest state. It
+    /// checks no signature.
+    pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        match transaction {
+            Transaction::Deposit { deposit, issuer_key, .. } => {
+                let listed = self.globals.listings.get_asset(deposit.asset)?;
+                require_authorization(listed.asset.issuer_key == *issuer_key)?;
+                check_sequence(deposit.deposit_sequence, listed.next_deposit_sequence)
+            }
+            Transaction::Owner { command, owner_key, .. } => {
+                let credentials = (self.accounts.get_credentials(command.account))
+                    .ok_or(TransactionError::UnknownAccount { account: command.account })?;
+                require_authorization(credentials.owner_key == *owner_key)?;
+                check_sequence(command.nonce, credentials.next_nonce)
+            }
+            Transaction::Governance { proposal, approvals } => {
+                self.check_approvals(approvals)?;
+                check_sequence(proposal.nonce, self.globals.next_governance_nonce)
+            }
+            Transaction::Seal { seal, .. } => {
+                self.globals.epoch_registry.check_seal(seal, self.get_replay_position()).map(drop)
+            }
+        }
+    }
+
+    /// Requires at least `threshold` approvals, each from a different governance key.
+    pub(crate) fn check_approvals(&self, approvals: &[Approval]) -> Result<(), TransactionError> {
+        let GovernanceKeys { keys, threshold } = &self.chain.genesis.governance;
+        let is_new_governor = |(index, approval): (usize, &Approval)| {
+            keys.contains(&approval.public_key)
+                && approvals[..index].iter().all(|other| other.public_key != approval.public_key)
+        };
+        let has_threshold = approvals.len() >= usize::from(*threshold).max(1);
+        require_authorization(has_threshold && approvals.iter().enumerate().all(is_new_governor))
+    }
+
+    pub(super) fn run_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        mut verifier: Option<&mut SignatureVerifier>,
+        log: &mut WriteLog,
+    ) -> Result<Vec<TransactionOutcome>, BlockError> {
+        let to_block_error = |(index, error)| BlockError::InvalidTransaction { index, error };
+        if let Some(verifier) = verifier.as_deref_mut() {
+            verifier.verify_signatures(self, transactions).map_err(to_block_error)?;
+        }
+        let mut outcomes = Vec::with_capacity(transactions.len());
+        for (index, transaction) in transactions.iter().enumerate() {
+            let admission = self.check_transaction(transaction);
+            // An earlier transaction may activate the set that certifies a seal.
+            if let (Ok(()), Some(verifier)) = (&admission, verifier.as_deref_mut()) {
+                verifier
+                    .verify_seal(self, transaction)
+                    .map_err(|error| to_block_error((index, error)))?;
+            }
+            let writes = WriteSet::new(&mut self.accounts, log);
+            let mut executor = Executor { chain: &self.chain, globals: &mut self.globals, writes };
+            outcomes.push(admission.and_then(|()| executor.run_transaction(transaction)));
+        }
+        Ok(outcomes)
+    }
+}
+
+fn require_authorization(is_authorized: bool) -> Result<(), TransactionError> {
+    if is_authorized { Ok(()) } else { Err(TransactionError::Unauthorized) }
+}
+
+fn check_sequence(actual: u64, expected: u64) -> Result<(), TransactionError> {
+    match actual.cmp(&expected) {
+        Ordering::Less => Err(TransactionError::SequenceUsed { expected }),
+        Ordering::Equal => Ok(()),
+        Ordering::Greater => Err(TransactionError::SequenceAhead { expected }),
+    }
+}
+
+struct Executor<'a> {
+    chain: &'a ChainContext,
+    globals: &'a mut Globals,
+    writes: WriteSet<'a>,
+}
+
+impl Executor<'_> {
+    fn run_transaction(&mut self, transaction: &Transaction) -> TransactionOutcome {
+        match transaction {
+            Transaction::Deposit { deposit, .. } => self.run_deposit(deposit),
+            Transaction::Owner { command, .. } => {
+                self.update_credentials(command.account, |credentials| credentials.next_nonce += 1);
+                self.complete_refund(command.account)?;
+                self.run_owner_operation(command.account, &command.operation)?;
+                Ok(TransactionEffect::Applied)
+            }
+            Transaction::Governance { proposal, .. } => {
+                self.globals.next_governance_nonce += 1;
+                self.run_governance_operation(&proposal.operation)
+            }
+            Transaction::Seal { seal, .. } => {
+                let position = self.globals.replay_record.get_position();
+                Arc::make_mut(&mut self.globals.epoch_registry).apply_seal(seal, position)?;
+                Ok(TransactionEffect::Applied)
+            }
+        }
+    }
+
+    fn run_deposit(&mut self, deposit: &Deposit) -> TransactionOutcome {
+        let listed = self.globals.listings.get_asset_mut(deposit.asset)?;
+        listed.next_deposit_sequence += 1;
+        let supply =
+            listed.supply.checked_add(deposit.amount).ok_or(TransactionError::SupplyOverflow)?;
+        let account = match self.writes.get_accounts().find_account(&deposit.owner_key) {
+            Some(account) => account,
+            None => self.open_account(&deposit.owner_key)?,
+        };
+        self.complete_refund(account)?;
+        self.globals.listings.get_asset_mut(deposit.asset)?.supply = supply;
+        self.writes.credit_balance(Available, account, deposit.asset, deposit.amount);
+        Ok(TransactionEffect::Deposited { account })
+    }
+
+    fn open_account(
+        &mut self,
+        owner_key: &Ed25519PublicKey,
+    ) -> Result<AccountId, TransactionError> {
+        self.check_public_key("owner_key", owner_key)?;
+        let account = AccountId(self.writes.get_accounts().get_count());
+        require_argument(account.0 < u32::MAX, || format!("{account} accounts are already open"))?;
+        self.writes.apply_write(Write::OpenAccount { owner_key: Box::new(*owner_key) });
+        Ok(account)
+    }
+
+    /// Under ZIP-215, anyone can sign for a key of small order.
+    fn check_public_key(&self, name: &str, key: &Ed25519PublicKey) -> Result<(), TransactionError> {
+        require_argument(self.chain.crypto.is_valid_ed25519_key(key), || {
+            format!("{name} {key} is not on the curve or has small order")
+        })
+    }
+
+    fn run_owner_operation(
+        &mut self,
+        account: AccountId,
+        operation: &OwnerOperation,
+    ) -> Result<(), TransactionError> {
+        match *operation {
+            OwnerOperation::Withdraw { asset, amount, ref destination } => {
+                require_argument(destination.len() <= MAX_WITHDRAWAL_DESTINATION_BYTES, || {
+                    format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes")
+                })?;
+                self.debit_available(account, asset, amount)?;
+                self.globals.listings.get_asset_mut(asset)?.supply.0 -= amount.0;
+            }
+            OwnerOperation::Transfer { recipient, asset, amount } => {
+                self.get_lock(recipient)?;
+                self.debit_available(account, asset, amount)?;
+                self.complete_refund(recipient)?;
+                self.writes.credit_balance(Available, recipient, asset, amount);
+            }
+            OwnerOperation::Lock { asset, amount, lock_deadline } => {
+                self.debit_available(account, asset, amount)?;
+                self.set_lock_deadline(
+                    account,
+                    lock_deadline.max(self.get_lock(account)?.deadline),
+                )?;
+                self.writes.credit_balance(Locked, account, asset, amount);
+            }
+            OwnerOperation::SetLockDeadline { lock_deadline } => {
+                self.set_lock_deadline(account, lock_deadline)?;
+            }
+            OwnerOperation::AddTradingKey(key) => {
+                self.check_public_key("public_key", &key.public_key)?;
+                self.replace_trading_key(account, &key.public_key, Some(key))?;
+            }
+            OwnerOperation::RevokeTradingKey { public_key } => {
+                self.replace_trading_key(account, &public_key, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_lock(&self, account: AccountId) -> Result<LockStatus, TransactionError> {
+        self.writes
+            .get_accounts()
+            .get_lock(account)
+            .ok_or(TransactionError::UnknownAccount { account })
+    }
+
+    fn get_credentials(&self, account: AccountId) -> &Credentials {
+        self.writes.get_accounts().get_credentials(account).expect("the sender was checked")
+    }
+
+    fn update_credentials(&mut self, account: AccountId, update: impl FnOnce(&mut Credentials)) {
+        let mut credentials = Box::new(self.get_credentials(account).clone());
+        update(&mut credentials);
+        self.writes.apply_write(Write::Credentials { account, credentials });
+    }
+
+    /// Moves an expired account's locked funds, in all assets, to `available`.
+    fn complete_refund(&mut self, account: AccountId) -> Result<(), TransactionError> {
+        if self.get_lock(account)?.is_expired(self.globals.clock) {
+            while let Some(&entry) = self.writes.get_accounts().get_locked_amounts(account).last() {
+                let (asset, amount) = (entry.asset, entry.amount);
+                self.writes
+                    .debit_balance(Locked, account, asset, amount)
+                    .expect("it is the balance");
+                self.writes.credit_balance(Available, account, asset, amount);
+            }
+        }
+        Ok(())
+    }
+
+    /// The clamp keeps the deadline at or after that of every receipt certified so far.
+    fn set_lock_deadline(
+        &mut self,
+        account: AccountId,
+        deadline: LedgerTime,
+    ) -> Result<(), TransactionError> {
+        let clock = self.globals.clock;
+        let deadline = deadline.max(clock.add_us(self.chain.genesis.parameters.receipt_ttl_us));
+        let generation = self.get_lock(account)?.apply_expiry(clock).generation;
+        self.writes.apply_write(Write::Lock { account, deadline, generation });
+        Ok(())
+    }
+
+    fn debit_available(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), TransactionError> {
+        self.globals.listings.get_asset(asset)?;
+        self.writes.debit_balance(Available, account, asset, amount).ok_or_else(|| {
+            let available = self.writes.get_accounts().get_balance(Available, account, asset);
+            TransactionError::InsufficientFunds { required: amount, available }
+        })
+    }
+
+    fn replace_trading_key(
+        &mut self,
+        account: AccountId,
+        public_key: &Ed25519PublicKey,
+        replacement: Option<TradingKey>,
+    ) -> Result<(), TransactionError> {
+        let old_keys = self.get_credentials(account).trading_keys.as_slice();
+        let other_keys = old_keys.iter().copied().filter(|key| key.public_key != *public_key);
+        let keys: Vec<_> = other_keys.chain(replacement).collect();
+        require_argument(replacement.is_some() || keys.len() < old_keys.len(), || {
+            format!("public_key {public_key} is not a trading key of account {account}")
+        })?;
+        require_argument(keys.len() <= MAX_TRADING_KEYS_PER_ACCOUNT, || {
+            format!("account {account} already has {MAX_TRADING_KEYS_PER_ACCOUNT} trading keys")
+        })?;
+        self.update_credentials(account, |credentials| {
+            credentials.trading_keys = TradingKeys::new(keys)
+        });
+        Ok(())
+    }
+
+    fn run_governance_operation(&mut self, operation: &GovernanceOperation) -> TransactionOutcome {
+        let parameters = &self.chain.genesis.parameters;
+        match *operation {
+            GovernanceOperation::ListAsset(ref asset) => {
+                self.check_public_key("issuer_key", &asset.issuer_key)?;
+                let asset = self.globals.listings.add_asset(asset.clone())?;
+                return Ok(TransactionEffect::AssetListed { asset });
+            }
+            GovernanceOperation::ListMarket(market) => {
+                let market =
+                    self.globals.listings.add_market(market, parameters.max_fee_rate_ppm)?;
+                self.globals.replay_record.add_market();
+                return Ok(TransactionEffect::MarketListed { market });
+            }
+            GovernanceOperation::SetFeeRates { market, fee_rates } => {
+                check_fee_rates(fee_rates, parameters.max_fee_rate_ppm)?;
+                self.globals.listings.get_market_mut(market)?.fee_rates = fee_rates;
+            }
+            GovernanceOperation::SetMarketStatus { market, status } => {
+                self.globals.listings.get_market_mut(market)?.status = status;
+            }
+            GovernanceOperation::ScheduleMatchers(ref set) => {
+                Arc::make_mut(&mut self.globals.epoch_registry).schedule_set(set)?;
+            }
+            GovernanceOperation::CloseEpoch { epoch, expected_status, drain_period_us } => {
+                let limit = parameters.receipt_ttl_us;
+                require_argument(drain_period_us <= limit, || {
+                    format!("drain_period_us {drain_period_us} exceeds receipt_ttl_us {limit}")
+                })?;
+                let registry = Arc::make_mut(&mut self.globals.epoch_registry);
+                registry.close_epoch(
+                    epoch,
+                    expected_status,
+                    self.globals.clock,
+                    drain_period_us,
+                )?;
+            }
+        }
+        Ok(TransactionEffect::Applied)
+    }
+}

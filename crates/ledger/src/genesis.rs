@@ -1,0 +1,105 @@
+//! Builds the chunks of the ledger at height 0.
+//!
+//! The builder accepts any values. `LedgerRestorer` applies the rules, so a generator restores
+//! its chunks once before it publishes them. Neither checks that a genesis key is a valid point.
+
+use std::sync::Arc;
+
+use bexley_types::{
+    AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId,
+    client_protocol::{AssetView, BalanceView},
+};
+
+use crate::{
+    ACCOUNTS_PER_CHUNK, LockStatus,
+    account_record::{AccountRecord, Credentials},
+    account_table::AssetAmount,
+    listings::Listings,
+    snapshot::Chunk,
+};
+
+#[derive(Clone, Default)]
+pub struct GenesisLedgerBuilder {
+    assets: Vec<Asset>,
+    markets: Vec<Market>,
+    /// Indexed by asset. A sum that saturates fails the restorer's supply check.
+    supplies: Vec<u64>,
+    account_count: u32,
+    account_chunks: Vec<Vec<u8>>,
+    pending_records: Vec<AccountRecord>,
+}
+
+impl GenesisLedgerBuilder {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn add_asset(&mut self, asset: Asset) -> AssetId {
+        self.assets.push(asset);
+        AssetId((self.assets.len() - 1) as u16)
+    }
+
+    pub fn add_market(&mut self, market: Market) -> MarketId {
+        self.markets.push(market);
+        MarketId((self.markets.len() - 1) as u16)
+    }
+
+    /// `balances` may be in any order, with each asset at most once.
+    pub fn add_account(
+        &mut self,
+        owner_key: Ed25519PublicKey,
+        lock_deadline: LedgerTime,
+        balances: &[BalanceView],
+    ) -> AccountId {
+        let record = AccountRecord {
+            credentials: Credentials::new(owner_key),
+            lock: LockStatus { deadline: lock_deadline, generation: 0 },
+            available: self.mint_amounts(balances, |balance| balance.available),
+            locked: self.mint_amounts(balances, |balance| balance.locked),
+        };
+        self.pending_records.push(record);
+        self.account_count += 1;
+        if self.account_count.is_multiple_of(ACCOUNTS_PER_CHUNK) {
+            self.flush_records();
+        }
+        AccountId(self.account_count - 1)
+    }
+
+    fn mint_amounts(
+        &mut self,
+        balances: &[BalanceView],
+        get_amount: fn(&BalanceView) -> Amount,
+    ) -> Vec<AssetAmount> {
+        let mut amounts: Vec<_> = (balances.iter())
+            .map(|balance| AssetAmount { asset: balance.asset, amount: get_amount(balance) })
+            .filter(|entry| entry.amount.0 != 0)
+            .collect();
+        amounts.sort_unstable_by_key(|entry| entry.asset);
+        for entry in &amounts {
+            let index = usize::from(entry.asset.0);
+            self.supplies.resize(self.supplies.len().max(index + 1), 0);
+            self.supplies[index] = self.supplies[index].saturating_add(entry.amount.0);
+        }
+        amounts
+    }
+
+    fn flush_records(&mut self) {
+        let records = std::mem::take(&mut self.pending_records);
+        if !records.is_empty() {
+            let first_account = AccountId(self.account_count - records.len() as u32);
+            self.account_chunks.push(Chunk::Accounts { first_account, records }.encode());
+        }
+    }
+
+    /// Returns the genesis chunks, whose Merkle root is `GenesisHeader::state_root`.
+    pub fn build(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
+        self.flush_records();
+        let supplies = self.supplies.into_iter().chain(std::iter::repeat(0)).map(Amount);
+        let assets = (self.assets.into_iter().zip(supplies))
+            .map(|(asset, supply)| AssetView { asset, supply, next_deposit_sequence: 0 })
+            .collect();
+        let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
+        let globals = Chunk::Genesis { listings, account_count: self.account_count };
+        std::iter::once(globals.encode()).chain(self.account_chunks)
+    }
+}

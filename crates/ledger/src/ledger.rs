@@ -1,0 +1,232 @@
+//! The ledger's state and its queries.
+//!
+//! `globals` and `accounts` hold the newest state. The finalized state is that state with every
+//! undo frame applied, newest first.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_crypto::SharedCrypto;
+use bexley_types::{
+    AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
+    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet, Timestamp,
+    TradingKey,
+    client_protocol::{AccountSelector, AccountView, EpochView, LedgerView},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BatchError, LockStatus, ReplayPosition, ReplayRecord,
+    account_store::{AccountStore, BalanceKind, Write},
+    epochs::EpochRegistry,
+    listings::Listings,
+};
+
+/// Cloning is copy-on-write.
+#[derive(Clone)]
+pub struct Ledger {
+    pub(crate) chain: Arc<ChainContext>,
+    pub(crate) globals: Globals,
+    pub(crate) accounts: AccountStore,
+    /// One per speculative block, oldest first.
+    pub(crate) undo_frames: VecDeque<UndoFrame>,
+}
+
+/// What never changes.
+pub(crate) struct ChainContext {
+    pub genesis: Arc<GenesisHeader>,
+    pub chain_id: ChainId,
+    pub crypto: SharedCrypto,
+}
+
+/// All state outside the accounts. Each block copies it; the large parts are shared.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Globals {
+    pub height: BlockHeight,
+    pub timestamp: Timestamp,
+    pub clock: LedgerTime,
+    pub state_digest: Digest,
+    pub account_count: u32,
+    pub next_governance_nonce: u64,
+    pub replay_record: ReplayRecord,
+    pub listings: Listings,
+    /// Has no size limit, so a snapshot stores it in chunks of its own.
+    #[borsh(skip)]
+    pub epoch_registry: Arc<EpochRegistry>,
+}
+
+#[derive(Clone)]
+pub(crate) struct UndoFrame {
+    pub parent_globals: Globals,
+    pub undo_log: Vec<Write>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyRole {
+    Owner,
+    /// May trade, but not move or unlock funds.
+    Trading,
+}
+
+/// Queries of the finalized state, even while there are speculative blocks.
+impl Ledger {
+    fn get_finalized_globals(&self) -> &Globals {
+        self.undo_frames.front().map_or(&self.globals, |frame| &frame.parent_globals)
+    }
+
+    pub fn get_height(&self) -> BlockHeight {
+        self.get_finalized_globals().height
+    }
+
+    pub fn get_view(&self) -> LedgerView {
+        let globals = self.get_finalized_globals();
+        let registry = &globals.epoch_registry;
+        LedgerView {
+            height: globals.height,
+            timestamp: globals.timestamp,
+            ledger_clock: globals.clock,
+            state_digest: globals.state_digest,
+            account_count: globals.account_count,
+            assets: globals.listings.assets.to_vec(),
+            markets: globals.listings.markets.to_vec(),
+            epochs: registry.epochs.clone(),
+            scheduled_set: registry.scheduled_set.clone(),
+            next_epoch: registry.get_next_epoch(),
+            book_generation: registry.book_generation,
+            next_batch_sequence: globals.replay_record.get_position().next_batch_sequence,
+            next_governance_nonce: globals.next_governance_nonce,
+        }
+    }
+
+    /// Takes time linear in the writes of the speculative blocks.
+    pub fn get_account_view(&self, selector: AccountSelector) -> Option<AccountView> {
+        let globals = self.get_finalized_globals();
+        let account = match selector {
+            AccountSelector::Id(account) => Some(account),
+            AccountSelector::OwnerKey(owner_key) => self.accounts.find_account(&owner_key),
+        };
+        let account = account.filter(|account| account.0 < globals.account_count)?;
+        let mut record = self.accounts.get_record(account)?;
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).rev();
+        undo_writes
+            .filter(|write| write.modifies_account(account))
+            .for_each(|write| record.apply_write(write));
+        Some(record.into_view(account, globals.clock))
+    }
+
+    /// Indexed by epoch.
+    pub fn get_epochs(&self) -> &[EpochView] {
+        &self.get_finalized_globals().epoch_registry.epochs
+    }
+
+    pub fn get_scheduled_set(&self) -> Option<&MatcherSet> {
+        self.get_finalized_globals().epoch_registry.scheduled_set.as_ref()
+    }
+
+    pub fn get_finalized_replay_position(&self) -> ReplayPosition {
+        self.get_finalized_globals().replay_record.get_position()
+    }
+}
+
+/// Queries of the newest state, speculative blocks included.
+impl Ledger {
+    pub fn get_genesis(&self) -> &Arc<GenesisHeader> {
+        &self.chain.genesis
+    }
+
+    pub fn get_chain_id(&self) -> &ChainId {
+        &self.chain.chain_id
+    }
+
+    pub fn get_parameters(&self) -> &ChainParameters {
+        &self.chain.genesis.parameters
+    }
+
+    pub fn get_clock(&self) -> LedgerTime {
+        self.globals.clock
+    }
+
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.globals.timestamp
+    }
+
+    pub fn get_book_generation(&self) -> BookGeneration {
+        self.globals.epoch_registry.book_generation
+    }
+
+    pub fn get_markets(&self) -> &[Market] {
+        &self.globals.listings.markets
+    }
+
+    pub fn get_asset_count(&self) -> usize {
+        self.globals.listings.assets.len()
+    }
+
+    pub fn get_account_count(&self) -> u32 {
+        self.accounts.get_count()
+    }
+
+    pub fn get_replay_position(&self) -> ReplayPosition {
+        self.globals.replay_record.get_position()
+    }
+
+    /// Also serves `MarketId::UNLOCK`. Returns 0 for a market that is not listed.
+    pub fn get_next_receipt_sequence(&self, market: MarketId) -> u64 {
+        self.globals.replay_record.get_next_sequence(market).unwrap_or(0)
+    }
+
+    pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
+        Some(self.accounts.get_lock(account)?.apply_expiry(self.globals.clock))
+    }
+
+    /// Returns 0 if the lock has expired or the account does not exist.
+    pub fn get_locked(&self, account: AccountId, asset: AssetId) -> Amount {
+        match self.accounts.get_lock(account) {
+            Some(lock) if !lock.is_expired(self.globals.clock) => {
+                self.accounts.get_balance(BalanceKind::Locked, account, asset)
+            }
+            _ => Amount::ZERO,
+        }
+    }
+
+    /// A trading key is valid up to and including its `expires_at`.
+    pub fn authorize_key(
+        &self,
+        account: AccountId,
+        public_key: &Ed25519PublicKey,
+        log_time: Timestamp,
+    ) -> Option<KeyRole> {
+        let credentials = self.accounts.get_credentials(account)?;
+        if credentials.owner_key == *public_key {
+            return Some(KeyRole::Owner);
+        }
+        let is_valid = |key: &TradingKey| {
+            key.public_key == *public_key && key.expires_at.is_none_or(|time| log_time <= time)
+        };
+        credentials.trading_keys.as_slice().iter().any(is_valid).then_some(KeyRole::Trading)
+    }
+
+    /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.accounts.prefetch_credentials(account);
+        self.accounts.prefetch_lock(account);
+    }
+
+    /// Starts loading what `get_locked` reads. Call it some time after `prefetch_account`.
+    pub fn prefetch_locked_amounts(&self, account: AccountId) {
+        self.accounts.prefetch_locked_amounts(account);
+    }
+
+    /// Returns the set that must certify `header`, whose digest is `digest`. It checks no
+    /// signature, and accepts a `batch_sequence` that is ahead of the next.
+    pub fn check_batch_header(
+        &self,
+        header: &BatchHeader,
+        digest: &Digest,
+    ) -> Result<&MatcherSet, BatchError> {
+        if header.chain_id != self.chain.chain_id {
+            return Err(BatchError::WrongChain { chain_id: header.chain_id });
+        }
+        self.globals.replay_record.check_batch(header)?;
+        self.globals.epoch_registry.check_batch(header, digest)
+    }
+}

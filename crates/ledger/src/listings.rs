@@ -1,0 +1,115 @@
+//! Assets with their supplies, and markets. An ID is an index, and nothing is ever delisted.
+
+use std::sync::Arc;
+
+use bexley_types::{
+    Amount, Asset, AssetId, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId, TransactionError,
+    client_protocol::AssetView,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::require_argument;
+
+/// A chunk of 256 accounts, at 20 bytes per asset, then fits `MAX_SNAPSHOT_CHUNK_BYTES`.
+pub const MAX_ASSET_COUNT: usize = 768;
+/// Bounds the replay record at about 32 KiB.
+pub const MAX_MARKET_COUNT: usize = 4_096;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Listings {
+    pub assets: Arc<Vec<AssetView>>,
+    pub markets: Arc<Vec<Market>>,
+}
+
+impl Listings {
+    pub fn get_asset(&self, asset: AssetId) -> Result<&AssetView, TransactionError> {
+        self.assets.get(usize::from(asset.0)).ok_or(TransactionError::UnknownAsset { asset })
+    }
+
+    pub fn get_asset_mut(&mut self, asset: AssetId) -> Result<&mut AssetView, TransactionError> {
+        (Arc::make_mut(&mut self.assets).get_mut(usize::from(asset.0)))
+            .ok_or(TransactionError::UnknownAsset { asset })
+    }
+
+    pub fn get_market_mut(&mut self, market: MarketId) -> Result<&mut Market, TransactionError> {
+        (Arc::make_mut(&mut self.markets).get_mut(usize::from(market.0)))
+            .ok_or(TransactionError::UnknownMarket { market })
+    }
+
+    pub fn add_asset(&mut self, asset: Asset) -> Result<AssetId, TransactionError> {
+        let (asset_count, symbol) = (self.assets.len(), &asset.symbol);
+        require_argument(asset_count < MAX_ASSET_COUNT, || {
+            format!("{MAX_ASSET_COUNT} assets are already listed")
+        })?;
+        let is_well_formed = (1..=MAX_SYMBOL_BYTES).contains(&symbol.len())
+            && symbol.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+        require_argument(is_well_formed, || {
+            format!("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")
+        })?;
+        let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != *symbol);
+        require_argument(is_unique, || format!("symbol {symbol} is already listed"))?;
+        let listed = AssetView { asset, supply: Amount::ZERO, next_deposit_sequence: 0 };
+        Arc::make_mut(&mut self.assets).push(listed);
+        Ok(AssetId(asset_count as u16))
+    }
+
+    pub fn add_market(
+        &mut self,
+        market: Market,
+        max_fee_rate_ppm: u32,
+    ) -> Result<MarketId, TransactionError> {
+        let market_count = self.markets.len();
+        require_argument(market_count < MAX_MARKET_COUNT, || {
+            format!("{MAX_MARKET_COUNT} markets are already listed")
+        })?;
+        self.get_asset(market.base_asset)?;
+        self.get_asset(market.quote_asset)?;
+        require_argument(market.base_asset != market.quote_asset, || {
+            format!("base_asset and quote_asset are both {}", market.base_asset)
+        })?;
+        for (name, value) in [
+            ("base_atoms_per_lot", market.base_atoms_per_lot),
+            ("quote_atoms_per_tick_lot", market.quote_atoms_per_tick_lot),
+            ("max_price_ticks", market.max_price_ticks),
+            ("max_quantity_lots", market.max_quantity_lots),
+        ] {
+            require_argument(value > 0, || format!("{name} is 0"))?;
+        }
+        check_fee_rates(market.fee_rates, max_fee_rate_ppm)?;
+        Arc::make_mut(&mut self.markets).push(market);
+        Ok(MarketId(market_count as u16))
+    }
+
+    /// Applies the listing rules to decoded listings.
+    pub fn check_rules(&self, max_fee_rate_ppm: u32) -> Result<(), TransactionError> {
+        let mut listings = Self::default();
+        for listed in self.assets.iter() {
+            listings.add_asset(listed.asset.clone())?;
+        }
+        for market in self.markets.iter() {
+            listings.add_market(*market, max_fee_rate_ppm)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first asset whose supply differs from the sum of its balances.
+    pub fn find_supply_mismatch(&self, asset_totals: &[u128]) -> Option<AssetId> {
+        let is_mismatch =
+            |(listed, total): (&AssetView, &u128)| u128::from(listed.supply.0) != *total;
+        self.assets
+            .iter()
+            .zip(asset_totals)
+            .position(is_mismatch)
+            .map(|index| AssetId(index as u16))
+    }
+}
+
+pub(crate) fn check_fee_rates(
+    fee_rates: FeeRates,
+    max_fee_rate_ppm: u32,
+) -> Result<(), TransactionError> {
+    let rate_ppm = fee_rates.maker_ppm.max(fee_rates.taker_ppm);
+    require_argument(rate_ppm <= max_fee_rate_ppm, || {
+        format!("fee rate {rate_ppm} exceeds max_fee_rate_ppm {max_fee_rate_ppm}")
+    })
+}

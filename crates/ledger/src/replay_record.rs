@@ -1,0 +1,97 @@
+//! The record of consumed batches and receipts.
+//!
+//! Batches and each market's receipts are consumed strictly in sequence, so one counter stands for
+//! all earlier IDs. The record's size depends only on the number of markets.
+
+use bexley_types::{BatchHeader, Digest, MarketId, RejectionReason};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::BatchError;
+
+/// The end of the chain of batch headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplayPosition {
+    pub next_batch_sequence: u64,
+    /// Zero before the first batch.
+    pub last_header_digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplayRecord {
+    position: ReplayPosition,
+    /// The next sequence of `MarketId::UNLOCK`, followed by that of each listed market.
+    next_sequences: Vec<u64>,
+}
+
+impl ReplayRecord {
+    pub fn new(market_count: usize) -> Self {
+        let position = ReplayPosition { next_batch_sequence: 0, last_header_digest: Digest::ZERO };
+        Self { position, next_sequences: vec![0; market_count + 1] }
+    }
+
+    pub fn get_position(&self) -> ReplayPosition {
+        self.position
+    }
+
+    pub fn get_market_count(&self) -> Option<usize> {
+        self.next_sequences.len().checked_sub(1)
+    }
+
+    pub fn get_next_sequence(&self, market: MarketId) -> Option<u64> {
+        self.next_sequences.get(get_market_slot(market)).copied()
+    }
+
+    pub(crate) fn add_market(&mut self) {
+        self.next_sequences.push(0);
+    }
+
+    /// Accepts the next batch, and any later one, whose parent cannot be checked yet.
+    pub fn check_batch(&self, header: &BatchHeader) -> Result<(), BatchError> {
+        let ReplayPosition { next_batch_sequence: expected, last_header_digest } = self.position;
+        if header.batch_sequence < expected {
+            return Err(BatchError::SequenceUsed { actual: header.batch_sequence, expected });
+        }
+        if header.batch_sequence == expected && header.parent_digest != last_header_digest {
+            let (actual, expected) = (header.parent_digest, last_header_digest);
+            return Err(BatchError::WrongParent { actual, expected });
+        }
+        Ok(())
+    }
+
+    /// `digest` is that of `header`.
+    pub fn consume_batch(
+        &mut self,
+        header: &BatchHeader,
+        digest: Digest,
+    ) -> Result<(), BatchError> {
+        self.check_batch(header)?;
+        let expected = self.position.next_batch_sequence;
+        if header.batch_sequence != expected {
+            return Err(BatchError::SequenceAhead { actual: header.batch_sequence, expected });
+        }
+        self.position =
+            ReplayPosition { next_batch_sequence: expected + 1, last_header_digest: digest };
+        Ok(())
+    }
+
+    #[inline]
+    pub fn consume_receipt(
+        &mut self,
+        market: MarketId,
+        sequence: u64,
+    ) -> Result<(), RejectionReason> {
+        let next_sequence = (self.next_sequences.get_mut(get_market_slot(market)))
+            .ok_or(RejectionReason::UnknownMarket)?;
+        if sequence != *next_sequence {
+            return Err(RejectionReason::UnexpectedSequence);
+        }
+        *next_sequence += 1;
+        Ok(())
+    }
+}
+
+/// Maps `MarketId::UNLOCK` to 0.
+#[inline]
+fn get_market_slot(market: MarketId) -> usize {
+    usize::from(market.0.wrapping_add(1))
+}

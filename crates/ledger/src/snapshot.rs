@@ -1,0 +1,260 @@
+//! The ledger as a sequence of chunks: one of globals, one per `ACCOUNTS_PER_CHUNK` accounts,
+//! and then, except at genesis, the epoch registry in one or more.
+//!
+//! The encoding is canonical: it depends on the state, not on the layout in memory. Each chunk
+//! opens with a tag. A block header opens with an epoch, which never reaches a tag's value.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_crypto::SharedCrypto;
+use bexley_types::{
+    AccountId, BlockHeight, ChainId, GenesisHeader, LedgerTime, client_protocol::AccountView,
+    decode_value, encode_value,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Ledger, MAX_ASSET_COUNT, ReplayRecord, SnapshotError,
+    account_record::AccountRecord,
+    account_store::AccountStore,
+    epochs::EpochRegistry,
+    ledger::{ChainContext, Globals},
+    listings::Listings,
+};
+
+/// About 30 KiB at three assets per account, small enough for a balance proof.
+pub const ACCOUNTS_PER_CHUNK: u32 = 256;
+const EPOCH_BYTES_PER_CHUNK: usize = 1 << 20;
+const CHUNK_TAG: &[u8] = b"ledger/1";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Chunk {
+    /// The globals that the genesis header, which hashes this chunk, does not determine.
+    Genesis {
+        listings: Listings,
+        account_count: u32,
+    },
+    Globals {
+        chain_id: ChainId,
+        globals: Globals,
+    },
+    Accounts {
+        first_account: AccountId,
+        records: Vec<AccountRecord>,
+    },
+    Epochs {
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
+}
+
+impl Chunk {
+    pub fn encode(&self) -> Vec<u8> {
+        let length = borsh::object_length(self).expect("a chunk has an encoding");
+        let mut bytes = Vec::with_capacity(CHUNK_TAG.len() + length);
+        bytes.extend_from_slice(CHUNK_TAG);
+        self.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        bytes
+    }
+}
+
+impl Ledger {
+    /// Encodes the state lazily, and releases each page after use. There must be no speculative
+    /// block; see `clone_finalized`.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        assert!(self.undo_frames.is_empty(), "a snapshot holds only finalized state");
+        let first_accounts = (0..self.globals.account_count).step_by(ACCOUNTS_PER_CHUNK as usize);
+        let mut records = self.accounts.into_records();
+        let account_chunks = first_accounts.map(move |first_account| Chunk::Accounts {
+            first_account: AccountId(first_account),
+            records: records.by_ref().take(ACCOUNTS_PER_CHUNK as usize).collect(),
+        });
+        let registry = self.globals.epoch_registry.clone();
+        let epoch_chunks = std::iter::once(registry).flat_map(|registry| split_registry(&registry));
+        let globals = Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
+        std::iter::once(globals)
+            .chain(account_chunks)
+            .chain(epoch_chunks)
+            .map(|chunk| chunk.encode())
+    }
+}
+
+fn split_registry(registry: &EpochRegistry) -> Vec<Chunk> {
+    let bytes = encode_value(registry);
+    let chunk_count = bytes.len().div_ceil(EPOCH_BYTES_PER_CHUNK);
+    (bytes.chunks(EPOCH_BYTES_PER_CHUNK).zip(1..))
+        .map(|(part, count)| Chunk::Epochs { bytes: part.to_vec(), is_last: count == chunk_count })
+        .collect()
+}
+
+/// Returns the index, among the ledger's own chunks, of the one that holds `account`.
+pub fn get_account_chunk_index(account: AccountId) -> u32 {
+    1 + account.0 / ACCOUNTS_PER_CHUNK
+}
+
+/// Returns `None` unless `chunk` is an account chunk that holds `account`.
+pub fn decode_account_from_chunk(
+    chunk: &[u8],
+    account: AccountId,
+    ledger_clock: LedgerTime,
+) -> Option<AccountView> {
+    let Chunk::Accounts { first_account, records } =
+        decode_value(chunk.strip_prefix(CHUNK_TAG)?).ok()?
+    else {
+        return None;
+    };
+    let record = records.into_iter().nth(account.0.checked_sub(first_account.0)? as usize)?;
+    record.is_well_formed(MAX_ASSET_COUNT).then(|| record.into_view(account, ledger_clock))
+}
+
+/// Rebuilds a ledger from genesis chunks or snapshot chunks. It checks the state's invariants; the
+/// caller authenticates the chunks against a Merkle root.
+pub struct LedgerRestorer {
+    chain: Arc<ChainContext>,
+    globals: Option<Globals>,
+    accounts: AccountStore,
+    /// `Some` until the registry is complete.
+    epoch_bytes: Option<Vec<u8>>,
+    chunk_count: u32,
+}
+
+fn require_state(is_valid: bool, reason: impl FnOnce() -> String) -> Result<(), SnapshotError> {
+    if is_valid { Ok(()) } else { Err(SnapshotError::InvalidState { reason: reason() }) }
+}
+
+impl LedgerRestorer {
+    pub fn new(genesis: Arc<GenesisHeader>, crypto: SharedCrypto) -> Self {
+        let chain =
+            Arc::new(ChainContext { chain_id: genesis.compute_chain_id(), genesis, crypto });
+        Self {
+            chain,
+            globals: None,
+            accounts: AccountStore::new(),
+            epoch_bytes: None,
+            chunk_count: 0,
+        }
+    }
+
+    /// Returns whether every chunk of the ledger has been added.
+    pub fn is_complete(&self) -> bool {
+        self.has_all_accounts() && self.epoch_bytes.is_none()
+    }
+
+    fn has_all_accounts(&self) -> bool {
+        (self.globals.as_ref())
+            .is_some_and(|globals| globals.account_count == self.accounts.get_count())
+    }
+
+    pub fn add_chunk(&mut self, bytes: &[u8]) -> Result<(), SnapshotError> {
+        let unexpected_chunk = SnapshotError::UnexpectedChunk { index: self.chunk_count };
+        let chunk = decode_value(bytes.strip_prefix(CHUNK_TAG).ok_or(unexpected_chunk.clone())?)?;
+        let account_count = self.accounts.get_count();
+        match (chunk, &self.globals) {
+            (Chunk::Genesis { listings, account_count }, None) => {
+                self.set_globals(create_genesis_globals(
+                    &self.chain.genesis,
+                    listings,
+                    account_count,
+                ))?;
+            }
+            (Chunk::Globals { chain_id, globals }, None) => {
+                require_state(chain_id == self.chain.chain_id, || {
+                    format!("chain_id {chain_id} is of another chain")
+                })?;
+                self.set_globals(globals)?;
+                self.epoch_bytes = Some(Vec::new());
+            }
+            (Chunk::Accounts { first_account, records }, Some(globals))
+                if first_account.0 == account_count
+                    && !records.is_empty()
+                    && records.len()
+                        == ACCOUNTS_PER_CHUNK.min(globals.account_count - account_count)
+                            as usize =>
+            {
+                self.add_accounts(records, globals.listings.assets.len())?;
+            }
+            (Chunk::Epochs { bytes, is_last }, _) if self.has_all_accounts() => {
+                self.epoch_bytes.as_mut().ok_or(unexpected_chunk)?.extend(bytes);
+                if let Some((bytes, globals)) =
+                    self.epoch_bytes.take_if(|_| is_last).zip(self.globals.as_mut())
+                {
+                    globals.epoch_registry = decode_value(&bytes)?;
+                }
+            }
+            _ => return Err(unexpected_chunk),
+        }
+        self.chunk_count += 1;
+        Ok(())
+    }
+
+    fn set_globals(&mut self, globals: Globals) -> Result<(), SnapshotError> {
+        let parameters = &self.chain.genesis.parameters;
+        (globals.listings.check_rules(parameters.max_fee_rate_ppm))
+            .map_err(|error| SnapshotError::InvalidState { reason: error.to_string() })?;
+        require_state(parameters.fee_account.0 < globals.account_count, || {
+            format!("fee_account {} does not exist", parameters.fee_account)
+        })?;
+        let market_count = globals.listings.markets.len();
+        require_state(globals.replay_record.get_market_count() == Some(market_count), || {
+            format!("the replay record does not cover {market_count} markets")
+        })?;
+        self.globals = Some(globals);
+        Ok(())
+    }
+
+    fn add_accounts(
+        &mut self,
+        records: Vec<AccountRecord>,
+        asset_count: usize,
+    ) -> Result<(), SnapshotError> {
+        for record in records {
+            require_state(record.is_well_formed(asset_count), || {
+                let account = self.accounts.get_count();
+                format!("account {account} has an unlisted or repeated asset, or too many keys")
+            })?;
+            self.accounts.push_record(record);
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Ledger, SnapshotError> {
+        let is_complete = self.is_complete();
+        let globals = (self.globals.filter(|_| is_complete))
+            .ok_or(SnapshotError::Incomplete { chunk_count: self.chunk_count })?;
+        require_state(globals.epoch_registry.is_well_formed(), || {
+            "the matcher epochs do not count from 0".to_owned()
+        })?;
+        if let Some(asset) = globals.listings.find_supply_mismatch(self.accounts.get_asset_totals())
+        {
+            let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");
+            return Err(SnapshotError::InvalidState { reason });
+        }
+        self.accounts.build_owner_index().map_err(|account| SnapshotError::InvalidState {
+            reason: format!("account {account} has the owner_key of an earlier account"),
+        })?;
+        Ok(Ledger {
+            chain: self.chain,
+            globals,
+            accounts: self.accounts,
+            undo_frames: VecDeque::new(),
+        })
+    }
+}
+
+fn create_genesis_globals(
+    genesis: &GenesisHeader,
+    listings: Listings,
+    account_count: u32,
+) -> Globals {
+    Globals {
+        height: BlockHeight(0),
+        timestamp: genesis.timestamp,
+        clock: LedgerTime(0),
+        state_digest: genesis.state_root,
+        account_count,
+        next_governance_nonce: 0,
+        replay_record: ReplayRecord::new(listings.markets.len()),
+        listings,
+        epoch_registry: Arc::new(EpochRegistry::new(genesis.matchers.clone())),
+    }
+}
