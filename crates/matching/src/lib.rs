@@ -1,1 +1,10 @@
-//! Order books, reservations and receipt batches.
+//! The matching state machine: order books, reservations, the retry record and receipt batches.
+//!
+//! [`MatchingEngine`] is a pure function of the order log. Hash tables use a per-process key, but
+//! no result depends on their layout. `docs/trading-rules.md` states the rules for traders.
+
+pub mod book;
+mod collections;
+mod engine;
+
+pub use engine::{BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, RestoreError};

@@ -1,0 +1,114 @@
+//! Each account's resting orders, as one doubly linked list per market, newest first. Cancelling
+//! an account's orders in one market therefore visits no order of another market.
+
+use bexley_types::{AccountId, MarketId};
+
+use super::{NO_SLOT, OrderSlot};
+use crate::collections::{SegmentedVector, ShardedTable};
+
+#[derive(Clone, Copy, Default)]
+struct AccountSummary {
+    order_count: u32,
+    /// A Bloom filter of the markets with an order. It is cleared with the last order.
+    market_filter: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ListHead {
+    key: (AccountId, MarketId),
+    newest_slot: OrderSlot,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ListLink {
+    newer: OrderSlot,
+    older: OrderSlot,
+}
+
+#[derive(Clone, Default)]
+pub struct AccountIndex {
+    market_count: u16,
+    /// By account.
+    summaries: SegmentedVector<AccountSummary>,
+    /// A resize drops the heads of empty lists.
+    heads: ShardedTable<ListHead, 256>,
+    /// By order slot.
+    links: SegmentedVector<ListLink>,
+}
+
+fn get_filter_bit(market: MarketId) -> u32 {
+    1 << (market.0 % 32)
+}
+
+impl AccountIndex {
+    pub fn grow_to(&mut self, market_count: usize, account_count: usize) {
+        self.market_count = u16::try_from(market_count).expect("a MarketId has 16 bits");
+        self.summaries.grow_to(account_count);
+    }
+
+    pub fn count_orders(&self, account: AccountId) -> u32 {
+        self.summaries.get(account.0).map_or(0, |summary| summary.order_count)
+    }
+
+    pub fn prefetch_list(&self, account: AccountId, market: MarketId) {
+        std::hint::black_box(self.count_orders(account));
+        self.heads.prefetch_slot(self.heads.hash_key((account, market)));
+    }
+
+    pub fn iter_slots(
+        &self,
+        account: AccountId,
+        market: Option<MarketId>,
+    ) -> impl Iterator<Item = OrderSlot> {
+        let filter = self.summaries.get(account.0).map_or(0, |summary| summary.market_filter);
+        let markets = market.map_or(0..self.market_count, |id| id.0..id.0.saturating_add(1));
+        (markets.map(MarketId))
+            .filter(move |market| filter & get_filter_bit(*market) != 0)
+            .flat_map(move |market| self.iter_list((account, market)))
+    }
+
+    fn iter_list(&self, key: (AccountId, MarketId)) -> impl Iterator<Item = OrderSlot> {
+        let head = self.heads.find_value(self.heads.hash_key(key), |head| head.key == key);
+        let get_older = |slot: &OrderSlot| self.links.get(*slot).map(|link| link.older);
+        std::iter::successors(head.map(|head| head.newest_slot), get_older)
+            .take_while(|slot| *slot != NO_SLOT)
+    }
+
+    pub fn insert_slot(&mut self, slot: OrderSlot, account: AccountId, market: MarketId) {
+        let older = self.replace_head((account, market), slot);
+        if older != NO_SLOT {
+            self.links[older].newer = slot;
+        }
+        self.links.grow_to(slot as usize + 1);
+        self.links[slot] = ListLink { newer: NO_SLOT, older };
+        let summary = &mut self.summaries[account.0];
+        summary.order_count += 1;
+        summary.market_filter |= get_filter_bit(market);
+    }
+
+    pub fn remove_slot(&mut self, slot: OrderSlot, account: AccountId, market: MarketId) {
+        let ListLink { newer, older } = self.links[slot];
+        match newer {
+            NO_SLOT => _ = self.replace_head((account, market), older),
+            _ => self.links[newer].older = older,
+        }
+        if older != NO_SLOT {
+            self.links[older].newer = newer;
+        }
+        let summary = &mut self.summaries[account.0];
+        summary.order_count -= 1;
+        if summary.order_count == 0 {
+            summary.market_filter = 0;
+        }
+    }
+
+    fn replace_head(&mut self, key: (AccountId, MarketId), newest_slot: OrderSlot) -> OrderSlot {
+        let hash = self.heads.hash_key(key);
+        if let Some(head) = self.heads.find_value_mut(hash, |head| head.key == key) {
+            return std::mem::replace(&mut head.newest_slot, newest_slot);
+        }
+        let is_live = |head: &ListHead| head.newest_slot != NO_SLOT;
+        self.heads.insert_value(hash, ListHead { key, newest_slot }, is_live);
+        NO_SLOT
+    }
+}

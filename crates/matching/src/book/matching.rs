@@ -1,0 +1,169 @@
+//! The matching rules. A function that returns `Err` has changed nothing.
+
+use bexley_types::{
+    ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce, client_protocol::OrderStatus,
+};
+
+use super::{BookListener, Order, OrderBooks, OrderSlot, levels::Level};
+
+impl OrderBooks {
+    /// Matches `order`, whose quantity is above zero and whose key is not in use, and rests its
+    /// remainder if its `time_in_force` allows. The caller assigns `first_fill_sequence`.
+    pub fn place_order(
+        &mut self,
+        order: Order,
+        listener: &mut impl BookListener,
+    ) -> Result<OrderEffect, ActionError> {
+        self.check_time_in_force(&order, listener)?;
+        Ok(self.enter_order(order, listener))
+    }
+
+    /// Replaces the order in `slot` with `amended`, which [`Order::to_amended`] made from it.
+    pub fn amend_order(
+        &mut self,
+        slot: OrderSlot,
+        amended: Order,
+        listener: &mut impl BookListener,
+    ) -> Result<OrderEffect, ActionError> {
+        let current = self.get_order(slot);
+        if amended.terms.price_ticks == current.terms.price_ticks
+            && amended.remaining_lots < current.remaining_lots
+        {
+            self.reduce_order(slot, amended, listener);
+            return Ok(OrderEffect { resting_lots: amended.remaining_lots, ..Default::default() });
+        }
+        self.check_time_in_force(&amended, listener)?;
+        self.remove_order(slot, listener);
+        Ok(self.enter_order(amended, listener))
+    }
+
+    fn check_time_in_force(
+        &self,
+        taker: &Order,
+        listener: &impl BookListener,
+    ) -> Result<(), ActionError> {
+        match taker.terms.time_in_force {
+            TimeInForce::PostOnly if self.would_cross(taker, listener) => {
+                Err(ActionError::PostOnlyWouldCross)
+            }
+            TimeInForce::Fok if !self.can_fill(taker, listener) => Err(ActionError::FokNotFillable),
+            _ => Ok(()),
+        }
+    }
+
+    fn iter_crossed_levels(&self, taker: &Order) -> impl Iterator<Item = &Level> {
+        (self.levels.iter_levels(taker.terms.market, taker.terms.side.get_opposite()))
+            .take_while(|level| taker.accepts_price(level.price_ticks))
+    }
+
+    /// Yields the resting orders that `taker` crosses and that may still match, in match order.
+    fn iter_makers(
+        &self,
+        taker: &Order,
+        listener: &impl BookListener,
+    ) -> impl Iterator<Item = &Order> {
+        (self.iter_crossed_levels(taker))
+            .flat_map(|level| self.levels.iter_queue(level))
+            .map(|slot| self.get_order(slot))
+            .filter(|maker| listener.find_closing_status(maker).is_none())
+    }
+
+    fn would_cross(&self, taker: &Order, listener: &impl BookListener) -> bool {
+        self.levels.find_maker_slot(taker).is_some()
+            && self.iter_makers(taker, listener).next().is_some()
+    }
+
+    fn can_fill(&self, taker: &Order, listener: &impl BookListener) -> bool {
+        let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
+        let level_lots = self.iter_crossed_levels(taker).map(|level| level.total_lots);
+        let maker_lots = (self.iter_makers(taker, listener))
+            .take_while(|maker| skips_own_orders || maker.account != taker.account)
+            .filter(|maker| maker.account != taker.account)
+            .map(|maker| u128::from(maker.remaining_lots));
+        // The level totals are an upper bound, which rejects without visiting each order.
+        reaches_sum(level_lots, taker.remaining_lots)
+            && reaches_sum(maker_lots, taker.remaining_lots)
+    }
+
+    fn enter_order(&mut self, mut taker: Order, listener: &mut impl BookListener) -> OrderEffect {
+        let mut effect = OrderEffect::default();
+        let is_cancelled = self.match_order(&mut taker, &mut effect, listener);
+        let status = if taker.remaining_lots == 0 {
+            OrderStatus::Filled
+        } else if is_cancelled || !taker.can_rest() {
+            OrderStatus::Cancelled
+        } else {
+            effect.resting_lots = taker.remaining_lots;
+            self.insert_order(taker, listener);
+            OrderStatus::Resting
+        };
+        listener.record_status(&taker, status);
+        effect
+    }
+
+    /// Returns whether self-trade prevention cancelled `taker`.
+    fn match_order(
+        &mut self,
+        taker: &mut Order,
+        effect: &mut OrderEffect,
+        listener: &mut impl BookListener,
+    ) -> bool {
+        while taker.remaining_lots > 0
+            && let Some(slot) = self.levels.find_maker_slot(taker)
+        {
+            let maker = self.get_order(slot);
+            if let Some(status) = listener.find_closing_status(maker) {
+                self.close_order(slot, status, listener);
+            } else if maker.account != taker.account {
+                effect.filled_lots += self.fill_order(slot, taker, listener);
+                effect.fill_count += 1;
+            } else {
+                if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
+                    self.close_order(slot, OrderStatus::Cancelled, listener);
+                }
+                if taker.terms.self_trade_mode != SelfTradeMode::CancelMaker {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Returns the filled quantity.
+    fn fill_order(
+        &mut self,
+        maker_slot: OrderSlot,
+        taker: &mut Order,
+        listener: &mut impl BookListener,
+    ) -> u64 {
+        let mut maker = *self.get_order(maker_slot);
+        let quantity_lots = maker.remaining_lots.min(taker.remaining_lots);
+        maker.remaining_lots -= quantity_lots;
+        taker.remaining_lots -= quantity_lots;
+        let fill = Fill {
+            maker_account: maker.account,
+            maker_client_order_id: maker.terms.client_order_id,
+            taker_account: taker.account,
+            taker_client_order_id: taker.terms.client_order_id,
+            taker_side: taker.terms.side,
+            price_ticks: maker.terms.price_ticks,
+            quantity_lots,
+        };
+        listener.record_fill(taker.terms.market, fill);
+        if maker.remaining_lots == 0 {
+            self.remove_order(maker_slot, listener);
+            listener.record_status(&maker, OrderStatus::Filled);
+        } else {
+            self.reduce_order(maker_slot, maker, listener);
+        }
+        quantity_lots
+    }
+}
+
+fn reaches_sum(mut quantities: impl Iterator<Item = u128>, required_lots: u64) -> bool {
+    let mut sum = 0;
+    quantities.any(|quantity_lots| {
+        sum += quantity_lots;
+        sum >= u128::from(required_lots)
+    })
+}

@@ -1,0 +1,174 @@
+//! The order books of all markets, with price-time priority and no knowledge of funds.
+//!
+//! A book is never crossed. Only `orders` is part of a snapshot; every index is derived from it.
+//! No result depends on a slot number, so a restored node may assign slots differently.
+
+mod account_index;
+mod levels;
+mod matching;
+mod order;
+
+use std::collections::BTreeMap;
+
+use account_index::AccountIndex;
+use bexley_types::{
+    AccountId, ClientOrderId, MarketId, PagedVector, Side, Timestamp,
+    client_protocol::{OrderStatus, PriceLevelView},
+};
+use levels::PriceLevels;
+pub use order::{BookListener, Order};
+
+use crate::collections::ShardedTable;
+
+/// Identifies a resting order until it leaves the book.
+pub type OrderSlot = u32;
+
+/// Ends a linked list.
+const NO_SLOT: OrderSlot = OrderSlot::MAX;
+
+/// A 10 KiB page keeps a copy-on-write fault short, and 2 million orders at 16,000 pages.
+type OrderPages = PagedVector<Option<Order>, 128>;
+
+#[derive(Clone, Default)]
+pub struct OrderBooks {
+    orders: OrderPages,
+    vacant_slots: Vec<OrderSlot>,
+    /// By account and client order ID.
+    slots_by_id: ShardedTable<OrderSlot, 256>,
+    levels: PriceLevels,
+    accounts: AccountIndex,
+    /// Good-till-time orders by `(expires_at, priority)`.
+    expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
+    next_priority: u64,
+}
+
+impl OrderBooks {
+    /// Every order must name a market below `market_count` and an account below `account_count`.
+    pub fn grow_to(&mut self, market_count: usize, account_count: usize) {
+        self.levels.grow_to(market_count);
+        self.accounts.grow_to(market_count, account_count);
+    }
+
+    pub fn get_order(&self, slot: OrderSlot) -> &Order {
+        self.orders[slot as usize].as_ref().expect("the slot holds a resting order")
+    }
+
+    pub fn find_slot(&self, account: AccountId, id: ClientOrderId) -> Option<OrderSlot> {
+        let is_match = |slot: &OrderSlot| self.get_order(*slot).get_key() == (account, id);
+        self.slots_by_id.find_value(self.slots_by_id.hash_key((account, id)), is_match).copied()
+    }
+
+    pub fn count_account_orders(&self, account: AccountId) -> u32 {
+        self.accounts.count_orders(account)
+    }
+
+    /// Yields by ascending market, newest first. `None` selects every market.
+    pub fn iter_account_slots(
+        &self,
+        account: AccountId,
+        market: Option<MarketId>,
+    ) -> impl Iterator<Item = OrderSlot> {
+        self.accounts.iter_slots(account, market)
+    }
+
+    /// Yields the best price first.
+    pub fn iter_levels(
+        &self,
+        market: MarketId,
+        side: Side,
+    ) -> impl Iterator<Item = PriceLevelView> {
+        self.levels.iter_levels(market, side).map(|level| level.to_view())
+    }
+
+    /// Removes a resting order and reports it to `listener` with `status`.
+    pub fn close_order(
+        &mut self,
+        slot: OrderSlot,
+        status: OrderStatus,
+        listener: &mut impl BookListener,
+    ) {
+        let order = self.remove_order(slot, listener);
+        listener.record_status(&order, status);
+    }
+
+    /// Closes up to `max_count` orders in the order of `iter_account_slots`; returns their count.
+    pub fn close_account_orders(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+        max_count: usize,
+        status: OrderStatus,
+        listener: &mut impl BookListener,
+    ) -> usize {
+        let slots: Vec<_> = self.iter_account_slots(account, market).take(max_count).collect();
+        slots.iter().for_each(|slot| self.close_order(*slot, status, listener));
+        slots.len()
+    }
+
+    /// Returns the best bid, or the best ask if there is no bid.
+    pub(crate) fn find_market_slot(&self, market: MarketId) -> Option<OrderSlot> {
+        let find_best = |side| self.levels.find_best_slot(market, side);
+        find_best(Side::Buy).or_else(|| find_best(Side::Sell))
+    }
+
+    pub(crate) fn get_first_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
+        self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
+    }
+
+    pub(crate) fn prefetch_order(&self, account: AccountId, id: ClientOrderId, market: MarketId) {
+        self.slots_by_id.prefetch_slot(self.slots_by_id.hash_key((account, id)));
+        self.accounts.prefetch_list(account, market);
+    }
+
+    /// Returns a job that lists the orders that rest now, by ascending priority.
+    pub(crate) fn capture_orders(&self) -> impl FnOnce() -> Vec<Order> + use<> {
+        let pages = self.orders.clone();
+        move || {
+            let mut orders = Vec::with_capacity(pages.len());
+            pages.into_pages().for_each(|(page, _)| orders.extend(page.iter().flatten()));
+            orders.sort_unstable_by_key(|order: &Order| order.priority);
+            orders
+        }
+    }
+
+    /// Appends `order` to its price level without matching it. Its key must not be in use.
+    pub(crate) fn insert_order(&mut self, mut order: Order, listener: &mut impl BookListener) {
+        order.priority = self.next_priority;
+        self.next_priority += 1;
+        let slot = self.vacant_slots.pop().unwrap_or_else(|| {
+            self.orders.push(None);
+            OrderSlot::try_from(self.orders.len() - 1).expect("fewer than 2^32 orders rest")
+        });
+        self.orders[slot as usize] = Some(order);
+        self.slots_by_id.insert_value(self.slots_by_id.hash_key(order.get_key()), slot, |_| true);
+        self.accounts.insert_slot(slot, order.account, order.terms.market);
+        if let Some(expires_at) = order.get_expiry() {
+            self.expiries.insert((expires_at, order.priority), slot);
+        }
+        let level = self.levels.append_slot(slot, &order);
+        listener.record_resting_change(&order, 0, level);
+    }
+
+    fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
+        let order = self.orders[slot as usize].take().expect("the slot holds a resting order");
+        self.vacant_slots.push(slot);
+        let hash = self.slots_by_id.hash_key(order.get_key());
+        self.slots_by_id.remove_value(hash, |indexed| *indexed == slot);
+        self.accounts.remove_slot(slot, order.account, order.terms.market);
+        if let Some(expires_at) = order.get_expiry() {
+            self.expiries.remove(&(expires_at, order.priority));
+        }
+        let level = self.levels.remove_slot(slot, &order);
+        let removed = Order { remaining_lots: 0, ..order };
+        listener.record_resting_change(&removed, order.remaining_lots, level);
+        order
+    }
+
+    /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority.
+    fn reduce_order(&mut self, slot: OrderSlot, order: Order, listener: &mut impl BookListener) {
+        let previous = self.orders[slot as usize].replace(order);
+        let previous_lots = previous.expect("the slot holds a resting order").remaining_lots;
+        let level = self.levels.subtract_lots(slot, previous_lots - order.remaining_lots);
+        listener.record_resting_change(&order, previous_lots, level);
+        listener.record_status(&order, OrderStatus::Resting);
+    }
+}

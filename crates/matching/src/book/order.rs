@@ -1,0 +1,94 @@
+//! An order's state, and the interface through which the books report changes to it.
+
+use bexley_types::{
+    AccountId, ClientOrderId, Fill, MarketId, NewOrder, Side, TimeInForce, Timestamp,
+    client_protocol::{OrderStatus, OrderView, PriceLevelView},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub account: AccountId,
+    /// `quantity_lots` is the filled plus the remaining quantity.
+    pub terms: NewOrder,
+    pub remaining_lots: u64,
+    /// The latest `expires_at` of the requests that placed or amended the order.
+    pub request_expires_at: Timestamp,
+    /// Lower values match first. A snapshot stores only the relative order.
+    #[borsh(skip)]
+    pub(super) priority: u64,
+}
+
+impl Order {
+    pub fn new(account: AccountId, terms: NewOrder, request_expires_at: Timestamp) -> Self {
+        Self {
+            account,
+            terms,
+            remaining_lots: terms.quantity_lots,
+            request_expires_at,
+            priority: 0,
+        }
+    }
+
+    /// Returns the order with a new price and a new remaining quantity.
+    #[must_use]
+    pub fn to_amended(mut self, price_ticks: u64, remaining_lots: u64) -> Self {
+        self.terms.quantity_lots = self.get_filled_lots().saturating_add(remaining_lots);
+        self.terms.price_ticks = price_ticks;
+        Self { remaining_lots, ..self }
+    }
+
+    pub fn get_key(&self) -> (AccountId, ClientOrderId) {
+        (self.account, self.terms.client_order_id)
+    }
+
+    pub fn get_expiry(&self) -> Option<Timestamp> {
+        match self.terms.time_in_force {
+            TimeInForce::GoodTillTime { expires_at } => Some(expires_at),
+            _ => None,
+        }
+    }
+
+    pub fn can_rest(&self) -> bool {
+        !matches!(self.terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
+    }
+
+    pub fn to_view(&self, status: OrderStatus) -> OrderView {
+        let resting_lots = if status == OrderStatus::Resting { self.remaining_lots } else { 0 };
+        OrderView { order: self.terms, status, filled_lots: self.get_filled_lots(), resting_lots }
+    }
+
+    fn get_filled_lots(&self) -> u64 {
+        self.terms.quantity_lots - self.remaining_lots
+    }
+
+    pub(super) fn accepts_price(&self, maker_price_ticks: u64) -> bool {
+        match self.terms.side {
+            Side::Buy => maker_price_ticks <= self.terms.price_ticks,
+            Side::Sell => maker_price_ticks >= self.terms.price_ticks,
+        }
+    }
+}
+
+/// Receives every change to the books, in order.
+pub trait BookListener {
+    /// Returns the closing status of a resting order that must no longer match.
+    fn find_closing_status(&self, _order: &Order) -> Option<OrderStatus> {
+        None
+    }
+
+    fn record_fill(&mut self, market: MarketId, fill: Fill);
+
+    /// The quantity that `order` has in the book changed from `previous_lots` to its
+    /// `remaining_lots`. `level` is its price level afterwards.
+    fn record_resting_change(
+        &mut self,
+        _order: &Order,
+        _previous_lots: u64,
+        _level: PriceLevelView,
+    ) {
+    }
+
+    /// `order` was entered, filled, amended or closed.
+    fn record_status(&mut self, _order: &Order, _status: OrderStatus) {}
+}

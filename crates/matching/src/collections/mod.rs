@@ -1,0 +1,9 @@
+//! Containers whose growth never copies more than a small fraction of their contents at once.
+
+mod retention_log;
+mod segmented_vector;
+mod sharded_table;
+
+pub use retention_log::{Record, RetentionLog};
+pub use segmented_vector::SegmentedVector;
+pub use sharded_table::ShardedTable;

@@ -1,0 +1,39 @@
+//! A vector that grows without moving its elements. It holds derived state, which no snapshot
+//! shares, so a write needs no atomic operation.
+
+use std::ops::{Index, IndexMut};
+
+const SEGMENT_LENGTH: usize = 1_024;
+
+#[derive(Clone, Default)]
+pub struct SegmentedVector<T> {
+    segments: Vec<Box<[T; SEGMENT_LENGTH]>>,
+}
+
+impl<T: Copy + Default> SegmentedVector<T> {
+    /// Makes every index below `length` valid. New elements have the default value.
+    pub fn grow_to(&mut self, length: usize) {
+        while self.segments.len() * SEGMENT_LENGTH < length {
+            self.segments.push(Box::new([T::default(); SEGMENT_LENGTH]));
+        }
+    }
+
+    pub fn get(&self, index: u32) -> Option<&T> {
+        let segment = self.segments.get(index as usize / SEGMENT_LENGTH)?;
+        Some(&segment[index as usize % SEGMENT_LENGTH])
+    }
+}
+
+impl<T> Index<u32> for SegmentedVector<T> {
+    type Output = T;
+
+    fn index(&self, index: u32) -> &T {
+        &self.segments[index as usize / SEGMENT_LENGTH][index as usize % SEGMENT_LENGTH]
+    }
+}
+
+impl<T> IndexMut<u32> for SegmentedVector<T> {
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        &mut self.segments[index as usize / SEGMENT_LENGTH][index as usize % SEGMENT_LENGTH]
+    }
+}

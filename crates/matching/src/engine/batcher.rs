@@ -1,0 +1,206 @@
+//! Cuts fills and unlocks into receipts and hash-chained batches.
+//!
+//! The engine closes the open batch before the ledger advances, so all of a batch's receipts
+//! share the current deadline and fee rates.
+
+use std::collections::VecDeque;
+
+use bexley_ledger::{Ledger, ReplayPosition};
+use bexley_types::{
+    BatchBody, BatchHeader, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES, MAX_FILLS_PER_RECEIPT,
+    MarketId, Payload, Receipt, ReceiptBatch, ReceiptBody, Timestamp,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
+/// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
+const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct MarketCursor {
+    next_receipt_sequence: u64,
+    next_fill_sequence: u64,
+    /// The market's last receipt in the open batch.
+    open_receipt_index: Option<u32>,
+}
+
+/// Everything that a snapshot stores about the batcher, except receipts.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct BatchCursor {
+    next_batch_sequence: u64,
+    last_header_digest: Digest,
+    last_closed_at: Timestamp,
+    next_unlock_sequence: u64,
+    /// An upper bound on the open batch's body.
+    open_byte_count: u32,
+    markets: Vec<MarketCursor>,
+}
+
+#[derive(Clone)]
+pub struct Batcher {
+    pub cursor: BatchCursor,
+    pub open_receipts: Vec<Receipt>,
+    /// Closed batches that the embedded ledger has not consumed, oldest first.
+    unresolved: VecDeque<ReceiptBatch>,
+    unresolved_receipt_count: u64,
+    /// The batches that the current block has closed.
+    pub newly_closed: Vec<ReceiptBatch>,
+}
+
+impl Batcher {
+    pub fn new(ledger: &Ledger) -> Self {
+        let position = ledger.get_finalized_replay_position();
+        let cursor = BatchCursor {
+            next_batch_sequence: position.next_batch_sequence,
+            last_header_digest: position.last_header_digest,
+            last_closed_at: Timestamp(0),
+            next_unlock_sequence: ledger.get_next_receipt_sequence(MarketId::UNLOCK),
+            open_byte_count: 0,
+            markets: Vec::new(),
+        };
+        Self {
+            cursor,
+            open_receipts: Vec::new(),
+            unresolved: VecDeque::new(),
+            unresolved_receipt_count: 0,
+            newly_closed: Vec::new(),
+        }
+    }
+
+    pub fn add_listed_markets(&mut self, ledger: &Ledger) {
+        for index in self.cursor.markets.len()..ledger.get_markets().len() {
+            self.cursor.markets.push(MarketCursor {
+                next_receipt_sequence: ledger.get_next_receipt_sequence(MarketId(index as u16)),
+                next_fill_sequence: 1,
+                open_receipt_index: None,
+            });
+        }
+    }
+
+    pub fn get_position(&self) -> ReplayPosition {
+        let BatchCursor { next_batch_sequence, last_header_digest, .. } = self.cursor;
+        ReplayPosition { next_batch_sequence, last_header_digest }
+    }
+
+    pub fn get_unresolved_batches(&self) -> &VecDeque<ReceiptBatch> {
+        &self.unresolved
+    }
+
+    /// Includes the open batch.
+    pub fn count_unresolved_receipts(&self) -> u64 {
+        self.unresolved_receipt_count + self.open_receipts.len() as u64
+    }
+
+    pub fn get_next_fill_sequence(&self, market: MarketId) -> u64 {
+        self.cursor.markets[usize::from(market.0)].next_fill_sequence
+    }
+
+    /// Returns `None` if the open batch is empty.
+    pub fn get_close_time(&self, batch_interval_us: u64) -> Option<Timestamp> {
+        (!self.open_receipts.is_empty())
+            .then(|| self.cursor.last_closed_at.add_us(batch_interval_us))
+    }
+
+    /// Returns the fill's sequence. `template` heads a batch that becomes full.
+    pub fn append_fill(
+        &mut self,
+        template: &BatchHeader,
+        market: MarketId,
+        fee_rates: FeeRates,
+        fill: Fill,
+    ) -> u64 {
+        let fill_byte_count = count_fill_bytes(&fill);
+        self.close_batch_if_full(template, fill_byte_count);
+        self.cursor.open_byte_count += fill_byte_count as u32;
+        let cursor = &mut self.cursor.markets[usize::from(market.0)];
+        let fill_sequence = cursor.next_fill_sequence;
+        cursor.next_fill_sequence += 1;
+        let receipt =
+            cursor.open_receipt_index.and_then(|i| self.open_receipts.get_mut(i as usize));
+        if let Some(Receipt { body: ReceiptBody::Fills { fills, .. }, .. }) = receipt
+            && fills.len() < MAX_FILLS_PER_RECEIPT
+        {
+            fills.push(fill);
+            return fill_sequence;
+        }
+        let sequence = cursor.next_receipt_sequence;
+        cursor.next_receipt_sequence += 1;
+        cursor.open_receipt_index = Some(self.open_receipts.len() as u32);
+        let fills = vec![fill];
+        let body = ReceiptBody::Fills { first_fill_sequence: fill_sequence, fee_rates, fills };
+        self.open_receipt(Receipt { market, sequence, body });
+        fill_sequence
+    }
+
+    /// Returns the receipt's sequence.
+    pub fn append_unlock(&mut self, template: &BatchHeader, body: ReceiptBody) -> u64 {
+        self.close_batch_if_full(template, 0);
+        let sequence = self.cursor.next_unlock_sequence;
+        self.cursor.next_unlock_sequence += 1;
+        self.open_receipt(Receipt { market: MarketId::UNLOCK, sequence, body });
+        sequence
+    }
+
+    fn open_receipt(&mut self, receipt: Receipt) {
+        self.cursor.open_byte_count += MAX_RECEIPT_OVERHEAD_BYTES as u32;
+        self.open_receipts.push(receipt);
+    }
+
+    fn close_batch_if_full(&mut self, template: &BatchHeader, fill_byte_count: usize) {
+        let added_byte_count = MAX_RECEIPT_OVERHEAD_BYTES + fill_byte_count;
+        if self.cursor.open_byte_count as usize + added_byte_count > MAX_BATCH_BODY_BYTES {
+            self.close_batch(template);
+        }
+    }
+
+    /// Does nothing if the open batch is empty.
+    pub fn close_batch(&mut self, template: &BatchHeader) {
+        if self.open_receipts.is_empty() {
+            return;
+        }
+        let cursor = &mut self.cursor;
+        let mut body = BatchBody::default();
+        for receipt in self.open_receipts.drain(..) {
+            assert!(body.try_append(&receipt.encode()), "open_byte_count bounds the batch body");
+            if let Some(market) = cursor.markets.get_mut(usize::from(receipt.market.0)) {
+                market.open_receipt_index = None;
+            }
+        }
+        let (batch_sequence, parent_digest) =
+            (cursor.next_batch_sequence, cursor.last_header_digest);
+        let batch =
+            ReceiptBatch::new(BatchHeader { batch_sequence, parent_digest, ..*template }, body);
+        cursor.next_batch_sequence += 1;
+        cursor.last_header_digest = batch.get_digest();
+        cursor.last_closed_at = template.log_time;
+        cursor.open_byte_count = 0;
+        self.newly_closed.push(batch.clone());
+        self.push_unresolved_batch(batch);
+    }
+
+    pub fn push_unresolved_batch(&mut self, batch: ReceiptBatch) {
+        self.unresolved_receipt_count += u64::from(batch.get_header().receipt_count);
+        self.unresolved.push_back(batch);
+    }
+
+    /// Removes the oldest batch if its sequence is below the ledger's `next_batch_sequence`.
+    pub fn pop_resolved_batch(&mut self, next_batch_sequence: u64) -> Option<ReceiptBatch> {
+        let batch = (self.unresolved)
+            .pop_front_if(|batch| batch.get_header().batch_sequence < next_batch_sequence)?;
+        self.unresolved_receipt_count -= u64::from(batch.get_header().receipt_count);
+        Some(batch)
+    }
+}
+
+/// The length of the fill's Postcard encoding: `taker_side` and six varints.
+fn count_fill_bytes(fill: &Fill) -> usize {
+    let integers = [
+        u64::from(fill.maker_account.0),
+        fill.maker_client_order_id.0,
+        u64::from(fill.taker_account.0),
+        fill.taker_client_order_id.0,
+        fill.price_ticks,
+        fill.quantity_lots,
+    ];
+    1 + integers.iter().map(|integer| (integer | 1).ilog2() as usize / 7 + 1).sum::<usize>()
+}

@@ -1,0 +1,139 @@
+//! Turns changes to the books into reservations, receipts, order records and events.
+
+use bexley_ledger::Ledger;
+use bexley_types::{
+    AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, Side, Timestamp,
+    client_protocol::{OrderStatus, OrderView, PriceLevelView},
+};
+
+use super::{
+    batcher::Batcher,
+    funds::{Funds, compute_fill_debits, compute_payment, get_paid_asset},
+    timers::Timers,
+};
+use crate::{
+    book::{BookListener, Order},
+    collections::RetentionLog,
+};
+
+/// One change to the books, for market data feeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BookEvent {
+    /// `quantity_lots` is the level's new total; 0 removes the level.
+    LevelChanged {
+        market: MarketId,
+        side: Side,
+        price_ticks: u64,
+        quantity_lots: u64,
+    },
+    OrderChanged {
+        account: AccountId,
+        order: OrderView,
+    },
+    Filled {
+        fill_id: FillId,
+        fill: Fill,
+    },
+}
+
+#[derive(Clone)]
+pub struct Clearing {
+    pub ledger: Ledger,
+    pub funds: Funds,
+    pub timers: Timers,
+    pub batcher: Batcher,
+    /// The last `OrderView` of closed and rejected orders, by account and client order ID.
+    pub closed_orders: RetentionLog,
+    /// The header fields that the current log block and the ledger determine.
+    pub template: BatchHeader,
+    /// The `expires_at` of the executing request; 0 between requests.
+    pub request_expires_at: Timestamp,
+    /// `None` while recording is off.
+    pub events: Option<Vec<BookEvent>>,
+    pub block_fill_count: u64,
+}
+
+impl Clearing {
+    pub fn get_log_time(&self) -> Timestamp {
+        self.template.log_time
+    }
+
+    /// An account may trade only while a receipt's deadline is at most its `lock_deadline`.
+    pub fn is_lock_too_near(&self, lock_deadline: LedgerTime) -> bool {
+        lock_deadline < self.template.deadline
+    }
+
+    /// Returns the status with which all of the account's resting orders are due to close.
+    pub fn find_account_closing_status(&self, account: AccountId) -> Option<OrderStatus> {
+        let timers = self.timers.get_account(account);
+        if timers.lock.is_some_and(|(deadline, _)| self.is_lock_too_near(deadline)) {
+            return Some(OrderStatus::Expired);
+        }
+        (timers.cancel_all_trigger_at.is_some_and(|trigger_at| trigger_at < self.get_log_time()))
+            .then_some(OrderStatus::Cancelled)
+    }
+
+    pub fn get_market(&self, market: MarketId) -> &Market {
+        &self.ledger.get_markets()[usize::from(market.0)]
+    }
+
+    /// Returns the atoms that `resting_lots` of an admitted order reserve.
+    pub fn compute_reservation(&self, order: &Order, resting_lots: u64) -> u64 {
+        let market = self.get_market(order.terms.market);
+        let payment =
+            compute_payment(market, order.terms.side, order.terms.price_ticks, resting_lots);
+        payment.expect("admission checked the order's amounts").0
+    }
+
+    fn record_event(&mut self, event: BookEvent) {
+        if let Some(events) = &mut self.events {
+            events.push(event);
+        }
+    }
+}
+
+impl BookListener for Clearing {
+    fn find_closing_status(&self, order: &Order) -> Option<OrderStatus> {
+        if order.get_expiry().is_some_and(|expires_at| expires_at < self.get_log_time()) {
+            return Some(OrderStatus::Expired);
+        }
+        self.find_account_closing_status(order.account)
+    }
+
+    fn record_fill(&mut self, market: MarketId, fill: Fill) {
+        let listing = *self.get_market(market);
+        let debits = compute_fill_debits(&listing, &fill).expect("admission checked both orders");
+        debits.into_iter().for_each(|debit| self.funds.add_pending(debit));
+        let fill_sequence =
+            self.batcher.append_fill(&self.template, market, listing.fee_rates, fill);
+        self.block_fill_count += 1;
+        let fill_id =
+            FillId { book_generation: self.template.book_generation, market, fill_sequence };
+        self.record_event(BookEvent::Filled { fill_id, fill });
+    }
+
+    fn record_resting_change(&mut self, order: &Order, previous_lots: u64, level: PriceLevelView) {
+        let (market, side) = (order.terms.market, order.terms.side);
+        let released = self.compute_reservation(order, previous_lots);
+        let reserved = self.compute_reservation(order, order.remaining_lots);
+        let key = (order.account, get_paid_asset(self.get_market(market), side));
+        self.funds.update_claims(key, |claims| {
+            claims.reserved = (claims.reserved - released).saturating_add(reserved);
+        });
+        let PriceLevelView { price_ticks, quantity_lots } = level;
+        self.record_event(BookEvent::LevelChanged { market, side, price_ticks, quantity_lots });
+    }
+
+    fn record_status(&mut self, order: &Order, status: OrderStatus) {
+        let view = order.to_view(status);
+        if status != OrderStatus::Resting {
+            // The record outlives the results of the requests that placed and closed the order.
+            let expires_at = order.request_expires_at.max(self.request_expires_at);
+            let retention_us = self.ledger.get_parameters().result_retention_us;
+            let retain_until = expires_at.max(self.get_log_time()).add_us(retention_us);
+            let key = (order.account, order.terms.client_order_id.0);
+            self.closed_orders.insert_value(key, retain_until, &view);
+        }
+        self.record_event(BookEvent::OrderChanged { account: order.account, order: view });
+    }
+}

@@ -1,0 +1,104 @@
+//! Removes orders that are due to close: by their own expiry, their account's lock or scheduled
+//! cancel, or a market halt.
+//!
+//! Removal is spread over blocks. A due order never matches in the meantime, because the books
+//! consult `BookListener::find_closing_status` and a halted market admits no order.
+
+use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
+
+use super::MatchingEngine;
+
+/// About a millisecond of work. It is a consensus rule: every node must use the same value.
+pub const MAX_EXPIRIES_PER_BLOCK: usize = 2_048;
+
+enum DueWork {
+    Account(AccountId),
+    Order(crate::book::OrderSlot),
+    Market(MarketId),
+}
+
+impl MatchingEngine {
+    /// Returns the earliest log time at which an empty block would close the open batch or an
+    /// order. It may be in the past.
+    pub fn get_next_due_time(&self) -> Option<Timestamp> {
+        let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
+        let trigger = self.clearing.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
+        let backlog = self.find_due_work().map(|_| self.clearing.get_log_time());
+        [self.get_batch_close_time(), expiry, trigger, backlog].into_iter().flatten().min()
+    }
+
+    fn find_due_work(&self) -> Option<DueWork> {
+        let (timers, log_time) = (&self.clearing.timers, self.clearing.get_log_time());
+        if let Some((trigger_at, account)) = timers.get_first_trigger()
+            && trigger_at < log_time
+        {
+            return Some(DueWork::Account(account));
+        }
+        if let Some((expires_at, slot)) = self.books.get_first_expiry()
+            && expires_at < log_time
+        {
+            return Some(DueWork::Order(slot));
+        }
+        if let Some((deadline, account)) = timers.get_first_lock_deadline()
+            && self.clearing.is_lock_too_near(deadline)
+        {
+            return Some(DueWork::Account(account));
+        }
+        let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
+        self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
+    }
+
+    pub(super) fn close_due_orders(&mut self, budget: &mut usize) {
+        while *budget > 0
+            && let Some(work) = self.find_due_work()
+        {
+            *budget -= match work {
+                DueWork::Account(account) => self.close_due_account(account, *budget).max(1),
+                DueWork::Market(market) => self.close_market_orders(market, *budget),
+                DueWork::Order(slot) => {
+                    self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
+                    1
+                }
+            };
+        }
+    }
+
+    /// Closes up to `max_count` orders if one of the account's timers is due, and clears the due
+    /// timers once no order remains. Returns the number of closed orders.
+    pub(super) fn close_due_account(&mut self, account: AccountId, max_count: usize) -> usize {
+        let clearing = &mut self.clearing;
+        let Some(status) = clearing.find_account_closing_status(account) else { return 0 };
+        let count = self.books.close_account_orders((account, None), max_count, status, clearing);
+        if self.books.count_account_orders(account) == 0 {
+            let trigger_at = clearing.timers.get_account(account).cancel_all_trigger_at;
+            let future_trigger_at = trigger_at.filter(|time| *time >= clearing.get_log_time());
+            clearing.timers.set_trigger(account, future_trigger_at);
+            clearing.timers.set_lock(account, None);
+        }
+        count
+    }
+
+    pub(super) fn close_market_orders(&mut self, market: MarketId, max_count: usize) -> usize {
+        let mut count = 0;
+        while count < max_count
+            && let Some(slot) = self.books.find_market_slot(market)
+        {
+            self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
+            count += 1;
+        }
+        count
+    }
+
+    /// Follows an owner's transaction, the only event that moves a `lock_deadline`. Orders from
+    /// before a refund are closed, because the new lock does not back them.
+    pub(super) fn refresh_lock(&mut self, account: AccountId) {
+        let clearing = &mut self.clearing;
+        let Some((_, generation)) = clearing.timers.get_account(account).lock else { return };
+        let Some(lock) = clearing.ledger.get_lock(account) else { return };
+        if lock.generation != generation {
+            let status = OrderStatus::Expired;
+            self.books.close_account_orders((account, None), usize::MAX, status, clearing);
+        }
+        clearing.timers.set_lock(account, Some((lock.deadline, lock.generation)));
+    }
+}

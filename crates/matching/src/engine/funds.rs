@@ -1,0 +1,99 @@
+//! The locked funds that open orders and unresolved receipts have claimed.
+//!
+//! For an eligible account, `reserved + pending <= locked` in each asset, so every receipt is
+//! funded whatever happens to any other. The table is derived from the orders and the receipts.
+
+use bexley_types::{AccountId, Amount, AssetId, Fill, Market, Receipt, ReceiptBody, Side};
+
+use crate::collections::ShardedTable;
+
+pub type BalanceKey = (AccountId, AssetId);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Claims {
+    pub reserved: u64,
+    pub pending: u64,
+}
+
+/// A resize drops the entries with no claim.
+#[derive(Clone, Default)]
+pub struct Funds(ShardedTable<(BalanceKey, Claims), 512>);
+
+impl Funds {
+    pub fn prefetch_claims(&self, key: BalanceKey) {
+        self.0.prefetch_slot(self.0.hash_key(key));
+    }
+
+    pub fn get_claims(&self, key: BalanceKey) -> Claims {
+        let entry = self.0.find_value(self.0.hash_key(key), |entry| entry.0 == key);
+        entry.map(|entry| entry.1).unwrap_or_default()
+    }
+
+    pub fn update_claims(&mut self, key: BalanceKey, update: impl FnOnce(&mut Claims)) {
+        let hash = self.0.hash_key(key);
+        if let Some((_, claims)) = self.0.find_value_mut(hash, |entry| entry.0 == key) {
+            return update(claims);
+        }
+        let mut claims = Claims::default();
+        update(&mut claims);
+        self.0.insert_value(hash, (key, claims), |entry| entry.1 != Claims::default());
+    }
+
+    pub fn add_pending(&mut self, (key, atoms): (BalanceKey, u64)) {
+        self.update_claims(key, |claims| claims.pending = claims.pending.saturating_add(atoms));
+    }
+
+    pub fn release_pending(&mut self, debits: &[(BalanceKey, u64)]) {
+        for group in debits.chunks(32) {
+            group.iter().for_each(|(key, _)| self.prefetch_claims(*key));
+            for (key, atoms) in group {
+                self.update_claims(*key, |claims| claims.pending -= atoms);
+            }
+        }
+    }
+}
+
+pub fn get_paid_asset(market: &Market, side: Side) -> AssetId {
+    match side {
+        Side::Buy => market.quote_asset,
+        Side::Sell => market.base_asset,
+    }
+}
+
+/// Returns what `side` pays, or `None` on overflow. Fees come out of the received asset.
+pub fn compute_payment(market: &Market, side: Side, price_ticks: u64, lots: u64) -> Option<Amount> {
+    match side {
+        Side::Buy => market.compute_quote_amount(price_ticks, lots),
+        Side::Sell => market.compute_base_amount(lots),
+    }
+}
+
+/// Returns the taker's and the maker's debit, or `None` on overflow.
+pub fn compute_fill_debits(market: &Market, fill: &Fill) -> Option<[(BalanceKey, u64); 2]> {
+    let compute_debit = |account, side| {
+        let payment = compute_payment(market, side, fill.price_ticks, fill.quantity_lots)?;
+        Some(((account, get_paid_asset(market, side)), payment.0))
+    };
+    Some([
+        compute_debit(fill.taker_account, fill.taker_side)?,
+        compute_debit(fill.maker_account, fill.taker_side.get_opposite())?,
+    ])
+}
+
+/// Appends the debits of `receipt`. Returns `None` on an unlisted market or an overflow.
+pub fn collect_receipt_debits(
+    markets: &[Market],
+    receipt: &Receipt,
+    debits: &mut Vec<(BalanceKey, u64)>,
+) -> Option<()> {
+    match &receipt.body {
+        ReceiptBody::Unlock { account, asset, atoms } => debits.push(((*account, *asset), *atoms)),
+        ReceiptBody::Fills { fills, .. } => {
+            let market = markets.get(usize::from(receipt.market.0))?;
+            for fill in fills {
+                debits.extend(compute_fill_debits(market, fill)?);
+            }
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,205 @@
+//! Executes order log blocks against the books and the embedded ledger.
+//!
+//! The ledger is exactly at the last block's `settlement_height`, and never speculates. Every
+//! expiry uses log time or the ledger clock.
+
+mod actions;
+mod batcher;
+mod clearing;
+mod expiry;
+mod funds;
+mod queries;
+mod requests;
+mod restore;
+mod snapshot;
+mod timers;
+
+use batcher::Batcher;
+use bexley_ledger::{BlockError, Ledger};
+use bexley_types::{
+    BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, Market,
+    MarketId, MarketStatus, Receipt, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
+    Transaction,
+};
+pub use clearing::BookEvent;
+use clearing::Clearing;
+use funds::{BalanceKey, collect_receipt_debits};
+pub use restore::{EngineRestorer, RestoreError};
+
+use crate::{book::OrderBooks, collections::RetentionLog};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogBlockResult {
+    /// One list per payload, empty for a settlement block.
+    pub results: Vec<Vec<RequestResult>>,
+    pub closed_batches: Vec<ReceiptBatch>,
+    /// Empty unless [`MatchingEngine::set_event_recording`] enabled them.
+    pub events: Vec<BookEvent>,
+    pub fill_count: u64,
+}
+
+#[derive(Clone)]
+pub struct MatchingEngine {
+    books: OrderBooks,
+    clearing: Clearing,
+    /// The retry record, by account and request ID.
+    retained_results: RetentionLog,
+    log_height: BlockHeight,
+    /// The timestamp of the ledger's last block.
+    settlement_timestamp: Timestamp,
+    /// The markets whose books are empty or being emptied.
+    halted_markets: Vec<MarketId>,
+}
+
+impl MatchingEngine {
+    /// Starts with empty books after the order log block `anchor`. The generation, the batch
+    /// chain and the receipt sequences continue from `ledger`.
+    pub fn new(ledger: Ledger, anchor: &BlockHeader) -> Self {
+        Self::create_empty(ledger, anchor.height, anchor.timestamp)
+    }
+
+    fn create_empty(ledger: Ledger, log_height: BlockHeight, log_time: Timestamp) -> Self {
+        let template = BatchHeader {
+            chain_id: *ledger.get_chain_id(),
+            epoch: Epoch(0),
+            book_generation: ledger.get_book_generation(),
+            batch_sequence: 0,
+            parent_digest: Digest::ZERO,
+            deadline: LedgerTime(0),
+            receipt_count: 0,
+            receipts_root: Digest::ZERO,
+            log_block_digest: Digest::ZERO,
+            log_time,
+        };
+        let mut engine = Self {
+            books: OrderBooks::default(),
+            retained_results: RetentionLog::default(),
+            log_height,
+            settlement_timestamp: ledger.get_timestamp(),
+            halted_markets: Vec::new(),
+            clearing: Clearing {
+                batcher: Batcher::new(&ledger),
+                ledger,
+                funds: Default::default(),
+                timers: Default::default(),
+                closed_orders: RetentionLog::default(),
+                template,
+                request_expires_at: Timestamp(0),
+                events: None,
+                block_fill_count: 0,
+            },
+        };
+        engine.refresh_from_ledger();
+        engine
+    }
+
+    /// Recording is off by default, and after a restore, because only gateways read events.
+    pub fn set_event_recording(&mut self, is_enabled: bool) {
+        self.clearing.events = is_enabled.then(Vec::new);
+    }
+
+    /// Executes a finalized log block, whose request signatures are already verified.
+    /// After `Err`, which means that a settlement payload diverged, the engine is unusable.
+    pub fn execute_block(
+        &mut self,
+        block: &Block,
+        payloads: &[LogPayload],
+    ) -> Result<LogBlockResult, BlockError> {
+        let header = block.get_header();
+        self.log_height = header.height;
+        let template = &mut self.clearing.template;
+        template.epoch = header.epoch;
+        template.log_block_digest = block.get_digest();
+        template.log_time = header.timestamp.max(template.log_time);
+
+        let mut results = Vec::with_capacity(payloads.len());
+        let mut expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
+        for payload in payloads {
+            self.close_due_orders(&mut expiry_budget);
+            results.push(match payload {
+                LogPayload::Settlement(block) => {
+                    self.apply_settlement(block).map(|()| Vec::new())?
+                }
+                LogPayload::Requests(batch) => self.execute_requests(batch.get_requests()),
+            });
+        }
+        self.close_due_orders(&mut expiry_budget);
+        Ok(self.finish_block(header.ends_epoch(), results))
+    }
+
+    fn finish_block(
+        &mut self,
+        ends_epoch: bool,
+        results: Vec<Vec<RequestResult>>,
+    ) -> LogBlockResult {
+        let log_time = self.clearing.get_log_time();
+        let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
+        let clearing = &mut self.clearing;
+        if ends_epoch || is_close_due {
+            clearing.batcher.close_batch(&clearing.template);
+        }
+        self.retained_results.free_expired_segments(log_time);
+        clearing.closed_orders.free_expired_segments(log_time);
+        LogBlockResult {
+            results,
+            closed_batches: std::mem::take(&mut clearing.batcher.newly_closed),
+            events: clearing.events.as_mut().map(std::mem::take).unwrap_or_default(),
+            fill_count: std::mem::take(&mut clearing.block_fill_count),
+        }
+    }
+
+    fn get_batch_close_time(&self) -> Option<Timestamp> {
+        let interval_us = self.clearing.ledger.get_parameters().receipt_batch_interval_us;
+        self.clearing.batcher.get_close_time(interval_us)
+    }
+
+    fn apply_settlement(&mut self, settlement: &SettlementBlock) -> Result<(), BlockError> {
+        let clearing = &mut self.clearing;
+        clearing.batcher.close_batch(&clearing.template);
+        clearing.ledger.apply_finalized_block(settlement)?;
+        self.settlement_timestamp = settlement.block.get_header().timestamp;
+
+        // Whatever a receipt's outcome, `locked` now reflects it.
+        let next_sequence = clearing.ledger.get_finalized_replay_position().next_batch_sequence;
+        while let Some(batch) = clearing.batcher.pop_resolved_batch(next_sequence) {
+            let debits = list_batch_debits(clearing.ledger.get_markets(), &batch);
+            clearing.funds.release_pending(&debits.expect("the engine's own batch is valid"));
+        }
+        self.refresh_from_ledger();
+        for executed in settlement.block.get_transactions() {
+            if let Transaction::Owner { command, .. } = &executed.transaction {
+                self.refresh_lock(command.account);
+            }
+        }
+        Ok(())
+    }
+
+    /// Updates what is derived from the ledger's clock, listings and account count.
+    fn refresh_from_ledger(&mut self) {
+        let Clearing { ledger, template, timers, batcher, .. } = &mut self.clearing;
+        template.deadline = ledger.get_clock().add_us(ledger.get_parameters().receipt_ttl_us);
+        let (markets, account_count) = (ledger.get_markets(), ledger.get_account_count() as usize);
+        self.books.grow_to(markets.len(), account_count);
+        timers.grow_to(account_count);
+        batcher.add_listed_markets(ledger);
+
+        let halted_markets = ((0..u16::MAX).map(MarketId).zip(markets))
+            .filter_map(|(id, market)| (market.status == MarketStatus::Halted).then_some(id))
+            .collect();
+        for market in std::mem::replace(&mut self.halted_markets, halted_markets) {
+            if self.clearing.get_market(market).status != MarketStatus::Halted {
+                // No order survives a halt, however short.
+                self.close_market_orders(market, usize::MAX);
+            }
+        }
+    }
+}
+
+/// Returns `None` if a receipt is malformed.
+fn list_batch_debits(markets: &[Market], batch: &ReceiptBatch) -> Option<Vec<(BalanceKey, u64)>> {
+    let mut debits = Vec::new();
+    for bytes in batch.get_body().iter() {
+        collect_receipt_debits(markets, &Receipt::decode(bytes).ok()?, &mut debits)?;
+    }
+    Some(debits)
+}

@@ -1,0 +1,89 @@
+//! Read-only views of the state after the last executed block.
+
+use std::collections::VecDeque;
+
+use bexley_ledger::{Ledger, ReplayPosition};
+use bexley_types::{
+    AccountId, Amount, ClientOrderId, MarketId, ReceiptBatch, Side,
+    client_protocol::{
+        AccountSelector, BalanceView, LogPosition, OrderBookView, OrderStatus, OrderView,
+        TradingAccountView, TradingFundsView,
+    },
+};
+
+use super::MatchingEngine;
+use crate::book::{BookListener, OrderSlot};
+
+impl MatchingEngine {
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition {
+            log_height: self.log_height,
+            log_time: self.clearing.get_log_time(),
+            settlement_height: self.clearing.ledger.get_height(),
+            book_generation: self.clearing.template.book_generation,
+        }
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.clearing.ledger
+    }
+
+    /// Returns the closed batches that the embedded ledger has not consumed, oldest first.
+    pub fn get_unresolved_batches(&self) -> &VecDeque<ReceiptBatch> {
+        self.clearing.batcher.get_unresolved_batches()
+    }
+
+    /// Includes the receipts of the open batch.
+    pub fn get_unresolved_receipt_count(&self) -> u64 {
+        self.clearing.batcher.count_unresolved_receipts()
+    }
+
+    /// Returns the position after the last closed batch.
+    pub fn get_batch_position(&self) -> ReplayPosition {
+        self.clearing.batcher.get_position()
+    }
+
+    pub fn get_trading_account(&self, account: AccountId) -> Option<TradingAccountView> {
+        let view = self.clearing.ledger.get_account_view(AccountSelector::Id(account))?;
+        let create_funds_view = |&BalanceView { asset, locked, .. }| {
+            let claims = self.clearing.funds.get_claims((account, asset));
+            let (reserved, pending) = (Amount(claims.reserved), Amount(claims.pending));
+            TradingFundsView { asset, locked, reserved, pending }
+        };
+        let orders = self.books.iter_account_slots(account, None).map(|slot| self.view_order(slot));
+        Some(TradingAccountView {
+            funds: view.balances.iter().map(create_funds_view).collect(),
+            open_orders: orders.filter(|order| order.status == OrderStatus::Resting).collect(),
+            cancel_all_trigger_at: self.clearing.timers.get_account(account).cancel_all_trigger_at,
+        })
+    }
+
+    /// Returns the resting order with this ID, or else the last closed or rejected one that is
+    /// still retained.
+    pub fn get_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
+        let log_time = self.clearing.get_log_time();
+        (self.books.find_slot(account, id).map(|slot| self.view_order(slot)))
+            .or_else(|| self.clearing.closed_orders.find_value((account, id.0), log_time))
+    }
+
+    pub fn get_order_book(
+        &self,
+        market: MarketId,
+        max_level_count: usize,
+    ) -> Option<OrderBookView> {
+        self.find_market(market).ok()?;
+        let list_levels =
+            |side| self.books.iter_levels(market, side).take(max_level_count).collect();
+        Some(OrderBookView {
+            market,
+            bids: list_levels(Side::Buy),
+            asks: list_levels(Side::Sell),
+            next_fill_sequence: self.clearing.batcher.get_next_fill_sequence(market),
+        })
+    }
+
+    fn view_order(&self, slot: OrderSlot) -> OrderView {
+        let order = self.books.get_order(slot);
+        order.to_view(self.clearing.find_closing_status(order).unwrap_or(OrderStatus::Resting))
+    }
+}

@@ -1,0 +1,149 @@
+//! Request admission, backpressure and the retry record.
+//!
+//! A request executes only while `log_time <= expires_at`, and its result is retained past that,
+//! so it executes at most once. A `RequestError` records nothing.
+
+use std::cmp::Ordering;
+
+use bexley_ledger::KeyRole;
+use bexley_types::{
+    Action, ActionError, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request, RequestAck,
+    RequestError, RequestResult, SignedRequest, Timestamp,
+};
+
+use super::{MatchingEngine, funds::get_paid_asset};
+
+/// The number of requests whose cache misses overlap.
+const PREFETCH_GROUP_LENGTH: usize = 16;
+
+/// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
+type KeyPrefix = [u8; 4];
+
+enum Admission {
+    Retry(RequestAck),
+    New { key_role: KeyRole, is_backlogged: bool },
+}
+
+impl MatchingEngine {
+    /// The ingress check. It verifies no signature and changes nothing. A retry with a retained
+    /// result passes.
+    pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
+        self.admit_request(request, now.max(self.clearing.get_log_time())).map(|_| ())
+    }
+
+    pub(super) fn execute_requests(&mut self, requests: &[SignedRequest]) -> Vec<RequestResult> {
+        let mut results = Vec::with_capacity(requests.len());
+        for group in requests.chunks(PREFETCH_GROUP_LENGTH) {
+            group.iter().for_each(|signed| self.prefetch_request(&signed.request));
+            results.extend(group.iter().map(|signed| self.execute_request(&signed.request)));
+        }
+        results
+    }
+
+    fn execute_request(&mut self, request: &Request) -> RequestResult {
+        let (key_role, is_backlogged) =
+            match self.admit_request(request, self.clearing.get_log_time())? {
+                Admission::Retry(ack) => return Ok(ack),
+                Admission::New { key_role, is_backlogged } => (key_role, is_backlogged),
+            };
+        self.close_due_account(request.account, usize::MAX);
+        self.clearing.request_expires_at = request.expires_at;
+        let execute_action = |action: &Action| {
+            if is_backlogged && !action.is_cancel() {
+                self.record_rejection(request.account, action);
+                return Err(ActionError::SettlementBacklog);
+            }
+            self.execute_action(request.account, key_role, action)
+        };
+        let results = request.actions.iter().map(execute_action).collect();
+        self.clearing.request_expires_at = Timestamp(0);
+
+        let ack = RequestAck { log_height: self.log_height, results };
+        let retention_us = self.clearing.ledger.get_parameters().result_retention_us;
+        self.retained_results.insert_value(
+            (request.account, request.request_id),
+            request.expires_at.add_us(retention_us),
+            &(get_key_prefix(request), &ack),
+        );
+        Ok(ack)
+    }
+
+    fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
+        self.check_envelope(request)?;
+        let (account, ledger) = (request.account, &self.clearing.ledger);
+        let key_role = ledger.authorize_key(account, &request.public_key, now);
+        let retained = self.retained_results.find_value((account, request.request_id), now);
+        if let Some::<(KeyPrefix, RequestAck)>((key_prefix, ack)) = retained
+            && (key_role.is_some() || key_prefix == get_key_prefix(request))
+        {
+            return Ok(Admission::Retry(ack));
+        }
+        if request.expires_at < now {
+            return Err(RequestError::Expired { log_time: now });
+        }
+        if request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US) {
+            return Err(RequestError::ExpiryTooFar { log_time: now });
+        }
+        let key_role = key_role.ok_or(RequestError::UnauthorizedKey { account })?;
+        let is_backlogged = self.is_backlogged(now);
+        if is_backlogged && !request.actions.iter().any(Action::is_cancel) {
+            return Err(RequestError::SettlementBacklog);
+        }
+        Ok(Admission::New { key_role, is_backlogged })
+    }
+
+    fn check_envelope(&self, request: &Request) -> Result<(), RequestError> {
+        if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len()) {
+            let action_count = u32::try_from(request.actions.len()).unwrap_or(u32::MAX);
+            return Err(RequestError::InvalidActionCount { action_count });
+        }
+        let book_generation = self.clearing.template.book_generation;
+        match request.book_generation.cmp(&book_generation) {
+            Ordering::Less => Err(RequestError::OutcomeUnknown { book_generation }),
+            Ordering::Greater => Err(RequestError::FutureGeneration { book_generation }),
+            Ordering::Equal if request.account.0 >= self.clearing.ledger.get_account_count() => {
+                Err(RequestError::UnknownAccount { account: request.account })
+            }
+            Ordering::Equal => Ok(()),
+        }
+    }
+
+    fn is_backlogged(&self, now: Timestamp) -> bool {
+        let (batcher, ledger) = (&self.clearing.batcher, &self.clearing.ledger);
+        let parameters = ledger.get_parameters();
+        let half_ttl_us = parameters.receipt_ttl_us / 2;
+        let oldest_batch = batcher.get_unresolved_batches().front();
+        batcher.count_unresolved_receipts() > parameters.max_unresolved_receipts
+            || now.get_us_since(self.settlement_timestamp) > half_ttl_us
+            || oldest_batch.is_some_and(|batch| {
+                batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
+            })
+    }
+
+    /// Loads the memory that the request's first action will probably read.
+    fn prefetch_request(&self, request: &Request) {
+        let (account, clearing) = (request.account, &self.clearing);
+        clearing.ledger.prefetch_account(account);
+        std::hint::black_box(clearing.timers.get_account(account).lock.is_some());
+        self.retained_results.prefetch_key((account, request.request_id));
+        let (client_order_id, market) = match request.actions.first() {
+            Some(Action::Place(order)) => {
+                if let Ok(market) = self.find_market(order.market) {
+                    clearing.funds.prefetch_claims((account, get_paid_asset(market, order.side)));
+                }
+                (order.client_order_id, order.market)
+            }
+            Some(
+                Action::Amend { client_order_id, market, .. }
+                | Action::Cancel { client_order_id, market },
+            ) => (*client_order_id, *market),
+            _ => return,
+        };
+        self.books.prefetch_order(account, client_order_id, market);
+        clearing.closed_orders.prefetch_key((account, client_order_id.0));
+    }
+}
+
+fn get_key_prefix(request: &Request) -> KeyPrefix {
+    std::array::from_fn(|index| request.public_key.0[index])
+}

@@ -1,0 +1,165 @@
+//! Rebuilds an engine, with every derived index, from the chunks of `capture_snapshot`.
+//!
+//! The caller authenticates the chunks by their Merkle root. A malformed chunk gets an error.
+
+use std::{io, sync::Arc};
+
+use bexley_crypto::SharedCrypto;
+use bexley_ledger::{LedgerRestorer, SnapshotError};
+use bexley_types::{AccountId, GenesisHeader, Receipt, ReceiptBatch};
+use borsh::BorshDeserialize;
+
+use super::{
+    MatchingEngine,
+    actions::check_market_limits,
+    funds::collect_receipt_debits,
+    list_batch_debits,
+    snapshot::{ChunkKind, Summary},
+    timers::AccountTimers,
+};
+use crate::{book::Order, collections::Record};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the embedded ledger does not restore: {0}")]
+    Ledger(#[from] SnapshotError),
+    #[error("malformed matching snapshot chunk: {0}")]
+    MalformedChunk(#[from] io::Error),
+    #[error("the matching snapshot ends before its last chunk")]
+    Truncated,
+}
+
+fn create_error(reason: impl ToString) -> io::Error {
+    io::Error::other(reason.to_string())
+}
+
+pub struct EngineRestorer {
+    /// Consumed by the `Summary` chunk, which creates `engine`.
+    ledger: Option<LedgerRestorer>,
+    engine: Option<MatchingEngine>,
+    last_kind: ChunkKind,
+}
+
+impl EngineRestorer {
+    pub fn new(genesis: Arc<GenesisHeader>, crypto: SharedCrypto) -> Self {
+        let ledger = Some(LedgerRestorer::new(genesis, crypto));
+        Self { ledger, engine: None, last_kind: ChunkKind::Ledger }
+    }
+
+    /// Takes the chunks in order.
+    pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<(), RestoreError> {
+        let (kind, body) = chunk.split_last().ok_or_else(|| create_error("the chunk is empty"))?;
+        let kind: ChunkKind = borsh::from_slice(&[*kind])?;
+        let last_kind = std::mem::replace(&mut self.last_kind, kind);
+        let create_order_error = || create_error(format!("{kind:?} follows {last_kind:?}"));
+        if kind < last_kind {
+            return Err(create_order_error().into());
+        }
+        match kind {
+            ChunkKind::Ledger => {
+                self.ledger.as_mut().ok_or_else(create_order_error)?.add_chunk(body)?
+            }
+            ChunkKind::Summary => {
+                let ledger = self.ledger.take().ok_or_else(create_order_error)?.finish()?;
+                let summary: Summary = borsh::from_slice(body)?;
+                let engine =
+                    MatchingEngine::create_empty(ledger, summary.log_height, summary.log_time);
+                self.engine.insert(engine).restore_summary(summary)?;
+            }
+            _ => self.engine.as_mut().ok_or_else(create_order_error)?.restore_items(kind, body)?,
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<MatchingEngine, RestoreError> {
+        self.engine.filter(|_| self.last_kind == ChunkKind::End).ok_or(RestoreError::Truncated)
+    }
+}
+
+fn decode_items<'a, T>(
+    mut body: &'a [u8],
+    decode_item: impl Fn(&mut &'a [u8]) -> io::Result<T>,
+) -> io::Result<Vec<T>> {
+    std::iter::from_fn(|| (!body.is_empty()).then(|| decode_item(&mut body))).collect()
+}
+
+impl MatchingEngine {
+    fn restore_summary(&mut self, summary: Summary) -> io::Result<()> {
+        let clearing = &mut self.clearing;
+        clearing.template.book_generation = summary.book_generation;
+        clearing.batcher.cursor = summary.batch_cursor;
+        clearing.batcher.add_listed_markets(&clearing.ledger);
+        let mut debits = Vec::new();
+        for bytes in &summary.open_receipts {
+            let receipt = Receipt::decode(bytes).map_err(create_error)?;
+            collect_receipt_debits(clearing.ledger.get_markets(), &receipt, &mut debits)
+                .ok_or_else(|| create_error("an open receipt is invalid"))?;
+            clearing.batcher.open_receipts.push(receipt);
+        }
+        debits.into_iter().for_each(|debit| clearing.funds.add_pending(debit));
+        Ok(())
+    }
+
+    fn restore_items(&mut self, kind: ChunkKind, body: &[u8]) -> io::Result<()> {
+        match kind {
+            ChunkKind::Timers => {
+                (decode_items(body, BorshDeserialize::deserialize)?.into_iter())
+                    .try_for_each(|(account, timers)| self.restore_timers(account, timers))?
+            }
+            ChunkKind::Orders => (decode_items(body, Order::deserialize)?.chunks(16))
+                .try_for_each(|orders| self.restore_orders(orders))?,
+            ChunkKind::UnresolvedBatches => (decode_items(body, ReceiptBatch::deserialize)?
+                .into_iter())
+            .try_for_each(|batch| self.restore_batch(batch))?,
+            ChunkKind::RetainedResults => {
+                self.retained_results.restore_records(&decode_items(body, Record::decode)?);
+            }
+            ChunkKind::ClosedOrders => {
+                self.clearing.closed_orders.restore_records(&decode_items(body, Record::decode)?);
+            }
+            ChunkKind::Ledger | ChunkKind::Summary | ChunkKind::End => {}
+        }
+        Ok(())
+    }
+
+    fn restore_timers(&mut self, account: AccountId, timers: AccountTimers) -> io::Result<()> {
+        if account.0 >= self.clearing.ledger.get_account_count() {
+            return Err(create_error(format!("account {account} does not exist")));
+        }
+        self.clearing.timers.set_lock(account, timers.lock);
+        self.clearing.timers.set_trigger(account, timers.cancel_all_trigger_at);
+        Ok(())
+    }
+
+    fn restore_orders(&mut self, orders: &[Order]) -> io::Result<()> {
+        for order in orders {
+            self.books.prefetch_order(
+                order.account,
+                order.terms.client_order_id,
+                order.terms.market,
+            );
+        }
+        for order in orders {
+            let market = self.find_market(order.terms.market).map_err(create_error)?;
+            check_market_limits(market, order.terms.price_ticks, order.remaining_lots)
+                .map_err(create_error)?;
+            let (account, id) = order.get_key();
+            if self.clearing.timers.get_account(account).lock.is_none()
+                || self.books.find_slot(account, id).is_some()
+                || order.remaining_lots > order.terms.quantity_lots
+            {
+                return Err(create_error(format!("order {id} of account {account} is invalid")));
+            }
+            self.books.insert_order(*order, &mut self.clearing);
+        }
+        Ok(())
+    }
+
+    fn restore_batch(&mut self, batch: ReceiptBatch) -> io::Result<()> {
+        let debits = list_batch_debits(self.clearing.ledger.get_markets(), &batch)
+            .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
+        debits.into_iter().for_each(|debit| self.clearing.funds.add_pending(debit));
+        self.clearing.batcher.push_unresolved_batch(batch);
+        Ok(())
+    }
+}
