@@ -1,1 +1,21 @@
 //! Authenticated, encrypted transport.
+//!
+//! Every connection is TLS 1.3 with raw Ed25519 public keys (RFC 7250), and the dialer pins the
+//! listener's node key. Inside it, each frame has a 4-byte little-endian length prefix. The first
+//! frame in each direction states the protocol version and the chain ID.
+//!
+//! [`PeerTransport`] links nodes, with mutual authentication, on the caller's thread.
+//! [`connect_to_node`] and [`ClientAcceptor`] link anonymous clients to a node, on Tokio.
+
+mod client;
+mod error;
+mod frame;
+mod hello;
+mod peer;
+mod session;
+mod socket;
+mod tls;
+
+pub use client::{ClientAcceptor, FrameReader, FrameWriter, connect_to_node};
+pub use error::NetworkError;
+pub use peer::{PeerEvent, PeerLimits, PeerStatistics, PeerTransport, TransportWaker};

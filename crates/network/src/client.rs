@@ -1,0 +1,250 @@
+//! Connections between anonymous clients and a node, on Tokio.
+//!
+//! The two halves of a connection share a TLS session, and hold its lock for no system call. An
+//! idle connection holds no read buffer.
+
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bexley_crypto::SecretSeed;
+use bexley_types::{
+    ChainId, NodeKey,
+    client_protocol::{MAX_CLIENT_FRAME_BYTES, MAX_SERVER_FRAME_BYTES},
+};
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncRead, AsyncWriteExt, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{
+    NetworkError,
+    frame::append_frame,
+    hello::{HANDSHAKE_TIMEOUT, Hello, HelloId},
+    session::Session,
+    socket::configure_stream,
+    tls::{Identity, Service, TlsAcceptor, start_outbound_session},
+};
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A writer frees a buffer that has grown beyond this.
+const MAX_RETAINED_BUFFER_BYTES: usize = 16 << 10;
+const NODE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than `NODE_SILENCE_TIMEOUT`, because a node may have 100,000 idle clients to probe.
+const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time in which a client must complete a frame that it has started.
+const CLIENT_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+
+thread_local! {
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+}
+
+/// Connects to the client port at `address`, and checks that it holds `node_key` and `chain_id`.
+pub async fn connect_to_node(
+    address: &str,
+    node_key: &NodeKey,
+    chain_id: &ChainId,
+) -> Result<(FrameReader, FrameWriter), NetworkError> {
+    limit_handshake_time(async {
+        let stream = (TcpStream::connect(address).await)
+            .map_err(|cause| NetworkError::Connect { address: address.to_owned(), cause })?;
+        configure_stream(&stream, NODE_SILENCE_TIMEOUT)?;
+        let session = start_outbound_session(None, *node_key)?;
+        exchange_hellos(split_stream(stream, session, MAX_SERVER_FRAME_BYTES, None), chain_id).await
+    })
+    .await
+}
+
+/// The node's side of client connections. The caller limits their number.
+#[derive(Clone)]
+pub struct ClientAcceptor {
+    tls: TlsAcceptor,
+    chain_id: ChainId,
+}
+
+impl ClientAcceptor {
+    pub fn new(node_seed: &SecretSeed, chain_id: ChainId) -> Self {
+        Self { tls: TlsAcceptor::new(&Identity::new(node_seed), Service::Client), chain_id }
+    }
+
+    /// Runs the handshake, which has a timeout of 10 seconds.
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(FrameReader, FrameWriter), NetworkError> {
+        configure_stream(&stream, CLIENT_SILENCE_TIMEOUT)?;
+        let session = self.tls.start_session()?;
+        let halves =
+            split_stream(stream, session, MAX_CLIENT_FRAME_BYTES, Some(CLIENT_FRAME_TIMEOUT));
+        limit_handshake_time(exchange_hellos(halves, &self.chain_id)).await
+    }
+}
+
+async fn limit_handshake_time<T>(
+    handshake: impl Future<Output = Result<T, NetworkError>>,
+) -> Result<T, NetworkError> {
+    let error = |_| NetworkError::Timeout { operation: "handshake", timeout: HANDSHAKE_TIMEOUT };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(error)?
+}
+
+async fn exchange_hellos(
+    (mut reader, mut writer): (FrameReader, FrameWriter),
+    chain_id: &ChainId,
+) -> Result<(FrameReader, FrameWriter), NetworkError> {
+    let hello = Hello::new(*chain_id, HelloId::default());
+    writer.plaintext = hello.encode_frame();
+    writer.flush().await?;
+    loop {
+        poll_fn(|context| reader.poll_receive(context)).await;
+        // After a TLS failure this sends the alert, and the failure is the error to report.
+        let flush_result = writer.flush().await;
+        if let Some(result) = reader.results.pop_front() {
+            hello.check_remote_hello(&result?.ok_or(NetworkError::Closed)?)?;
+            return flush_result.map(|()| (reader, writer));
+        }
+        flush_result?;
+    }
+}
+
+#[derive(Clone)]
+struct SharedSession(Arc<Mutex<Session>>);
+
+impl SharedSession {
+    fn lock(&self) -> MutexGuard<'_, Session> {
+        self.0.lock().expect("no thread panics while it holds the session")
+    }
+}
+
+fn split_stream(
+    stream: TcpStream,
+    session: Session,
+    limit_bytes: usize,
+    frame_timeout: Option<Duration>,
+) -> (FrameReader, FrameWriter) {
+    let (read_half, write_half) = stream.into_split();
+    let session = SharedSession(Arc::new(Mutex::new(session)));
+    let reader = FrameReader {
+        stream: read_half,
+        session: session.clone(),
+        limit_bytes,
+        frame_timeout,
+        partial_frame_start: None,
+        results: VecDeque::new(),
+        has_ended: false,
+    };
+    let (plaintext, ciphertext) = Default::default();
+    (reader, FrameWriter { stream: write_half, session, plaintext, ciphertext })
+}
+
+pub struct FrameReader {
+    stream: OwnedReadHalf,
+    session: SharedSession,
+    limit_bytes: usize,
+    frame_timeout: Option<Duration>,
+    partial_frame_start: Option<Instant>,
+    /// What one socket read produced: frames, then possibly an error or the end of the stream.
+    results: VecDeque<Result<Option<Bytes>, NetworkError>>,
+    has_ended: bool,
+}
+
+impl FrameReader {
+    /// Returns `None` if the connection closed between frames. It is cancel-safe.
+    pub async fn read_frame(&mut self) -> Result<Option<Bytes>, NetworkError> {
+        loop {
+            if let Some(result) = self.results.pop_front() {
+                return result;
+            }
+            if self.has_ended {
+                return Ok(None);
+            }
+            let time_limit = self.partial_frame_start.zip(self.frame_timeout);
+            let receive = poll_fn(|context| self.poll_receive(context));
+            match time_limit {
+                Some((start, timeout)) => (timeout_at(start + timeout, receive).await)
+                    .map_err(|_| NetworkError::Timeout { operation: "frame", timeout })?,
+                None => receive.await,
+            }
+        }
+    }
+
+    /// Whether `read_frame` would return without reading the socket.
+    pub fn has_buffered_frame(&self) -> bool {
+        !self.results.is_empty()
+    }
+
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            let result = ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer));
+            let result = result.map_err(NetworkError::from);
+            if let Err(error) = result.and_then(|()| self.decrypt_frames(buffer.filled())) {
+                self.results.push_back(Err(error));
+                self.has_ended = true;
+            }
+            Poll::Ready(())
+        })
+    }
+
+    /// Empty `ciphertext` is the end of the stream.
+    fn decrypt_frames(&mut self, mut ciphertext: &[u8]) -> Result<(), NetworkError> {
+        let mut session = self.session.lock();
+        let is_end_of_stream = ciphertext.is_empty();
+        while let Some(frame) = session.decrypt_frame(&mut ciphertext, self.limit_bytes)? {
+            self.results.push_back(Ok(Some(frame)));
+            self.partial_frame_start = None;
+        }
+        self.has_ended = is_end_of_stream || session.is_closed_by_remote();
+        match (session.get_decoder().has_partial_frame(), self.has_ended) {
+            (true, true) => return Err(NetworkError::Closed),
+            (true, false) => _ = self.partial_frame_start.get_or_insert_with(Instant::now),
+            (false, true) => self.results.push_back(Ok(None)),
+            (false, false) => {}
+        }
+        Ok(())
+    }
+}
+
+/// Dropping it closes the sending direction, and discards frames that were not flushed.
+pub struct FrameWriter {
+    stream: OwnedWriteHalf,
+    session: SharedSession,
+    plaintext: Vec<u8>,
+    ciphertext: VecDeque<u8>,
+}
+
+impl FrameWriter {
+    /// Buffers `frame` until `flush`. The caller bounds `get_queued_bytes`.
+    pub fn queue_frame(&mut self, frame: &[u8]) {
+        append_frame(&mut self.plaintext, frame);
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.plaintext.len() + self.ciphertext.len()
+    }
+
+    /// Writes all queued frames, with one system call if the socket has room. It is cancel-safe.
+    pub async fn flush(&mut self) -> Result<(), NetworkError> {
+        {
+            let mut session = self.session.lock();
+            session.encrypt_bytes(&self.plaintext)?;
+            session.write_ciphertext(&mut self.ciphertext)?;
+        }
+        self.plaintext.clear();
+        self.plaintext.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        self.stream.write_all_buf(&mut self.ciphertext).await?;
+        self.ciphertext.clear();
+        self.ciphertext.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! The first frame in each direction.
+//!
+//! The listener answers even a mismatched hello, so that both sides can name the mismatch.
+
+use std::time::Duration;
+
+use bexley_types::{ChainId, PROTOCOL_VERSION, decode_value, encode_value};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::NetworkError;
+
+pub(crate) const MAX_HELLO_BYTES: usize = 256;
+/// Includes the TCP connection, TLS and the hello frames. A node answers late while it starts.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    ConnectionLimit,
+    DuplicateLink,
+}
+
+impl From<Refusal> for NetworkError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::ConnectionLimit => Self::ConnectionLimit,
+            Refusal::DuplicateLink => Self::DuplicateLink,
+        }
+    }
+}
+
+/// Orders the hellos of one peer process. It is zero on client connections.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HelloId {
+    pub instance_id: u64,
+    pub sequence: u64,
+}
+
+impl HelloId {
+    pub fn is_before(self, other: Self) -> bool {
+        self.instance_id == other.instance_id && self.sequence < other.sequence
+    }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    /// The first field in every version.
+    version: u16,
+    chain_id: ChainId,
+    pub id: HelloId,
+    pub refusal: Option<Refusal>,
+}
+
+impl Hello {
+    pub fn new(chain_id: ChainId, id: HelloId) -> Self {
+        Self { version: PROTOCOL_VERSION, chain_id, id, refusal: None }
+    }
+
+    pub fn encode_frame(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        crate::frame::append_frame(&mut output, &encode_value(self));
+        output
+    }
+
+    /// Returns the remote side's `HelloId` if `frame` is compatible with `self` and no refusal.
+    pub fn check_remote_hello(&self, frame: &[u8]) -> Result<HelloId, NetworkError> {
+        let version: u16 = decode_value(frame.get(..2).unwrap_or(frame))?;
+        if version != self.version {
+            return Err(NetworkError::VersionMismatch { local: self.version, remote: version });
+        }
+        let remote: Self = decode_value(frame)?;
+        if remote.chain_id != self.chain_id {
+            let (local, remote) = (self.chain_id, remote.chain_id);
+            return Err(NetworkError::ChainMismatch { local, remote });
+        }
+        remote.refusal.map_or(Ok(remote.id), |refusal| Err(refusal.into()))
+    }
+}

@@ -1,0 +1,48 @@
+//! The resource limits of a peer transport.
+
+use std::time::Duration;
+
+use crate::hello::HANDSHAKE_TIMEOUT;
+
+/// A peer is registered once `add_peer` has named it. Registered and unregistered peers have
+/// separate budgets, so the second kind cannot displace the first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerLimits {
+    pub max_frame_bytes: usize,
+    /// Per peer. On overflow the queue is dropped and the link is reset.
+    pub max_send_queue_bytes: usize,
+    /// Send queues and partial frames of all registered peers. On overflow the largest is reset.
+    pub max_registered_buffer_bytes: usize,
+    pub max_unregistered_peer_count: usize,
+    /// For frames from an unregistered peer. It fits a receipt batch with its certificate.
+    pub max_unregistered_frame_bytes: usize,
+    /// Like `max_registered_buffer_bytes`, for all unregistered peers.
+    pub max_unregistered_buffer_bytes: usize,
+    /// Inbound only. On overflow the source address with the most handshakes loses its oldest.
+    pub max_handshake_count: usize,
+    pub handshake_timeout: Duration,
+    /// The time in which a peer must complete a frame that it has started.
+    pub frame_timeout: Duration,
+    /// A link fails once the remote host has acknowledged nothing for this long.
+    pub silence_timeout: Duration,
+    /// The dialer closes a link that is not persistent after this long without a frame.
+    pub idle_timeout: Duration,
+}
+
+impl Default for PeerLimits {
+    fn default() -> Self {
+        Self {
+            max_frame_bytes: 32 << 20,
+            max_send_queue_bytes: 64 << 20,
+            max_registered_buffer_bytes: 512 << 20,
+            max_unregistered_peer_count: 256,
+            max_unregistered_frame_bytes: 1 << 20,
+            max_unregistered_buffer_bytes: 128 << 20,
+            max_handshake_count: 2_048,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
+            frame_timeout: Duration::from_secs(30),
+            silence_timeout: Duration::from_secs(5),
+            idle_timeout: Duration::from_secs(60),
+        }
+    }
+}
