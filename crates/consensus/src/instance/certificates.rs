@@ -1,0 +1,152 @@
+//! Verifying received certificates and acting on them.
+
+use bexley_types::{
+    BlockHeader, FinalityProof, MemberIndex, QuorumSignature, View, Vote, VoteCertificate,
+};
+
+use super::Consensus;
+use crate::{Output, VotingRules, chain::Chain};
+
+/// Returns whether `certificate` advances the chain, or proves that the vote log is old.
+fn is_needed(
+    chain: &Chain,
+    rules: &VotingRules,
+    own_index: MemberIndex,
+    certificate: &VoteCertificate,
+) -> bool {
+    let vote = &certificate.vote;
+    chain.needs_certificate(vote)
+        || certificate.signature.get_signers().contains(own_index)
+            && rules.is_vote_missing(vote.into(), vote.get_view())
+}
+
+impl Consensus {
+    /// Returns `false`, and bans `sender`, if `certificate` is malformed.
+    pub(super) fn queue_certificate(
+        &mut self,
+        sender: MemberIndex,
+        certificate: &VoteCertificate,
+    ) -> bool {
+        if !self.is_well_formed(certificate) {
+            self.peers.ban_member(sender);
+            return false;
+        }
+        if is_needed(&self.chain, &self.rules, self.config.member_index, certificate) {
+            self.certificate_queue.push(sender, certificate.clone());
+        }
+        true
+    }
+
+    fn is_well_formed(&self, certificate: &VoteCertificate) -> bool {
+        let has_signature_count = match &certificate.signature {
+            QuorumSignature::Aggregate(_) => true,
+            QuorumSignature::List { signers, signatures } => {
+                self.grid.is_mesh() && signatures.len() == signers.count_signers()
+            }
+        };
+        has_signature_count
+            && self.config.committee.check_signers(certificate.signature.get_signers()).is_ok()
+    }
+
+    /// Returns whether it verified a certificate.
+    pub(super) fn verify_queued_certificate(&mut self) -> bool {
+        let own_index = self.config.member_index;
+        let Some((sender, certificate)) = self
+            .certificate_queue
+            .pop_needed(self.now, |queued| is_needed(&self.chain, &self.rules, own_index, queued))
+        else {
+            return false;
+        };
+        if self.config.committee.verify_vote_certificate(&certificate).is_ok() {
+            self.accept_certificate(certificate);
+            return true;
+        }
+        self.certificate_queue.record_failure(sender, self.now);
+        // Only a relay, which is in this node's row, forwards what it has not verified.
+        if self.grid.is_mesh() || !self.is_in_own_row(sender) {
+            self.peers.ban_member(sender);
+        }
+        true
+    }
+
+    pub(super) fn handle_commit(&mut self, header: BlockHeader, proof: FinalityProof) {
+        let epoch = self.config.committee.get_epoch();
+        if header.epoch != epoch || proof.certificate.epoch != epoch {
+            return;
+        }
+        self.chain.record_committed(header);
+        self.accept_certificate(proof.certificate);
+        self.update_term();
+    }
+
+    pub(super) fn replay_certificate(&mut self, certificate: VoteCertificate) {
+        if certificate.epoch == self.config.committee.get_epoch()
+            && self.chain.needs_certificate(&certificate.vote)
+        {
+            self.insert_certificate(certificate);
+        }
+    }
+
+    fn insert_certificate(&mut self, certificate: VoteCertificate) {
+        let view = certificate.vote.get_view();
+        if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
+            self.timeouts.record_finalization();
+            self.outputs.push(Output::Finalized(certificate.clone()));
+        }
+        self.rules.record_certificate(view);
+        self.chain.insert_certificate(certificate);
+    }
+
+    /// `certificate` is verified.
+    pub(super) fn accept_certificate(&mut self, certificate: VoteCertificate) {
+        let (vote, signers) = (certificate.vote, certificate.signature.get_signers());
+        if signers.contains(self.config.member_index) {
+            self.check_own_signature(&vote);
+        }
+        if !self.chain.needs_certificate(&vote) {
+            return;
+        }
+        signers.iter().for_each(|member| self.peers.record_presence(member));
+        let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
+        if vote.get_view() == previous_view {
+            self.record_view_duration(&vote);
+        }
+        self.insert_certificate(certificate);
+        self.resolve_tip_header();
+        if self.get_view() != previous_view {
+            self.enter_view();
+        } else if self.chain.get_tip() != previous_tip {
+            self.view_state.reviewed_block = None;
+            self.view_state.has_requested_block = false;
+            self.update_term();
+        }
+        self.prune_views();
+    }
+
+    /// Adapts the timeouts to the way in which the current view ended.
+    fn record_view_duration(&mut self, vote: &Vote) {
+        match vote {
+            Vote::Nullify(_) if self.view_state.has_timed_out => self.timeouts.record_timeout(),
+            Vote::Nullify(_) => {}
+            Vote::Notarize(block) | Vote::Finalize(block) => {
+                let entered_at = self.view_state.entered_at;
+                let due_at = entered_at.add_us(self.get_block_interval_us());
+                if let Some(stored) = self.proposals.find_proposal(&block.digest) {
+                    let started_at = stored.received_at.clamp(entered_at, due_at);
+                    self.timeouts.record_round(self.now.get_us_since(started_at));
+                }
+            }
+        }
+    }
+
+    fn prune_views(&mut self) {
+        let mut pools = std::mem::take(&mut self.pools);
+        pools.retain(|(view, _), pool| {
+            pool.collection.take_if(|collection| !self.chain.needs_certificate(&collection.vote));
+            self.is_in_window(*view)
+        });
+        self.pools = pools;
+        let window_start = self.get_view().0.saturating_sub(self.view_window);
+        self.proposals.prune_below(self.chain.get_tip_view().max(View(window_start)));
+    }
+}

@@ -1,0 +1,132 @@
+//! Entering a view, and giving up on it.
+//!
+//! In a grid, one root at a time asks for the nullify votes: first the next leader, then the
+//! other members in an order that depends on the view alone.
+
+use bexley_types::{BlockReference, MonotonicTime, Vote};
+
+use super::Consensus;
+use crate::Broadcast;
+
+/// This many roots follow the next leader quickly. The later ones serve a long outage.
+const EARLY_ROOT_COUNT: u64 = 4;
+/// The time between two early roots, and between two later ones, in widening delays.
+const EARLY_ROOT_SPACING: u64 = 2;
+const LATE_ROOT_SPACING: u64 = 32;
+
+pub(super) struct ViewState {
+    pub entered_at: MonotonicTime,
+    pub timeout_at: MonotonicTime,
+    pub has_timed_out: bool,
+    /// Set by a timeout, an invalid proposal or a disconnected leader.
+    pub is_abandoned: bool,
+    /// When this node next asks for nullify votes as a root.
+    nullify_request_at: MonotonicTime,
+    /// The child of the tip that was passed on for verification.
+    pub reviewed_block: Option<BlockReference>,
+    /// Whether a child of the tip was requested.
+    pub has_requested_block: bool,
+}
+
+impl ViewState {
+    pub fn new(now: MonotonicTime, timeout_us: u64) -> Self {
+        Self {
+            entered_at: now,
+            timeout_at: now.add_us(timeout_us),
+            has_timed_out: false,
+            is_abandoned: false,
+            nullify_request_at: MonotonicTime::MAX,
+            reviewed_block: None,
+            has_requested_block: false,
+        }
+    }
+
+    pub fn get_deadline(&self) -> MonotonicTime {
+        self.timeout_at.min(self.nullify_request_at)
+    }
+}
+
+impl Consensus {
+    pub(super) fn get_block_interval_us(&self) -> u64 {
+        self.config.idle_block_interval_us.max(self.config.min_block_interval_us)
+    }
+
+    /// Returns the longest time that a view lasts before this node abandons it.
+    pub(super) fn get_view_duration_us(&self) -> u64 {
+        self.get_block_interval_us().saturating_add(self.timeouts.get_view_timeout_us())
+    }
+
+    /// Starts the current view, or restarts its timer when this node begins to vote.
+    pub(super) fn enter_view(&mut self) {
+        self.view_state = ViewState::new(self.now, self.get_view_duration_us());
+        self.peers.record_view_entry();
+        self.recovery.request_review();
+        self.update_term();
+    }
+
+    pub(super) fn update_term(&mut self) {
+        if self.chain.get_missing_tip().is_none() {
+            self.term = self.schedule.compute_term(self.chain.get_tip_header(), self.get_view());
+        }
+    }
+
+    pub(super) fn poll_view_timer(&mut self) {
+        if self.now >= self.view_state.timeout_at {
+            self.view_state.timeout_at = MonotonicTime::MAX;
+            self.view_state.has_timed_out = true;
+            self.abandon_view();
+        }
+        if self.now >= self.view_state.nullify_request_at {
+            let cycle_length = LATE_ROOT_SPACING * self.get_member_count() as u64;
+            self.schedule_nullify_request(cycle_length);
+            let view = self.get_view();
+            let certificate = self.chain.get_highest_certificate().cloned();
+            let content = Broadcast::NullifyRequest { view, certificate };
+            self.relay_table.reset_routes();
+            self.start_collection(Vote::Nullify(view), content, Vec::new());
+        }
+    }
+
+    pub(super) fn abandon_view(&mut self) {
+        if std::mem::replace(&mut self.view_state.is_abandoned, true) || self.grid.is_mesh() {
+            return;
+        }
+        let rank = self.compute_nullify_rank();
+        let early_count = rank.min(EARLY_ROOT_COUNT);
+        self.schedule_nullify_request(
+            early_count * EARLY_ROOT_SPACING + (rank - early_count) * LATE_ROOT_SPACING,
+        );
+    }
+
+    fn schedule_nullify_request(&mut self, widening_delay_count: u64) {
+        let delay_us = widening_delay_count * self.timeouts.get_widening_delay_us();
+        self.view_state.nullify_request_at = self.now.add_us(delay_us);
+    }
+
+    /// Returns the number of roots that ask for the current view's nullify votes before this node.
+    fn compute_nullify_rank(&self) -> u64 {
+        let next_term = (self.chain.get_missing_tip().is_none()).then(|| {
+            self.schedule.compute_term(self.chain.get_tip_header(), self.get_view().next())
+        });
+        if next_term.is_some_and(|term| self.schedule.get_leader(&term) == self.config.member_index)
+        {
+            return 0;
+        }
+        1 + self.schedule.compute_rank(self.config.member_index, self.get_view())
+    }
+
+    pub(super) fn cast_nullify_vote(&mut self) {
+        let view = self.get_view();
+        // Only in a mesh does a whole quorum see the leader's link close.
+        if self.grid.is_mesh()
+            && !self.peers.is_reachable(self.get_leader())
+            && self.chain.can_extend_tip(view)
+            && self.view_state.reviewed_block.is_none()
+        {
+            self.view_state.is_abandoned = true;
+        }
+        if self.view_state.is_abandoned {
+            self.cast_vote(Vote::Nullify(view), None);
+        }
+    }
+}

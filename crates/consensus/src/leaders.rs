@@ -1,0 +1,133 @@
+//! Leader selection: a function of the parent block and the view.
+//!
+//! Members lead in a fixed, shuffled order. A term lasts until its block limit, its time limit or
+//! its first nullified view, so a failed leader costs one view. Each block lists the upcoming
+//! members that its proposer found absent, and they are skipped. A skip costs one credit and a
+//! term earns one, so Byzantine leaders, at most a third of the order, cannot keep the lead.
+
+use bexley_crypto::Committee;
+use bexley_types::{
+    BlockHeader, MemberIndex, SECOND_US, Tier, Timestamp, View, compute_fault_limit, decode_value,
+    encode_value,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::grid::shuffle_members;
+
+const MAX_TERM_US: u64 = 2 * SECOND_US;
+/// With the default `max_clock_step_us`, a term advances the ledger clock by at most 32 s.
+const MAX_VALIDATOR_TERM_BLOCKS: u16 = 32;
+const MAX_MATCHER_TERM_BLOCKS: u16 = 256;
+const MAX_SKIP_CREDIT: usize = 8;
+/// A prime above any member count, so that successive views start at distant members.
+const RANK_STRIDE: u64 = 7_331;
+
+/// A block's `consensus_data`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Term {
+    /// The leader's index in the order.
+    order_index: u16,
+    /// The number of earlier blocks in the term.
+    block_index: u16,
+    /// The timestamp of the term's first block, or 0 in that block.
+    started_at: Timestamp,
+    skip_debt: u8,
+    /// Bit `i` is set if the member `i + 1` after the leader is absent. Any value is valid.
+    absent_mask: u32,
+}
+
+impl Term {
+    pub fn is_first_block(&self) -> bool {
+        self.block_index == 0
+    }
+}
+
+pub(crate) struct LeaderSchedule {
+    order: Vec<MemberIndex>,
+    max_term_blocks: u16,
+    max_skip_debt: u8,
+}
+
+impl LeaderSchedule {
+    pub fn new(committee: &Committee) -> Self {
+        let order = shuffle_members(committee, "bexley leader order");
+        let max_term_blocks = match committee.get_tier() {
+            Tier::Settlement => MAX_VALIDATOR_TERM_BLOCKS,
+            Tier::OrderLog => MAX_MATCHER_TERM_BLOCKS,
+        };
+        let max_skip_debt = compute_fault_limit(order.len()).min(MAX_SKIP_CREDIT) as u8;
+        Self { order, max_term_blocks, max_skip_debt }
+    }
+
+    /// Returns the term of a block in `view`. `parent` is `None` at the epoch's anchor.
+    pub fn compute_term(&self, parent: Option<&BlockHeader>, view: View) -> Term {
+        let mut term = Term::default();
+        let mut change_count = view.0.saturating_sub(1);
+        if let Some(parent) = parent {
+            term = decode_value(&parent.consensus_data).unwrap_or_default();
+            if term.is_first_block() {
+                term.started_at = parent.timestamp;
+            }
+            term.block_index = term.block_index.saturating_add(1);
+            let is_complete = term.block_index >= self.max_term_blocks
+                || parent.timestamp.get_us_since(term.started_at) >= MAX_TERM_US;
+            change_count = change_count.saturating_sub(parent.view.0) + u64::from(is_complete);
+        }
+        // After this many changes the mask is empty and the debt is repaid.
+        let stepped_count = change_count.min(u64::from(u32::BITS) + MAX_SKIP_CREDIT as u64);
+        for _ in 0..stepped_count {
+            term = self.start_next_term(term);
+        }
+        term.order_index = self.add_to_index(term.order_index, change_count - stepped_count);
+        term
+    }
+
+    fn start_next_term(&self, term: Term) -> Term {
+        let skip_debt = term.skip_debt.saturating_sub(1);
+        let credit = self.max_skip_debt.saturating_sub(skip_debt);
+        let skip_count = (term.absent_mask.trailing_ones() as u8).min(credit);
+        Term {
+            order_index: self.add_to_index(term.order_index, u64::from(skip_count) + 1),
+            skip_debt: skip_debt + skip_count,
+            absent_mask: term.absent_mask >> (skip_count + 1),
+            ..Term::default()
+        }
+    }
+
+    fn add_to_index(&self, order_index: u16, step_count: u64) -> u16 {
+        let member_count = self.order.len() as u64;
+        ((u64::from(order_index) + step_count % member_count) % member_count) as u16
+    }
+
+    fn get_member_after(&self, term: &Term, step_count: u32) -> MemberIndex {
+        self.order[usize::from(self.add_to_index(term.order_index, step_count.into()))]
+    }
+
+    pub fn get_leader(&self, term: &Term) -> MemberIndex {
+        self.get_member_after(term, 0)
+    }
+
+    /// Returns the index of `member` in a rotation of the order that depends on `view` alone, so
+    /// that nodes with different tips agree on it.
+    pub fn compute_rank(&self, member: MemberIndex, view: View) -> u64 {
+        let order_index = self.order.iter().take_while(|other| **other != member).count();
+        self.add_to_index(order_index as u16, view.0.wrapping_mul(RANK_STRIDE)).into()
+    }
+
+    pub fn create_consensus_data(
+        &self,
+        term: Term,
+        is_absent: impl Fn(MemberIndex) -> bool,
+    ) -> Vec<u8> {
+        let absent_bits =
+            (0..u32::BITS).filter(|bit| is_absent(self.get_member_after(&term, bit + 1)));
+        encode_value(&Term { absent_mask: absent_bits.map(|bit| 1 << bit).sum(), ..term })
+    }
+
+    /// Returns whether `header` has the proposer and the `consensus_data` of `term`.
+    pub fn is_block_of_term(&self, header: &BlockHeader, term: &Term) -> bool {
+        header.proposer == self.get_leader(term)
+            && decode_value(&header.consensus_data)
+                .is_ok_and(|actual: Term| Term { absent_mask: term.absent_mask, ..actual } == *term)
+    }
+}

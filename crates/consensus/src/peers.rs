@@ -1,0 +1,99 @@
+//! What this node has observed of each member. It affects only routing and reputation.
+
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime};
+
+use crate::SignedVote;
+
+/// A certificate is cut at the quorum, so a healthy member is missing from many in a row.
+const PRESENCE_WINDOW_VIEWS: u64 = 64;
+/// After a start, every member counts as present for this many views.
+const INITIAL_PRESENCE_VIEWS: u64 = 6;
+/// The limit on one sender's requests per view or per `REQUEST_WINDOW_US`, whichever ends first.
+const MAX_REQUESTS_PER_WINDOW: u8 = 16;
+const REQUEST_WINDOW_US: u64 = 100 * MILLISECOND_US;
+
+#[derive(Clone, Default)]
+struct Peer {
+    is_disconnected: bool,
+    /// Set once the member has sent something that no honest member sends.
+    is_banned: bool,
+    /// The value of `entered_view_count` from which the member counts as absent.
+    absent_from: u64,
+    request_window: u64,
+    request_count: u8,
+    /// Unverified.
+    newest_vote: Option<SignedVote>,
+}
+
+pub(crate) struct Peers {
+    peers: Vec<Peer>,
+    entered_view_count: u64,
+}
+
+impl Peers {
+    pub fn new(member_count: usize) -> Self {
+        let peer = Peer { absent_from: INITIAL_PRESENCE_VIEWS, ..Peer::default() };
+        Self { peers: vec![peer; member_count], entered_view_count: 0 }
+    }
+
+    fn get_peer(&self, member: MemberIndex) -> &Peer {
+        &self.peers[usize::from(member.0)]
+    }
+
+    fn get_peer_mut(&mut self, member: MemberIndex) -> &mut Peer {
+        &mut self.peers[usize::from(member.0)]
+    }
+
+    pub fn record_view_entry(&mut self) {
+        self.entered_view_count += 1;
+    }
+
+    pub fn record_link(&mut self, member: MemberIndex, is_connected: bool) {
+        self.get_peer_mut(member).is_disconnected = !is_connected;
+    }
+
+    pub fn record_presence(&mut self, member: MemberIndex) {
+        self.get_peer_mut(member).absent_from = self.entered_view_count + PRESENCE_WINDOW_VIEWS;
+    }
+
+    pub fn record_vote(&mut self, member: MemberIndex, signed: &SignedVote) {
+        self.record_presence(member);
+        let newest_vote = &mut self.get_peer_mut(member).newest_vote;
+        if newest_vote.is_none_or(|newest| newest.vote.get_view() <= signed.vote.get_view()) {
+            *newest_vote = Some(*signed);
+        }
+    }
+
+    pub fn get_newest_vote(&self, member: MemberIndex) -> Option<SignedVote> {
+        self.get_peer(member).newest_vote
+    }
+
+    pub fn ban_member(&mut self, member: MemberIndex) {
+        self.get_peer_mut(member).is_banned = true;
+    }
+
+    pub fn is_banned(&self, member: MemberIndex) -> bool {
+        self.get_peer(member).is_banned
+    }
+
+    pub fn is_reachable(&self, member: MemberIndex) -> bool {
+        let peer = self.get_peer(member);
+        !peer.is_disconnected && !peer.is_banned
+    }
+
+    /// Returns whether `member` is reachable and has voted recently.
+    pub fn is_present(&self, member: MemberIndex) -> bool {
+        self.is_reachable(member) && self.entered_view_count < self.get_peer(member).absent_from
+    }
+
+    /// Counts a request that makes this node send or sign. Returns `false` above the limit.
+    pub fn admit_request(&mut self, sender: MemberIndex, now: MonotonicTime) -> bool {
+        let window = self.entered_view_count + now.0 / REQUEST_WINDOW_US;
+        let peer = self.get_peer_mut(sender);
+        if peer.request_window != window {
+            (peer.request_window, peer.request_count) = (window, 0);
+        }
+        peer.request_count = peer.request_count.saturating_add(1);
+        peer.request_count <= MAX_REQUESTS_PER_WINDOW
+    }
+}

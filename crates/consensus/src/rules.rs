@@ -1,0 +1,165 @@
+//! The rules that decide what a node may sign. They are pure, and model-checked.
+//!
+//! Voting:
+//! 1. Sign nothing in a view that is not entered. A certificate of view `v` enters `v + 1`.
+//! 2. Notarize at most one block in a view.
+//! 3. Never both finalize and nullify one view.
+//!
+//! Recovery, at every start:
+//! 4. Sign nothing until rule 5 or 6 applies.
+//! 5. If a quorum of other, voting members answered a fresh nonce, with highest certified view
+//!    `c`, sign only above `c + 2`. An earlier signature in view `v` followed a certificate of
+//!    `v - 1`. One of its honest signers answered, and holds a certificate of at least `v - 2`.
+//! 6. If progress stalls and `quorum - 1` others answered, resume from the log, unless the log is
+//!    incomplete or a peer showed a signature that it lacks.
+//! 7. A floor from rule 5 that covers such a log is binding: it is stored, and never lowered.
+
+use bexley_types::{View, Vote};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum VoteKind {
+    Notarize,
+    Nullify,
+    Finalize,
+}
+
+impl From<&Vote> for VoteKind {
+    fn from(vote: &Vote) -> Self {
+        match vote {
+            Vote::Notarize(_) => Self::Notarize,
+            Vote::Nullify(_) => Self::Nullify,
+            Vote::Finalize(_) => Self::Finalize,
+        }
+    }
+}
+
+/// What another member answered to this start's nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MemberState {
+    pub certified_view: View,
+    pub is_voting: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VotingRules {
+    quorum_size: usize,
+    has_complete_log: bool,
+    certified_view: View,
+    /// The last view signed, for each `VoteKind`.
+    signed_views: [View; 3],
+    /// The highest view with a signature of this node that the log lacks, or 0.
+    missing_vote_view: View,
+    /// The stored floor of rule 7, or 0.
+    binding_floor: View,
+    /// Signing is allowed above this view. `None` until rule 5 or 6 applies.
+    floor: Option<View>,
+}
+
+impl VotingRules {
+    /// The caller replays the vote log with the `record_*` methods.
+    pub fn new(quorum_size: usize, has_complete_log: bool) -> Self {
+        Self {
+            quorum_size,
+            has_complete_log,
+            certified_view: View(0),
+            signed_views: [View(0); 3],
+            missing_vote_view: View(0),
+            binding_floor: View(0),
+            floor: None,
+        }
+    }
+
+    pub fn get_view(&self) -> View {
+        self.certified_view.next()
+    }
+
+    pub fn get_state(&self) -> MemberState {
+        MemberState { certified_view: self.certified_view, is_voting: self.is_voting() }
+    }
+
+    pub fn get_binding_floor(&self) -> View {
+        self.binding_floor
+    }
+
+    pub fn get_missing_vote_view(&self) -> View {
+        self.missing_vote_view
+    }
+
+    pub fn has_floor(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.floor.is_some_and(|floor| self.get_view() > floor)
+    }
+
+    /// For a finalize vote, the caller holds a notarization of `view`.
+    pub fn can_sign(&self, kind: VoteKind, view: View) -> bool {
+        let [notarized_view, nullified_view, finalized_view] = self.signed_views;
+        let is_allowed = match kind {
+            VoteKind::Notarize => view == self.get_view() && view > notarized_view,
+            VoteKind::Nullify => view == self.get_view() && view >= notarized_view,
+            VoteKind::Finalize => view <= self.certified_view && view >= notarized_view,
+        };
+        is_allowed
+            && view > nullified_view.max(finalized_view)
+            && self.floor.is_some_and(|floor| view > floor)
+    }
+
+    pub fn record_certificate(&mut self, view: View) {
+        self.certified_view = self.certified_view.max(view);
+    }
+
+    pub fn record_vote(&mut self, kind: VoteKind, view: View) {
+        let signed_view = &mut self.signed_views[kind as usize];
+        *signed_view = view.max(*signed_view);
+    }
+
+    pub fn record_binding_floor(&mut self, floor: View) {
+        self.binding_floor = self.binding_floor.max(floor);
+    }
+
+    /// Returns whether a valid signature of this node on such a vote would be new evidence that
+    /// the log is old.
+    pub fn is_vote_missing(&self, kind: VoteKind, view: View) -> bool {
+        view > self.signed_views[kind as usize].max(self.binding_floor).max(self.missing_vote_view)
+    }
+
+    /// Records a valid signature that the log lacks. Unless the floor already covers it, the floor
+    /// is dropped, and the caller starts a new query.
+    pub fn record_missing_vote(&mut self, view: View) {
+        self.missing_vote_view = self.missing_vote_view.max(view);
+        self.floor = self.floor.filter(|floor| *floor >= view);
+        self.bind_floor_if_required();
+    }
+
+    /// Applies rules 5 to 7 to the answers of distinct other members. An answer counts only once
+    /// this node holds a certificate that high, so a false claim cannot raise the floor.
+    pub fn apply_answers(&mut self, answers: &[MemberState], is_stalled: bool) {
+        let confirmed =
+            answers.iter().filter(|answer| answer.certified_view <= self.certified_view);
+        let has_enough_answers = confirmed.clone().count() + 1 >= self.quorum_size;
+        let voting = confirmed.filter(|answer| answer.is_voting);
+        if self.floor.is_none() && voting.clone().count() >= self.quorum_size {
+            let highest_view = voting.map(|answer| answer.certified_view).max().unwrap_or_default();
+            let known_view = self.binding_floor.max(self.missing_vote_view);
+            self.floor = Some(highest_view.next().next().max(known_view));
+            self.bind_floor_if_required();
+        }
+        if is_stalled && has_enough_answers && self.is_log_trusted() && !self.is_voting() {
+            self.floor = Some(self.binding_floor);
+        }
+    }
+
+    /// Returns whether the log is believed to hold every vote above `binding_floor`.
+    fn is_log_trusted(&self) -> bool {
+        (self.has_complete_log || self.binding_floor > View(0))
+            && self.missing_vote_view <= self.binding_floor
+    }
+
+    fn bind_floor_if_required(&mut self) {
+        if let Some(floor) = self.floor.filter(|_| !self.is_log_trusted()) {
+            self.record_binding_floor(floor);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Timeouts that follow the observed duration of a vote round.
+//!
+//! A nullified view multiplies the view timeout by 1.5 and the widening delay by 1.2, so the
+//! timeout eventually outlasts every widening step. Finalized views undo the backoff.
+
+use bexley_types::{MILLISECOND_US, SECOND_US};
+
+const SAMPLE_COUNT: usize = 8;
+const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
+const MAX_BACKOFF_LEVEL: u32 = 12;
+const FINALIZED_VIEWS_PER_LEVEL: u32 = 4;
+/// Before any sample: 1,000 members that share a machine take about half a second per round.
+const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
+
+pub(crate) struct Timeouts {
+    min_timeout_us: u64,
+    samples_us: [u64; SAMPLE_COUNT],
+    median_round_us: u64,
+    /// The second-largest sample, so that one pause of this process changes nothing.
+    slow_round_us: u64,
+    /// The backoff level times `FINALIZED_VIEWS_PER_LEVEL`.
+    backoff_points: u32,
+}
+
+impl Timeouts {
+    pub fn new(min_timeout_us: u64, member_count: usize) -> Self {
+        let round_us = member_count as u64 * INITIAL_ROUND_US_PER_MEMBER;
+        Self {
+            min_timeout_us: min_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US),
+            samples_us: [round_us; SAMPLE_COUNT],
+            median_round_us: round_us,
+            slow_round_us: round_us,
+            backoff_points: 0,
+        }
+    }
+
+    /// Records the time from a proposal to its notarization.
+    pub fn record_round(&mut self, round_us: u64) {
+        self.samples_us.rotate_left(1);
+        self.samples_us[SAMPLE_COUNT - 1] = round_us.min(MAX_TIMEOUT_US / 4);
+        let mut sorted_us = self.samples_us;
+        sorted_us.sort_unstable();
+        self.median_round_us = sorted_us[SAMPLE_COUNT / 2];
+        self.slow_round_us = sorted_us[SAMPLE_COUNT - 2];
+    }
+
+    pub fn record_timeout(&mut self) {
+        self.backoff_points = (self.backoff_points + FINALIZED_VIEWS_PER_LEVEL)
+            .min(MAX_BACKOFF_LEVEL * FINALIZED_VIEWS_PER_LEVEL);
+    }
+
+    pub fn record_finalization(&mut self) {
+        self.backoff_points = self.backoff_points.saturating_sub(1);
+    }
+
+    fn apply_backoff(&self, duration_us: u64, growth_divisor: u64) -> u64 {
+        let level = self.backoff_points / FINALIZED_VIEWS_PER_LEVEL;
+        (0..level).fold(duration_us, |duration_us, _| duration_us + duration_us / growth_divisor)
+    }
+
+    /// The time allowed for a view, beyond the block interval.
+    pub fn get_view_timeout_us(&self) -> u64 {
+        self.apply_backoff(self.min_timeout_us.max(4 * self.slow_round_us), 2).min(MAX_TIMEOUT_US)
+    }
+
+    /// The time after which a root that lacks a quorum tries further relays.
+    pub fn get_widening_delay_us(&self) -> u64 {
+        let delay_us = (self.min_timeout_us / 5).max(2 * self.median_round_us);
+        self.apply_backoff(delay_us, 5).min(MAX_TIMEOUT_US / 10)
+    }
+
+    /// The longest time that a relay holds a share.
+    pub fn get_relay_delay_us(&self) -> u64 {
+        (self.median_round_us / 8).max(MILLISECOND_US)
+    }
+}
