@@ -1,0 +1,180 @@
+//! Measures restore, apply, clone and snapshot costs and the process's memory, with 2 million
+//! accounts and 6 million balances under Zipf traffic. Signatures are fake, so they cost nothing.
+//!
+//! Usage: `cargo run --release -p bexley-ledger --example settlement [FILLS_PER_RECEIPT [SEED]]`
+
+use std::{fs, time::Instant};
+
+use bexley_crypto::FakeCrypto;
+use bexley_ledger::{
+    BlockInput,
+    fixtures::{
+        TestChain, TestConfig, TestGenesis, create_fill, create_fills_receipt, derive_fixture_seed,
+    },
+};
+use bexley_types::{
+    Amount, AssetId, Ed25519PublicKey, MarketId, Receipt, client_protocol::BalanceView,
+    merkle::hash_leaf,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+
+const ACCOUNT_COUNT: u32 = 2_000_000;
+const MARKET_COUNT: u16 = 300;
+/// These accounts, the busiest, hold every asset. The others hold the quote asset and two more.
+const MARKET_MAKER_COUNT: u32 = 200;
+/// A block of 100 ms at 60,000 fills a second.
+const FILLS_PER_BLOCK: usize = 6_000;
+const BLOCK_COUNT: usize = 300;
+
+fn list_base_assets(account: u32) -> Vec<u16> {
+    if account < MARKET_MAKER_COUNT {
+        return (1..=MARKET_COUNT).collect();
+    }
+    [0, 1].map(|offset| 1 + ((account + offset) % u32::from(MARKET_COUNT)) as u16).to_vec()
+}
+
+fn create_genesis() -> TestGenesis {
+    let (crypto, config) = (
+        FakeCrypto::new_shared(),
+        TestConfig { market_count: MARKET_COUNT, ..TestConfig::default() },
+    );
+    let mut builder = config.create_builder(&crypto);
+    let amount = Amount(1_000_000_000_000);
+    for account in 0..ACCOUNT_COUNT {
+        let balances: Vec<_> = (list_base_assets(account).into_iter().chain([0]))
+            .map(|asset| BalanceView { asset: AssetId(asset), available: amount, locked: amount })
+            .collect();
+        let owner_key = Ed25519PublicKey(derive_fixture_seed("owner", account.into()).0);
+        builder.add_account(owner_key, config.lock_deadline, &balances);
+    }
+    TestGenesis::from_builder(crypto, config, builder)
+}
+
+struct Workload {
+    chain: TestChain,
+    random: ChaCha8Rng,
+    fills_per_receipt: usize,
+    next_sequences: Vec<u64>,
+}
+
+impl Workload {
+    fn draw_rank(&mut self, count: u32) -> u32 {
+        self.random.sample(Zipf::new(f64::from(count), 1.0).expect("count is positive")) as u32 - 1
+    }
+
+    /// The seller holds the base asset. A buyer that does not gets a new balance.
+    fn create_receipt(&mut self) -> Receipt {
+        let seller = self.draw_rank(ACCOUNT_COUNT);
+        let assets = list_base_assets(seller);
+        let market = assets[self.draw_rank(assets.len() as u32) as usize] - 1;
+        let fills = (0..self.fills_per_receipt)
+            .map(|_| {
+                create_fill(
+                    self.draw_rank(ACCOUNT_COUNT),
+                    seller,
+                    100_000,
+                    self.random.random_range(1..100),
+                )
+            })
+            .collect();
+        let sequence = &mut self.next_sequences[usize::from(market)];
+        *sequence += 1;
+        create_fills_receipt(
+            MarketId(market),
+            *sequence - 1,
+            self.chain.genesis.config.market.fee_rates,
+            fills,
+        )
+    }
+
+    /// Returns the nanoseconds per fill of executing and finalizing one new block.
+    fn apply_block(&mut self) -> f64 {
+        let receipts: Vec<_> =
+            (0..FILLS_PER_BLOCK / self.fills_per_receipt).map(|_| self.create_receipt()).collect();
+        let chain = &mut self.chain;
+        let batches: Vec<_> = receipts
+            .chunks(receipts.len().div_ceil(10))
+            .map(|part| chain.create_batch(part))
+            .collect();
+        let (timestamp, batch_runs) =
+            (chain.ledger.get_timestamp().add_us(100_000), &chain.create_runs(&batches));
+        let input = BlockInput { timestamp, transactions: &[], batch_runs, batches: &batches };
+        let start = Instant::now();
+        let result =
+            chain.ledger.execute_block(input, &mut chain.verifier).expect("the block is valid");
+        chain.ledger.finalize_block();
+        let elapsed = start.elapsed();
+        assert_eq!(result.content.receipt_failures, []);
+        // Only the last header and the length of the chain are needed, so the bodies are freed.
+        chain.batches.fill(batches[batches.len() - 1].clone());
+        elapsed.as_nanos() as f64 / result.fill_count as f64
+    }
+
+    fn report_apply_cost(&mut self, label: &str, block_count: usize) {
+        let mut costs_ns: Vec<_> = (0..block_count).map(|_| self.apply_block()).collect();
+        costs_ns.sort_by(f64::total_cmp);
+        let (median, maximum) = (costs_ns[block_count / 2], costs_ns[block_count - 1]);
+        println!("{label}: ns_per_fill p50={median:.0} max={maximum:.0} {}", format_memory());
+    }
+}
+
+fn format_memory() -> String {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let kib: Option<u64> = line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok());
+    kib.map_or("rss_mib=unknown".to_owned(), |kib| format!("rss_mib={}", kib / 1_024))
+}
+
+fn report_duration<T>(label: &str, operation: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = operation();
+    println!("{label}: ms={:.1} {}", start.elapsed().as_secs_f64() * 1e3, format_memory());
+    result
+}
+
+/// Restores from a file, as a node does, so that the chunks do not count as memory.
+fn restore_chain() -> TestChain {
+    let mut genesis = create_genesis();
+    let directory = tempfile::tempdir().expect("a temporary directory is available");
+    let paths: Vec<_> =
+        (0..genesis.chunks.len()).map(|index| directory.path().join(index.to_string())).collect();
+    for (path, chunk) in paths.iter().zip(std::mem::take(&mut genesis.chunks)) {
+        fs::write(path, chunk).expect("the directory is writable");
+    }
+    let chunks = paths.iter().map(|path| fs::read(path).expect("the file was written"));
+    let ledger = report_duration("restore", || genesis.restore_ledger(chunks));
+    TestChain::from_ledger(genesis, ledger.expect("the genesis ledger is valid"))
+}
+
+fn main() {
+    let mut arguments =
+        std::env::args().skip(1).map(|text| text.parse::<u64>().expect("an integer"));
+    let fills_per_receipt = arguments.next().unwrap_or(1).clamp(1, 512) as usize;
+    let random = ChaCha8Rng::seed_from_u64(arguments.next().unwrap_or(0));
+    let next_sequences = vec![0; MARKET_COUNT.into()];
+    let mut workload =
+        Workload { chain: restore_chain(), random, fills_per_receipt, next_sequences };
+    workload.report_apply_cost("apply", BLOCK_COUNT);
+
+    let clone = report_duration("clone", || workload.chain.ledger.clone_finalized());
+    workload.report_apply_cost("apply in the first second after the clone", 10);
+    workload.report_apply_cost("apply for 20 s with the snapshot stalled", 200);
+    let hash_chunk = |chunk: Vec<u8>| (std::hint::black_box(hash_leaf(&chunk)), chunk.len()).1;
+    let byte_count: usize = report_duration("encode and hash the snapshot", || {
+        clone.into_chunks().map(hash_chunk).sum()
+    });
+    println!("snapshot_mib={}", byte_count >> 20);
+
+    let receipt_ttl_us = workload.chain.ledger.get_parameters().receipt_ttl_us;
+    let remaining_us =
+        workload.chain.genesis.config.lock_deadline.get_us_since(workload.chain.ledger.get_clock());
+    workload.chain.header.timestamp = workload.chain.ledger.get_timestamp();
+    for _ in 0..remaining_us / receipt_ttl_us {
+        workload.chain.advance_clock(receipt_ttl_us);
+    }
+    workload.chain.advance_clock(remaining_us % receipt_ttl_us);
+    report_duration("the block in which every lock expires", || workload.chain.advance_clock(1));
+    assert_eq!(workload.chain.ledger.get_locked(Default::default(), AssetId(0)), Amount::ZERO);
+}
