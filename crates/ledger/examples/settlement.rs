@@ -1,19 +1,19 @@
 //! Measures restore, apply, clone and snapshot costs and the process's memory, with 2 million
 //! accounts and 6 million balances under Zipf traffic. Signatures are fake, so they cost nothing.
 //!
-//! Usage: `cargo run --release -p bexley-ledger --example settlement [FILLS_PER_RECEIPT [SEED]]`
+//! Usage: `cargo run --release -p bexley-ledger --example settlement [MAX_FILLS_PER_RECEIPT [SEED]]`
 
 use std::{fs, time::Instant};
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::{
-    BlockInput,
+    ACCOUNTS_PER_CHUNK, BlockInput,
     fixtures::{
         TestChain, TestConfig, TestGenesis, create_fill, create_fills_receipt, derive_fixture_seed,
     },
 };
 use bexley_types::{
-    Amount, AssetId, Ed25519PublicKey, MarketId, Receipt, client_protocol::BalanceView,
+    Amount, AssetId, Ed25519PublicKey, Fill, MarketId, ReceiptBatch, client_protocol::BalanceView,
     merkle::hash_leaf,
 };
 use rand::{Rng, SeedableRng};
@@ -24,8 +24,9 @@ const ACCOUNT_COUNT: u32 = 2_000_000;
 const MARKET_COUNT: u16 = 300;
 /// These accounts, the busiest, hold every asset. The others hold the quote asset and two more.
 const MARKET_MAKER_COUNT: u32 = 200;
-/// A block of 100 ms at 60,000 fills a second.
-const FILLS_PER_BLOCK: usize = 6_000;
+/// At 60,000 fills a second, a batch is 10 ms and a block 100 ms.
+const FILLS_PER_BATCH: usize = 600;
+const BATCHES_PER_BLOCK: usize = 10;
 const BLOCK_COUNT: usize = 300;
 
 fn list_base_assets(account: u32) -> Vec<u16> {
@@ -55,7 +56,7 @@ fn create_genesis() -> TestGenesis {
 struct Workload {
     chain: TestChain,
     random: ChaCha8Rng,
-    fills_per_receipt: usize,
+    max_fills_per_receipt: usize,
     next_sequences: Vec<u64>,
 }
 
@@ -65,39 +66,36 @@ impl Workload {
     }
 
     /// The seller holds the base asset. A buyer that does not gets a new balance.
-    fn create_receipt(&mut self) -> Receipt {
-        let seller = self.draw_rank(ACCOUNT_COUNT);
-        let assets = list_base_assets(seller);
-        let market = assets[self.draw_rank(assets.len() as u32) as usize] - 1;
-        let fills = (0..self.fills_per_receipt)
-            .map(|_| {
-                create_fill(
-                    self.draw_rank(ACCOUNT_COUNT),
-                    seller,
-                    100_000,
-                    self.random.random_range(1..100),
-                )
+    fn draw_fill(&mut self) -> (u32, Fill) {
+        let (market_count, rank) = (u32::from(MARKET_COUNT), self.draw_rank(ACCOUNT_COUNT - 1_000));
+        let market = self.draw_rank(market_count);
+        let seller =
+            if rank < MARKET_MAKER_COUNT { rank } else { rank - rank % market_count + market };
+        let quantity_lots = self.random.random_range(1..100);
+        (market, create_fill(self.draw_rank(ACCOUNT_COUNT), seller, 100_000, quantity_lots))
+    }
+
+    /// Groups each market's fills into receipts, as the matchers do.
+    fn create_batch(&mut self) -> ReceiptBatch {
+        let mut fills: Vec<_> = (0..FILLS_PER_BATCH).map(|_| self.draw_fill()).collect();
+        fills.sort_by_key(|(market, _)| *market);
+        let fee_rates = self.chain.genesis.config.market.fee_rates;
+        let receipts: Vec<_> = (fills.chunk_by(|left, right| left.0 == right.0))
+            .flat_map(|market_fills| market_fills.chunks(self.max_fills_per_receipt))
+            .map(|part| {
+                let (market, fills) = (part[0].0, part.iter().map(|(_, fill)| *fill).collect());
+                let sequence = &mut self.next_sequences[market as usize];
+                *sequence += 1;
+                create_fills_receipt(MarketId(market as u16), *sequence - 1, fee_rates, fills)
             })
             .collect();
-        let sequence = &mut self.next_sequences[usize::from(market)];
-        *sequence += 1;
-        create_fills_receipt(
-            MarketId(market),
-            *sequence - 1,
-            self.chain.genesis.config.market.fee_rates,
-            fills,
-        )
+        self.chain.create_batch(&receipts)
     }
 
     /// Returns the nanoseconds per fill of executing and finalizing one new block.
     fn apply_block(&mut self) -> f64 {
-        let receipts: Vec<_> =
-            (0..FILLS_PER_BLOCK / self.fills_per_receipt).map(|_| self.create_receipt()).collect();
+        let batches: Vec<_> = (0..BATCHES_PER_BLOCK).map(|_| self.create_batch()).collect();
         let chain = &mut self.chain;
-        let batches: Vec<_> = receipts
-            .chunks(receipts.len().div_ceil(10))
-            .map(|part| chain.create_batch(part))
-            .collect();
         let (timestamp, batch_runs) =
             (chain.ledger.get_timestamp().add_us(100_000), &chain.create_runs(&batches));
         let input = BlockInput { timestamp, transactions: &[], batch_runs, batches: &batches };
@@ -118,6 +116,22 @@ impl Workload {
         let (median, maximum) = (costs_ns[block_count / 2], costs_ns[block_count - 1]);
         println!("{label}: ns_per_fill p50={median:.0} max={maximum:.0} {}", format_memory());
     }
+
+    /// Takes a snapshot over 20 blocks, or 2 s.
+    fn report_paced_snapshot(&mut self) {
+        let mut chunks = self.chain.ledger.clone_finalized().into_chunks();
+        let chunks_per_block = ACCOUNT_COUNT.div_ceil(ACCOUNTS_PER_CHUNK * 20) as usize;
+        while chunks.by_ref().take(chunks_per_block).map(hash_chunk).sum::<usize>() > 0 {
+            self.apply_block();
+        }
+        println!("after a snapshot that took 2 s: {}", format_memory());
+    }
+}
+
+/// Returns the chunk's length.
+fn hash_chunk(chunk: Vec<u8>) -> usize {
+    std::hint::black_box(hash_leaf(&chunk));
+    chunk.len()
 }
 
 fn format_memory() -> String {
@@ -151,17 +165,17 @@ fn restore_chain() -> TestChain {
 fn main() {
     let mut arguments =
         std::env::args().skip(1).map(|text| text.parse::<u64>().expect("an integer"));
-    let fills_per_receipt = arguments.next().unwrap_or(1).clamp(1, 512) as usize;
+    let max_fills_per_receipt = arguments.next().unwrap_or(512).clamp(1, 512) as usize;
     let random = ChaCha8Rng::seed_from_u64(arguments.next().unwrap_or(0));
     let next_sequences = vec![0; MARKET_COUNT.into()];
     let mut workload =
-        Workload { chain: restore_chain(), random, fills_per_receipt, next_sequences };
+        Workload { chain: restore_chain(), random, max_fills_per_receipt, next_sequences };
     workload.report_apply_cost("apply", BLOCK_COUNT);
 
+    workload.report_paced_snapshot();
     let clone = report_duration("clone", || workload.chain.ledger.clone_finalized());
     workload.report_apply_cost("apply in the first second after the clone", 10);
     workload.report_apply_cost("apply for 20 s with the snapshot stalled", 200);
-    let hash_chunk = |chunk: Vec<u8>| (std::hint::black_box(hash_leaf(&chunk)), chunk.len()).1;
     let byte_count: usize = report_duration("encode and hash the snapshot", || {
         clone.into_chunks().map(hash_chunk).sum()
     });

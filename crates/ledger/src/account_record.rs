@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     account_store::{BalanceKind, Write},
-    account_table::{AssetAmount, find_amount, store_amount},
+    account_table::AssetAmount,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,7 +90,7 @@ impl AccountRecord {
             && self.credentials.trading_keys.as_slice().len() <= MAX_TRADING_KEYS_PER_ACCOUNT
     }
 
-    /// Applies a write that names this account.
+    /// Applies a write that names this account. The amounts may lose their order.
     pub fn apply_write(&mut self, write: &Write) {
         match *write {
             Write::Balance { kind, asset, amount, .. } => {
@@ -98,7 +98,8 @@ impl AccountRecord {
                     BalanceKind::Available => &mut self.available,
                     BalanceKind::Locked => &mut self.locked,
                 };
-                store_amount(amounts, find_amount(amounts, asset), asset, amount);
+                amounts.retain(|entry| entry.asset.0 != asset.0);
+                amounts.extend((amount.0 != 0).then_some(AssetAmount { asset, amount }));
             }
             Write::Lock { deadline, generation, .. } => {
                 self.lock = LockStatus { deadline, generation }

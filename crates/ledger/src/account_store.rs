@@ -215,7 +215,7 @@ impl AccountStore {
         self.locks.prefetch_record(account.0 as usize);
     }
 
-    pub fn prefetch_locked_amounts(&self, account: AccountId) {
-        self.locks.prefetch_amounts(account.0 as usize);
+    pub fn prefetch_locked_amounts(&self, account: AccountId, asset: AssetId) {
+        self.locks.prefetch_amounts(account.0 as usize, asset);
     }
 }

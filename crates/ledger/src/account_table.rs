@@ -3,17 +3,19 @@
 //! A page stores its accounts' amounts in one array, so an account needs no allocation of its
 //! own. Each account's amounts are ascending by asset, and none is zero.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bexley_types::{Amount, AssetId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A longer page makes `Clone` cheaper and an insertion dearer; see `journal/lock-model.md`.
 const PAGE_LENGTH: usize = 32;
+const COMPACTION_PAGE_COUNT: usize = 256;
 const CACHE_LINE_BYTES: usize = 64;
+const MAX_PREFETCH_LINE_COUNT: usize = 8;
 
 /// Packed to 10 bytes, from 16.
-#[derive(Clone, Copy, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshDeserialize)]
 #[repr(C, packed(2))]
 pub(crate) struct AssetAmount {
     pub asset: AssetId,
@@ -26,44 +28,66 @@ impl BorshSerialize for AssetAmount {
     }
 }
 
-pub(crate) fn find_amount(amounts: &[AssetAmount], asset: AssetId) -> Result<usize, usize> {
-    amounts.binary_search_by_key(&asset, |entry| entry.asset)
+/// Assets ascend, so an asset's index is at most its ID, and equal if the account holds them all.
+fn select_candidates(amounts: &[AssetAmount], asset: AssetId) -> &[AssetAmount] {
+    &amounts[..amounts.len().min(usize::from(asset.0) + 1)]
 }
 
-/// Stores `amount` at `position`, a result of [`find_amount`], and omits it if it is zero.
-pub(crate) fn store_amount(
-    amounts: &mut Vec<AssetAmount>,
-    position: Result<usize, usize>,
-    asset: AssetId,
-    amount: Amount,
-) {
-    match (position, amount) {
-        (Ok(index), Amount::ZERO) => drop(amounts.remove(index)),
-        (Ok(index), _) => amounts[index].amount = amount,
-        (Err(_), Amount::ZERO) => {}
-        (Err(index), _) => {
-            if amounts.len() == amounts.capacity() {
-                // Doubling would waste up to half of the table's memory.
-                amounts.reserve_exact(amounts.len() / 8 + 4);
-            }
-            amounts.insert(index, AssetAmount { asset, amount });
-        }
+fn find_amount(amounts: &[AssetAmount], asset: AssetId) -> Result<usize, usize> {
+    let candidates = select_candidates(amounts, asset);
+    match candidates.last() {
+        Some(entry) if entry.asset.0 == asset.0 => Ok(candidates.len() - 1),
+        _ => candidates.binary_search_by_key(&asset, |entry| entry.asset),
     }
 }
 
-/// `amounts` comes first to share a cache line with the reference counts.
+/// Slot `i` may use `amounts[offsets[i]..offsets[i + 1]]`, and does use the first `lengths[i]` of
+/// them. `amounts` comes first to share a cache line with the reference counts.
 #[derive(Clone)]
 #[repr(C)]
 struct Page<R> {
     amounts: Vec<AssetAmount>,
-    /// Slot `i` owns `amounts[offsets[i]..offsets[i + 1]]`.
+    lengths: [u16; PAGE_LENGTH],
     offsets: [u32; PAGE_LENGTH + 1],
     records: [R; PAGE_LENGTH],
 }
 
 impl<R> Page<R> {
+    fn get_range(&self, slot: usize) -> Range<usize> {
+        let start = self.offsets[slot] as usize;
+        start..start + usize::from(self.lengths[slot])
+    }
+
     fn get_amounts(&self, slot: usize) -> &[AssetAmount] {
-        &self.amounts[self.offsets[slot] as usize..self.offsets[slot + 1] as usize]
+        &self.amounts[self.get_range(slot)]
+    }
+
+    fn insert_amount(&mut self, slot: usize, position: usize, entry: AssetAmount) {
+        let Range { start, end } = self.get_range(slot);
+        if end == self.offsets[slot + 1] as usize {
+            // Growth moves every later slot, so a large account takes room for more insertions.
+            self.grow_slot(slot, 1 + (end - start) / 4);
+        }
+        self.amounts.copy_within(start + position..end, start + position + 1);
+        self.amounts[start + position] = entry;
+        self.lengths[slot] += 1;
+    }
+
+    fn remove_amount(&mut self, slot: usize, position: usize) {
+        let Range { start, end } = self.get_range(slot);
+        self.amounts.copy_within(start + position + 1..end, start + position);
+        self.lengths[slot] -= 1;
+    }
+
+    fn grow_slot(&mut self, slot: usize, entry_count: usize) {
+        let (end, page_end) = (self.offsets[slot + 1] as usize, self.amounts.len());
+        if page_end + entry_count > self.amounts.capacity() {
+            // Doubling would waste up to half of the table's memory.
+            self.amounts.reserve_exact(entry_count + page_end / 8);
+        }
+        self.amounts.resize(page_end + entry_count, AssetAmount::default());
+        self.amounts.copy_within(end..page_end, end + entry_count);
+        self.offsets[slot + 1..].iter_mut().for_each(|offset| *offset += entry_count as u32);
     }
 }
 
@@ -106,16 +130,16 @@ impl<R: Clone + Default> AccountTable<R> {
         let (page, slot) =
             (Arc::make_mut(&mut self.pages[index / PAGE_LENGTH]), index % PAGE_LENGTH);
         let start = page.offsets[slot] as usize;
-        let position = find_amount(page.get_amounts(slot), asset)
-            .map(|position| start + position)
-            .map_err(|position| start + position);
-        let old_amount = position.map_or(Amount::ZERO, |position| page.amounts[position].amount);
+        let position = find_amount(page.get_amounts(slot), asset);
+        let old_amount =
+            position.map_or(Amount::ZERO, |position| page.amounts[start + position].amount);
         let new_amount = update(old_amount)?;
-        store_amount(&mut page.amounts, position, asset, new_amount);
-        let length_change = i32::from(new_amount.0 != 0) - i32::from(old_amount.0 != 0);
-        if length_change != 0 {
-            for offset in &mut page.offsets[slot + 1..] {
-                *offset = offset.wrapping_add_signed(length_change);
+        match (position, new_amount) {
+            (Ok(position), Amount::ZERO) => page.remove_amount(slot, position),
+            (Ok(position), amount) => page.amounts[start + position].amount = amount,
+            (Err(_), Amount::ZERO) => {}
+            (Err(position), amount) => {
+                page.insert_amount(slot, position, AssetAmount { asset, amount })
             }
         }
         Some((old_amount, new_amount))
@@ -125,16 +149,34 @@ impl<R: Clone + Default> AccountTable<R> {
         let slot = self.length % PAGE_LENGTH;
         if slot == 0 {
             let records = std::array::from_fn(|_| R::default());
-            self.pages.push(Arc::new(Page { amounts: Vec::new(), offsets: [0; _], records }));
+            self.pages.push(Arc::new(Page {
+                amounts: Vec::new(),
+                lengths: [0; _],
+                offsets: [0; _],
+                records,
+            }));
         }
         let page = Arc::make_mut(&mut self.pages[self.length / PAGE_LENGTH]);
         page.records[slot] = record;
+        page.lengths[slot] = amounts.len() as u16;
+        page.amounts.truncate(page.offsets[slot] as usize);
         page.amounts.extend_from_slice(amounts);
         page.offsets[slot + 1..].fill(page.amounts.len() as u32);
-        if slot + 1 == PAGE_LENGTH {
-            page.amounts = page.amounts.to_vec();
-        }
         self.length += 1;
+        if self.length.is_multiple_of(COMPACTION_PAGE_COUNT * PAGE_LENGTH) {
+            self.compact_last_pages();
+        }
+    }
+
+    /// Reallocates arrays at their exact size, all before any is freed. They then lie side by side,
+    /// so the blocks that they leave when they grow merge into ones that the allocator can reuse.
+    fn compact_last_pages(&mut self) {
+        let first_index = self.pages.len() - COMPACTION_PAGE_COUNT;
+        let pages = &mut self.pages[first_index..];
+        let arrays: Vec<_> = pages.iter().map(|page| page.amounts.clone()).collect();
+        for (page, amounts) in pages.iter_mut().zip(arrays) {
+            Arc::make_mut(page).amounts = amounts;
+        }
     }
 
     /// Removes the last account, which holds no amount.
@@ -160,18 +202,23 @@ impl<R: Clone + Default> AccountTable<R> {
         if let Some(page) = self.pages.get(index / PAGE_LENGTH) {
             // The two reference counts precede the page.
             prefetch_address(Arc::as_ptr(page).cast::<usize>().wrapping_sub(2));
-            prefetch_address(&raw const page.offsets[0]);
-            prefetch_address(&raw const page.offsets[index % PAGE_LENGTH + 1]);
+            prefetch_address(&raw const page.lengths[index % PAGE_LENGTH]);
+            prefetch_address(&raw const page.offsets[index % PAGE_LENGTH]);
             prefetch_address(&raw const page.records[index % PAGE_LENGTH]);
         }
     }
 
-    /// Starts loading the account's first amounts. It stalls unless `prefetch_record` ran earlier.
-    pub fn prefetch_amounts(&self, index: usize) {
+    /// Starts loading the amounts that a search for `asset`, or a lower one, reads. It stalls unless
+    /// `prefetch_record` ran earlier.
+    pub fn prefetch_amounts(&self, index: usize, asset: AssetId) {
         if index < self.length {
-            let start = self.get_amounts(index).as_ptr();
-            prefetch_address(start);
-            prefetch_address(start.wrapping_byte_add(CACHE_LINE_BYTES));
+            let candidates = select_candidates(self.get_amounts(index), asset).as_ptr_range();
+            prefetch_address(candidates.end.wrapping_byte_sub(1));
+            let byte_count = candidates.end.addr() - candidates.start.addr();
+            let step = CACHE_LINE_BYTES.max(byte_count / MAX_PREFETCH_LINE_COUNT);
+            for offset in (0..byte_count).step_by(step) {
+                prefetch_address(candidates.start.wrapping_byte_add(offset));
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::{
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
     listings::Listings,
+    write_set::WriteLog,
 };
 
 /// Cloning is copy-on-write.
@@ -29,6 +30,8 @@ pub struct Ledger {
     pub(crate) accounts: AccountStore,
     /// One per speculative block, oldest first.
     pub(crate) undo_frames: VecDeque<UndoFrame>,
+    /// Empty buffers for the next block, whose pages are already mapped.
+    pub(crate) spare_log: WriteLog,
 }
 
 /// What never changes.
@@ -213,7 +216,7 @@ impl Ledger {
 
     /// Starts loading what `get_locked` reads. Call it some time after `prefetch_account`.
     pub fn prefetch_locked_amounts(&self, account: AccountId) {
-        self.accounts.prefetch_locked_amounts(account);
+        self.accounts.prefetch_locked_amounts(account, AssetId(u16::MAX));
     }
 
     /// Returns the set that must certify `header`, whose digest is `digest`. It checks no

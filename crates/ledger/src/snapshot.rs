@@ -237,6 +237,7 @@ impl LedgerRestorer {
             globals,
             accounts: self.accounts,
             undo_frames: VecDeque::new(),
+            spare_log: Default::default(),
         })
     }
 }

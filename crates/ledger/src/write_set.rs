@@ -15,7 +15,7 @@ pub(crate) struct WriteSet<'a> {
 }
 
 /// The buffers that a block's `WriteSet` fills.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct WriteLog {
     pub encoded_writes: Vec<u8>,
     pub undo_log: Vec<Write>,

@@ -61,7 +61,9 @@ impl Ledger {
 
     /// Makes the oldest speculative block, which must exist, final.
     pub fn finalize_block(&mut self) {
-        self.undo_frames.pop_front().expect("there is a speculative block");
+        let frame = self.undo_frames.pop_front().expect("there is a speculative block");
+        self.spare_log.undo_log = frame.undo_log;
+        self.spare_log.undo_log.clear();
     }
 
     /// Executes a block whose finality the caller has verified, without signature checks. There
@@ -107,8 +109,10 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         check_limits(&input)?;
         let parent_globals = self.globals.clone();
-        let mut log = WriteLog::default();
+        let mut log = std::mem::take(&mut self.spare_log);
         let result = self.run_block(input, verifier, &parent_globals, &mut log);
+        self.spare_log.encoded_writes = log.encoded_writes;
+        self.spare_log.encoded_writes.clear();
         self.undo_frames.push_back(UndoFrame { parent_globals, undo_log: log.undo_log });
         result.inspect_err(|_| self.revert_block())
     }
@@ -125,9 +129,8 @@ impl Ledger {
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
         self.finish_block();
-        let encoded_writes = std::mem::take(&mut log.encoded_writes);
         self.globals.state_digest =
-            compute_state_digest(encoded_writes, parent_globals, &self.globals);
+            compute_state_digest(&mut log.encoded_writes, parent_globals, &self.globals);
         let registry = &self.globals.epoch_registry;
         let content = SettlementContent {
             batch_runs: input.batch_runs.to_vec(),
@@ -188,7 +191,7 @@ fn check_limits(input: &BlockInput<'_>) -> Result<(), BlockError> {
 
 /// Hashes the account writes, the small globals, and each large one that changed.
 /// The patterns are exhaustive, so a new field cannot be left out.
-fn compute_state_digest(mut bytes: Vec<u8>, parent: &Globals, globals: &Globals) -> Digest {
+fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals) -> Digest {
     let Globals {
         height,
         timestamp,
@@ -209,7 +212,7 @@ fn compute_state_digest(mut bytes: Vec<u8>, parent: &Globals, globals: &Globals)
     );
     // The trailing length separates the writes from what follows them.
     (parent_state_digest, counters, changed_sections, bytes.len() as u64)
-        .serialize(&mut bytes)
+        .serialize(bytes)
         .expect("writing to a Vec cannot fail");
-    hash_bytes(HashDomain::StateDigest, &bytes)
+    hash_bytes(HashDomain::StateDigest, bytes)
 }

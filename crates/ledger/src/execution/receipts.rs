@@ -62,7 +62,7 @@ impl Settlement<'_> {
         let mut group: Vec<DecodedReceipt<'_>> = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
         for first_index in (0..batch.get_header().receipt_count).step_by(PREFETCH_GROUP_LENGTH) {
             group.extend(receipts.by_ref().take(PREFETCH_GROUP_LENGTH));
-            self.prefetch_group(&group, AccountStore::prefetch_lock);
+            self.prefetch_group(&group, |accounts, account, _| accounts.prefetch_lock(account));
             self.prefetch_group(&group, AccountStore::prefetch_locked_amounts);
             for (receipt, receipt_index) in group.drain(..).zip(first_index..) {
                 let outcome = (self.resolve_receipt(receipt, batch.get_header().deadline))
@@ -74,15 +74,20 @@ impl Settlement<'_> {
         }
     }
 
+    /// Passes each account to `prefetch`, with the higher of its market's two assets.
     fn prefetch_group(
         &self,
         group: &[DecodedReceipt<'_>],
-        prefetch: impl Fn(&AccountStore, AccountId),
+        prefetch: impl Fn(&AccountStore, AccountId, AssetId),
     ) {
-        for (_, fill) in group.iter().flat_map(|(_, receipt)| receipt).flat_map(Receipt::iter_fills)
-        {
-            prefetch(self.writes.get_accounts(), fill.maker_account);
-            prefetch(self.writes.get_accounts(), fill.taker_account);
+        for receipt in group.iter().flat_map(|(_, receipt)| receipt) {
+            let market = self.globals.listings.markets.get(usize::from(receipt.market.0));
+            let asset =
+                market.map_or(AssetId(0), |market| market.base_asset.max(market.quote_asset));
+            for (_, fill) in receipt.iter_fills() {
+                prefetch(self.writes.get_accounts(), fill.maker_account, asset);
+                prefetch(self.writes.get_accounts(), fill.taker_account, asset);
+            }
         }
     }
 

@@ -1,0 +1,117 @@
+//! Approvals and listings.
+
+use bexley_ledger::{
+    BlockError, MAX_ASSET_COUNT,
+    fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt},
+};
+use bexley_types::{
+    Approval, Asset, AssetId, Ed25519PublicKey, FeeRates, GovernanceOperation::*,
+    GovernanceProposal, Market, MarketId, MarketStatus, ReceiptOutcome, Transaction,
+    TransactionEffect, TransactionError::*,
+};
+
+use crate::support::*;
+
+fn create_asset(symbol: &str) -> Asset {
+    Asset { symbol: symbol.to_owned(), decimals: 2, issuer_key: Ed25519PublicKey([1; 32]) }
+}
+
+#[test]
+fn requires_the_threshold_of_distinct_governors() {
+    let mut chain = create_chain();
+    let proposal = GovernanceProposal { nonce: 0, operation: ListAsset(create_asset("NEW")) };
+    let message = proposal.create_signing_message(&chain.genesis.chain_id);
+    let signers = [chain.genesis.governors.clone(), vec![chain.genesis.issuer.clone()]].concat();
+    let sign_proposal = |indexes: &[usize]| {
+        let approvals = (indexes.iter().map(|index| &signers[*index]))
+            .map(|signer| Approval {
+                public_key: signer.get_public_key(),
+                signature: signer.sign_message(&message),
+            })
+            .collect();
+        Transaction::Governance { proposal: proposal.clone(), approvals }
+    };
+    for indexes in [&[][..], &[0], &[0, 0], &[0, 3], &[0, 1, 1]] {
+        assert_eq!(chain.ledger.check_transaction(&sign_proposal(indexes)), Err(Unauthorized));
+        let result = chain.commit_block(0, &[sign_proposal(indexes)], &[]);
+        assert_eq!(
+            result.err(),
+            Some(BlockError::InvalidTransaction { index: 0, error: Unauthorized })
+        );
+    }
+    assert_eq!(
+        chain.commit_transaction(sign_proposal(&[2, 0])),
+        Ok(TransactionEffect::AssetListed { asset: AssetId(3) })
+    );
+    assert_eq!(chain.commit_transaction(sign_proposal(&[0, 1])), Err(SequenceUsed { expected: 1 }));
+}
+
+#[test]
+fn refuses_invalid_listings() {
+    let mut chain = create_chain();
+    let market = chain.ledger.get_markets()[0];
+    let fee_rates = FeeRates { maker_ppm: 0, taker_ppm: 10_001 };
+    let before = chain.ledger.get_view();
+    for (operation, expected_text) in [
+        (ListAsset(create_asset("")), "symbol is not"),
+        (ListAsset(create_asset("lower")), "symbol is not"),
+        (ListAsset(create_asset(&"A".repeat(17))), "symbol is not"),
+        (ListAsset(create_asset("A1")), "already listed"),
+        (
+            ListAsset(Asset { issuer_key: Ed25519PublicKey::ZERO, ..create_asset("NEW") }),
+            "small order",
+        ),
+        (ListMarket(Market { base_asset: QUOTE, ..market }), "are both 0"),
+        (ListMarket(Market { base_atoms_per_lot: 0, ..market }), "base_atoms_per_lot is 0"),
+        (
+            ListMarket(Market { quote_atoms_per_tick_lot: 0, ..market }),
+            "quote_atoms_per_tick_lot is 0",
+        ),
+        (ListMarket(Market { max_price_ticks: 0, ..market }), "max_price_ticks is 0"),
+        (ListMarket(Market { fee_rates, ..market }), "exceeds max_fee_rate_ppm"),
+        (SetFeeRates { market: MarketId(0), fee_rates }, "exceeds max_fee_rate_ppm"),
+    ] {
+        assert_reason(run_proposal(&mut chain, operation), expected_text);
+    }
+    let operation = ListMarket(Market { base_asset: AssetId(3), ..market });
+    assert_eq!(run_proposal(&mut chain, operation), Err(UnknownAsset { asset: AssetId(3) }));
+    let operation = SetMarketStatus { market: MarketId::UNLOCK, status: MarketStatus::Halted };
+    assert_eq!(
+        run_proposal(&mut chain, operation),
+        Err(UnknownMarket { market: MarketId::UNLOCK })
+    );
+    let after = chain.ledger.get_view();
+    assert_eq!(
+        (after.assets, after.markets, after.next_governance_nonce),
+        (before.assets, before.markets, 13)
+    );
+}
+
+#[test]
+fn refuses_an_asset_above_the_limit() {
+    let config = TestConfig { market_count: MAX_ASSET_COUNT as u16 - 1, ..create_config() };
+    let mut chain = TestChain::new(create_crypto(), config);
+    assert_reason(run_proposal(&mut chain, ListAsset(create_asset("NEW"))), "768 assets");
+}
+
+#[test]
+fn settles_in_a_new_market_at_the_receipts_rates_whatever_its_status() {
+    let (mut chain, market) = (create_chain(), MarketId(2));
+    let operation = ListMarket(chain.ledger.get_markets()[0]);
+    assert_eq!(run_proposal(&mut chain, operation), Ok(TransactionEffect::MarketListed { market }));
+    let (status, fee_rates) = (MarketStatus::Halted, FeeRates::default());
+    assert_eq!(run_proposal(&mut chain, SetMarketStatus { market, status }), APPLIED);
+    assert_eq!(run_proposal(&mut chain, SetFeeRates { market, fee_rates }), APPLIED);
+    assert_eq!(
+        chain.ledger.get_markets()[2],
+        Market { status, fee_rates, ..chain.ledger.get_markets()[0] }
+    );
+    let receipt = create_fills_receipt(
+        market,
+        0,
+        FEE_RATES,
+        vec![create_fill(BUYER.0, SELLER.0, 10_000, 10)],
+    );
+    assert_eq!(settle_receipts(&mut chain, &[receipt]), [ReceiptOutcome::Settled]);
+    assert_eq!(get_atoms(&chain, FEE_ACCOUNT, QUOTE).0, FUNDS + 100);
+}

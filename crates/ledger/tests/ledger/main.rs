@@ -1,0 +1,14 @@
+//! Tests of the ledger through its public API.
+
+mod blocks;
+mod closure;
+mod forgeries;
+mod governance;
+mod model;
+mod properties;
+mod races;
+mod receipts;
+mod rotation;
+mod snapshots;
+mod support;
+mod transactions;

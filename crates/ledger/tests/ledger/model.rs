@@ -1,0 +1,211 @@
+//! A reference model of balances. It follows finalized blocks, takes their outcomes as claims, and
+//! refunds eagerly, so it shares no logic with the ledger's lazy refund or its tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bexley_ledger::Ledger;
+use bexley_types::{
+    AccountId, AssetId, LedgerTime, Market, MarketId, OwnerOperation, Receipt, ReceiptBody,
+    ReceiptOutcome, SettlementBlock, Side, Transaction, TransactionEffect,
+    client_protocol::{AccountSelector, AccountView},
+};
+
+use crate::support::*;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Account {
+    available: BTreeMap<AssetId, i128>,
+    locked: BTreeMap<AssetId, i128>,
+    lock_deadline: LedgerTime,
+}
+
+impl From<AccountView> for Account {
+    fn from(view: AccountView) -> Self {
+        let mut account = Self { lock_deadline: view.lock_deadline, ..Self::default() };
+        for balance in view.balances {
+            add_atoms(&mut account.available, balance.asset, balance.available.0.into());
+            add_atoms(&mut account.locked, balance.asset, balance.locked.0.into());
+        }
+        account
+    }
+}
+
+fn add_atoms(amounts: &mut BTreeMap<AssetId, i128>, asset: AssetId, change: i128) {
+    *amounts.entry(asset).or_default() += change;
+    assert!(amounts[&asset] >= 0, "asset {asset} is overdrawn");
+    amounts.retain(|_, amount| *amount != 0);
+}
+
+fn list_accounts(ledger: &Ledger) -> BTreeMap<AccountId, Account> {
+    let views = (0..).map_while(|id| ledger.get_account_view(AccountSelector::Id(AccountId(id))));
+    views.map(|view| (view.account, view.into())).collect()
+}
+
+#[derive(Clone)]
+pub struct Model {
+    accounts: BTreeMap<AccountId, Account>,
+    markets: Vec<Market>,
+    settled_ids: BTreeSet<(MarketId, u64)>,
+    clock: LedgerTime,
+}
+
+impl Model {
+    pub fn new(ledger: &Ledger) -> Self {
+        let (accounts, markets) = (list_accounts(ledger), ledger.get_markets().to_vec());
+        Self { accounts, markets, settled_ids: BTreeSet::new(), clock: ledger.get_clock() }
+    }
+
+    pub fn apply_block(&mut self, block: &SettlementBlock) {
+        self.clock = block.block.get_header().as_settlement().unwrap().ledger_clock;
+        for account in
+            self.accounts.values_mut().filter(|account| self.clock > account.lock_deadline)
+        {
+            for (asset, amount) in std::mem::take(&mut account.locked) {
+                add_atoms(&mut account.available, asset, amount);
+            }
+        }
+        for entry in block.block.get_transactions() {
+            match (&entry.transaction, &entry.outcome) {
+                (
+                    Transaction::Deposit { deposit, .. },
+                    Ok(TransactionEffect::Deposited { account }),
+                ) => {
+                    self.add_available(*account, deposit.asset, deposit.amount.0.into());
+                }
+                (Transaction::Owner { command, .. }, Ok(_)) => {
+                    self.apply_command(command.account, &command.operation)
+                }
+                _ => {}
+            }
+        }
+        for (batch, receipt, outcome) in block.iter_receipts() {
+            if outcome == ReceiptOutcome::Settled {
+                self.apply_receipt(&receipt, batch.get_header().deadline);
+            }
+        }
+    }
+
+    fn add_available(&mut self, account: AccountId, asset: AssetId, change: i128) {
+        add_atoms(&mut self.accounts.entry(account).or_default().available, asset, change);
+    }
+
+    fn add_locked(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        change: i128,
+        deadline: LedgerTime,
+    ) {
+        let account = self.accounts.get_mut(&account).unwrap();
+        assert!(
+            self.clock <= deadline && deadline <= account.lock_deadline,
+            "a deadline has passed"
+        );
+        add_atoms(&mut account.locked, asset, change);
+    }
+
+    fn set_deadline(&mut self, account: AccountId, deadline: LedgerTime) {
+        self.accounts.get_mut(&account).unwrap().lock_deadline =
+            deadline.max(self.clock.add_us(TTL_US));
+    }
+
+    fn apply_command(&mut self, account: AccountId, operation: &OwnerOperation) {
+        match *operation {
+            OwnerOperation::Withdraw { asset, amount, .. } => {
+                self.add_available(account, asset, -i128::from(amount.0))
+            }
+            OwnerOperation::Transfer { recipient, asset, amount } => {
+                self.add_available(account, asset, -i128::from(amount.0));
+                self.add_available(recipient, asset, amount.0.into());
+            }
+            OwnerOperation::Lock { asset, amount, lock_deadline } => {
+                self.set_deadline(
+                    account,
+                    lock_deadline.max(self.accounts[&account].lock_deadline),
+                );
+                self.add_available(account, asset, -i128::from(amount.0));
+                self.add_locked(account, asset, amount.0.into(), self.clock);
+            }
+            OwnerOperation::SetLockDeadline { lock_deadline } => {
+                self.set_deadline(account, lock_deadline)
+            }
+            OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {}
+        }
+    }
+
+    fn apply_receipt(&mut self, receipt: &Receipt, deadline: LedgerTime) {
+        assert!(
+            self.settled_ids.insert((receipt.market, receipt.sequence)),
+            "a receipt settled twice"
+        );
+        let (rates, fills) = match &receipt.body {
+            ReceiptBody::Fills { fee_rates, fills, .. } => (fee_rates, fills),
+            &ReceiptBody::Unlock { account, asset, atoms } => {
+                self.add_locked(account, asset, -i128::from(atoms), deadline);
+                return self.add_available(account, asset, atoms.into());
+            }
+        };
+        let market = self.markets[usize::from(receipt.market.0)];
+        for fill in fills {
+            let (maker, taker) =
+                ((fill.maker_account, rates.maker_ppm), (fill.taker_account, rates.taker_ppm));
+            let (buyer, seller) =
+                if fill.taker_side == Side::Buy { (taker, maker) } else { (maker, taker) };
+            let base = fill.quantity_lots * market.base_atoms_per_lot;
+            let quote = fill.quantity_lots * fill.price_ticks * market.quote_atoms_per_tick_lot;
+            for (payer, payee, asset, atoms) in [
+                (seller, buyer, market.base_asset, base),
+                (buyer, seller, market.quote_asset, quote),
+            ] {
+                let fee = (i128::from(atoms) * i128::from(payee.1) + 999_999) / 1_000_000;
+                self.add_locked(payer.0, asset, -i128::from(atoms), deadline);
+                self.add_locked(payee.0, asset, i128::from(atoms) - fee, deadline);
+                self.add_available(FEE_ACCOUNT, asset, fee);
+            }
+        }
+    }
+
+    pub fn assert_matches(&self, ledger: &Ledger) {
+        assert!(list_accounts(ledger) == self.accounts, "the ledger differs from the model");
+        for (listed, asset) in ledger.get_view().assets.iter().zip((0..).map(AssetId)) {
+            let tables =
+                self.accounts.values().flat_map(|account| [&account.available, &account.locked]);
+            let total: i128 = tables.filter_map(|amounts| amounts.get(&asset)).sum();
+            assert_eq!(
+                total,
+                listed.supply.0.into(),
+                "the supply of asset {asset} is not conserved"
+            );
+        }
+    }
+}
+
+fn commit_trade() -> (Model, bexley_ledger::fixtures::TestChain, SettlementBlock) {
+    let mut chain = create_chain();
+    let (model, batches) = (Model::new(&chain.ledger), create_trade_batches(&mut chain, 1));
+    let block = chain.commit_block(0, &[], &batches).unwrap();
+    (model, chain, block)
+}
+
+#[test]
+#[should_panic(expected = "differs from the model")]
+fn detects_an_unexplained_balance_change() {
+    let (model, chain, _) = commit_trade();
+    model.assert_matches(&chain.ledger);
+}
+
+#[test]
+#[should_panic(expected = "settled twice")]
+fn detects_a_repeated_settlement() {
+    let (mut model, _, block) = commit_trade();
+    model.apply_block(&block);
+    model.apply_block(&block);
+}
+
+#[test]
+#[should_panic(expected = "a deadline has passed")]
+fn detects_a_settlement_after_the_deadline() {
+    let (mut model, ..) = commit_trade();
+    model.clock = LedgerTime(1);
+    model.apply_receipt(&create_trade(0), LedgerTime(0));
+}

@@ -1,0 +1,171 @@
+//! Chunks, restoration and balance proofs.
+
+use bexley_ledger::{
+    GenesisLedgerBuilder, LedgerRestorer, MAX_ASSET_COUNT, SnapshotError,
+    decode_account_from_chunk,
+    fixtures::{TestChain, TestConfig, TestGenesis},
+    get_account_chunk_index,
+};
+use bexley_types::{
+    AccountId, Amount, AssetId, Digest, Ed25519PublicKey, Epoch, LedgerTime,
+    MAX_SNAPSHOT_CHUNK_BYTES, Market,
+    client_protocol::{AccountSelector, BalanceView},
+    encode_value,
+};
+
+use crate::support::*;
+
+type ModifyBuilder = fn(&mut GenesisLedgerBuilder);
+
+fn create_large_chain(account_count: u32) -> TestChain {
+    TestChain::new(create_crypto(), TestConfig { account_count, ..create_config() })
+}
+
+#[test]
+fn chunk_proves_only_its_own_accounts() {
+    let mut chain = create_large_chain(600);
+    settle_receipts(&mut chain, &[create_trade(0)]);
+    let mut chunks = encode_state(&chain.ledger);
+    chunks.extend([encode_value(&chain.header), chain.genesis.chunks[0].clone(), Vec::new()]);
+    for account in [0, 1, 255, 256, 599, 600, u32::MAX].map(AccountId) {
+        for (chunk, index) in chunks.iter().zip(0..) {
+            let expected = chain.ledger.get_account_view(AccountSelector::Id(account));
+            let expected = expected.filter(|_| index == get_account_chunk_index(account));
+            assert_eq!(decode_account_from_chunk(chunk, account, LedgerTime(0)), expected);
+        }
+    }
+    let refunded = decode_account_from_chunk(&chunks[1], AccountId(5), LedgerTime::MAX).unwrap();
+    assert_eq!((refunded.balances[0].available, refunded.lock_generation), (Amount(2 * FUNDS), 1));
+}
+
+#[test]
+fn restored_index_finds_every_owner() {
+    let chain = create_large_chain(20_000);
+    let ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+    for account in (0..20_001).map(AccountId) {
+        let selector =
+            AccountSelector::OwnerKey(chain.genesis.create_owner(account).get_public_key());
+        let actual = ledger.get_account_view(selector).map(|view| view.account);
+        assert_eq!(actual, (account.0 < 20_000).then_some(account));
+    }
+}
+
+#[test]
+fn snapshot_in_progress_is_isolated_from_later_blocks() {
+    let mut chain = create_large_chain(600);
+    let expected = encode_state(&chain.ledger);
+    let chunks = chain.ledger.clone_finalized().into_chunks();
+    settle_receipts(&mut chain, &[create_trade(0)]);
+    assert!(chunks.eq(expected.iter().cloned()) && encode_state(&chain.ledger) != expected);
+}
+
+#[test]
+fn refuses_missing_repeated_reordered_and_foreign_chunks() {
+    let chain = create_large_chain(600);
+    let chunks = encode_state(&chain.ledger);
+    let restore = |indexes: &[usize]| {
+        chain.genesis.restore_ledger(indexes.iter().map(|index| &chunks[*index])).err()
+    };
+    assert_eq!(restore(&[0, 1, 2, 3, 4]), None);
+    for chunk_count in 0..5 {
+        assert_eq!(
+            restore(&[0, 1, 2, 3][..chunk_count as usize]),
+            Some(SnapshotError::Incomplete { chunk_count })
+        );
+    }
+    for indexes in
+        [&[1][..], &[4], &[0, 0], &[0, 2], &[0, 1, 1], &[0, 1, 2, 4], &[0, 1, 2, 3, 4, 4]]
+    {
+        assert_eq!(
+            restore(indexes),
+            Some(SnapshotError::UnexpectedChunk { index: indexes.len() as u32 - 1 })
+        );
+    }
+    assert!(matches!(
+        create_chain().genesis.restore_ledger(&chunks),
+        Err(SnapshotError::InvalidState { .. })
+    ));
+}
+
+#[test]
+fn corrupt_chunk_is_an_error_or_another_state_and_never_a_panic() {
+    let mut chain = create_chain();
+    create_trade_batches(&mut chain, 2);
+    rotate_matchers(&mut chain, 2);
+    let chunks = encode_state(&chain.ledger);
+    for (chunk_index, chunk) in chunks.iter().enumerate() {
+        for byte_index in 0..chunk.len() {
+            let mut corrupt = chunks.clone();
+            corrupt[chunk_index][byte_index] ^= 0x81;
+            if let Ok(ledger) = chain.genesis.restore_ledger(&corrupt) {
+                assert!(
+                    encode_state(&ledger) == corrupt,
+                    "byte {byte_index} of chunk {chunk_index} is ignored"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn refuses_an_invalid_genesis() {
+    fn add_account(builder: &mut GenesisLedgerBuilder, key_byte: u8, assets: &[u16], atoms: u64) {
+        let create_balance = |asset: &u16| BalanceView {
+            asset: AssetId(*asset),
+            available: Amount(atoms),
+            locked: Amount(atoms),
+        };
+        let balances: Vec<_> = assets.iter().map(create_balance).collect();
+        builder.add_account(Ed25519PublicKey([key_byte; 32]), LedgerTime(0), &balances);
+    }
+    let cases: [(ModifyBuilder, &str); 6] = [
+        (|_| {}, "fee_account 0 does not exist"),
+        (
+            |builder| [1, 2, 1].into_iter().for_each(|byte| add_account(builder, byte, &[], 0)),
+            "account 2 has the owner_key",
+        ),
+        (|builder| add_account(builder, 1, &[3], 1), "unlisted or repeated asset"),
+        (|builder| add_account(builder, 1, &[1, 0, 1], 1), "unlisted or repeated asset"),
+        (|builder| add_account(builder, 1, &[2], 1 << 63), "asset 2 do not sum to its supply"),
+        (
+            |builder| {
+                _ = builder.add_market(Market { base_atoms_per_lot: 0, ..create_config().market })
+            },
+            "base_atoms_per_lot is 0",
+        ),
+    ];
+    for (modify, expected_text) in cases {
+        let mut builder = create_config().create_builder(&create_crypto());
+        modify(&mut builder);
+        let genesis = TestGenesis::from_builder(create_crypto(), create_config(), builder);
+        let message = genesis.restore_ledger(&genesis.chunks).err().unwrap().to_string();
+        assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+    }
+}
+
+#[test]
+fn chunks_fit_their_limit_with_every_asset_and_the_longest_seal() {
+    let config = TestConfig {
+        account_count: 256,
+        market_count: MAX_ASSET_COUNT as u16 - 1,
+        ..create_config()
+    };
+    let mut chain = TestChain::new(create_crypto(), config);
+    schedule_matchers(&mut chain, 0..4);
+    let mut seal = chain.genesis.matchers.create_seal(&chain.matchers[&Epoch(1)].set, &[], 0);
+    (seal.next_batch_sequence, seal.unresolved_digests) = (130_000, vec![Digest::ZERO; 130_000]);
+    assert_eq!(
+        chain.commit_transaction(chain.genesis.matchers.sign_seal(&chain.genesis.chain_id, seal)),
+        APPLIED
+    );
+    let chunks = encode_state(&chain.ledger);
+    let trading_key_bytes = 256 * (4 + 16 * 41);
+    let mut restorer = LedgerRestorer::new(chain.genesis.header.clone(), create_crypto());
+    for chunk in &chunks {
+        assert!(
+            chunk.len() + trading_key_bytes <= MAX_SNAPSHOT_CHUNK_BYTES && !restorer.is_complete()
+        );
+        restorer.add_chunk(chunk).unwrap();
+    }
+    assert!(encode_state(&restorer.finish().unwrap()) == chunks);
+}
