@@ -4,7 +4,7 @@
 //! Removal is spread over blocks. A due order never matches in the meantime, because the books
 //! consult `BookListener::find_closing_status` and a halted market admits no order.
 
-use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
+use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp, client_protocol::OrderStatus};
 
 use super::MatchingEngine;
 
@@ -89,13 +89,20 @@ impl MatchingEngine {
         count
     }
 
-    /// Follows an owner's transaction, the only event that moves a `lock_deadline`. Orders from
-    /// before a refund are closed, because the new lock does not back them.
-    pub(super) fn refresh_lock(&mut self, account: AccountId) {
+    /// Follows an owner's transaction, the only event that moves a `lock_deadline`. A renewal
+    /// revives no order: neither one from before a refund, nor one that was already due to close
+    /// under `previous_receipt_deadline`.
+    pub(super) fn refresh_lock(
+        &mut self,
+        account: AccountId,
+        previous_receipt_deadline: LedgerTime,
+    ) {
         let clearing = &mut self.clearing;
-        let Some((_, generation)) = clearing.timers.get_account(account).lock else { return };
+        let Some((deadline, generation)) = clearing.timers.get_account(account).lock else {
+            return;
+        };
         let Some(lock) = clearing.ledger.get_lock(account) else { return };
-        if lock.generation != generation {
+        if lock.generation != generation || deadline < previous_receipt_deadline {
             let status = OrderStatus::Expired;
             self.books.close_account_orders((account, None), usize::MAX, status, clearing);
         }

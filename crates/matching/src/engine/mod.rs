@@ -45,8 +45,6 @@ pub struct MatchingEngine {
     /// The retry record, by account and request ID.
     retained_results: RetentionLog,
     log_height: BlockHeight,
-    /// The timestamp of the ledger's last block.
-    settlement_timestamp: Timestamp,
     /// The markets whose books are empty or being emptied.
     halted_markets: Vec<MarketId>,
 }
@@ -75,7 +73,6 @@ impl MatchingEngine {
             books: OrderBooks::default(),
             retained_results: RetentionLog::default(),
             log_height,
-            settlement_timestamp: ledger.get_timestamp(),
             halted_markets: Vec::new(),
             clearing: Clearing {
                 batcher: Batcher::new(&ledger),
@@ -157,7 +154,6 @@ impl MatchingEngine {
         let clearing = &mut self.clearing;
         clearing.batcher.close_batch(&clearing.template);
         clearing.ledger.apply_finalized_block(settlement)?;
-        self.settlement_timestamp = settlement.block.get_header().timestamp;
 
         // Whatever a receipt's outcome, `locked` now reflects it.
         let next_sequence = clearing.ledger.get_finalized_replay_position().next_batch_sequence;
@@ -165,10 +161,11 @@ impl MatchingEngine {
             let debits = list_batch_debits(clearing.ledger.get_markets(), &batch);
             clearing.funds.release_pending(&debits.expect("the engine's own batch is valid"));
         }
+        let previous_receipt_deadline = clearing.template.deadline;
         self.refresh_from_ledger();
         for executed in settlement.block.get_transactions() {
             if let Transaction::Owner { command, .. } = &executed.transaction {
-                self.refresh_lock(command.account);
+                self.refresh_lock(command.account, previous_receipt_deadline);
             }
         }
         Ok(())

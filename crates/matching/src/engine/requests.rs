@@ -114,7 +114,7 @@ impl MatchingEngine {
         let half_ttl_us = parameters.receipt_ttl_us / 2;
         let oldest_batch = batcher.get_unresolved_batches().front();
         batcher.count_unresolved_receipts() > parameters.max_unresolved_receipts
-            || now.get_us_since(self.settlement_timestamp) > half_ttl_us
+            || now.get_us_since(ledger.get_timestamp()) > half_ttl_us
             || oldest_batch.is_some_and(|batch| {
                 batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
             })

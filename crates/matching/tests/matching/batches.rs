@@ -1,0 +1,128 @@
+//! When batches close, and what they hold.
+
+use bexley_matching::MatchingEngine;
+use bexley_types::*;
+
+use crate::harness::*;
+
+/// Rests asks in two markets, and closes a first batch, which starts the interval.
+fn create_exchange() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.submit_actions(
+        ALICE,
+        [0, 1].map(|id| NewOrder { market: MarketId(id), ..create_ask(id.into(), 100, 99) }),
+    );
+    exchange.enter_order(BOB, create_bid(1, 100, 1));
+    exchange
+}
+
+/// Fills one lot in each of `markets`, in a block 1 µs after its parent.
+fn fill_markets(exchange: &mut Exchange, markets: &[u16]) -> Vec<ReceiptBatch> {
+    let create_action =
+        |id: &u16| Action::Place(NewOrder { market: MarketId(*id), ..create_bid(1, 100, 1) });
+    let request = exchange.create_request(BOB, markets.iter().map(create_action).collect());
+    exchange.execute_block(1, vec![create_payload(vec![request])]).closed_batches
+}
+
+#[test]
+fn interval_limits_the_rate_of_batches() {
+    let mut exchange = create_exchange();
+    let first_batch = exchange.get_last_result().closed_batches[0].clone();
+    let close_time = exchange.get_log_time().add_us(BLOCK_INTERVAL_US);
+    assert_eq!(exchange.engine.get_next_due_time(), None);
+    assert_eq!(fill_markets(&mut exchange, &[0, 1, 0]), []);
+    assert_eq!(fill_markets(&mut exchange, &[1, 0]), []);
+    assert_eq!(exchange.engine.get_next_due_time(), Some(close_time));
+    assert_eq!(exchange.execute_block(BLOCK_INTERVAL_US - 3, Vec::new()).closed_batches, []);
+
+    let batches = exchange.execute_block(1, Vec::new()).closed_batches;
+    let describe_receipt =
+        |receipt: &Receipt| (receipt.market.0, receipt.sequence, receipt.iter_fills().count());
+    assert!(list_receipts(&batches).iter().map(describe_receipt).eq([(0, 1, 3), (1, 0, 2)]));
+    let header = batches[0].get_header();
+    assert_eq!((header.batch_sequence, header.parent_digest), (1, first_batch.get_digest()));
+    assert_eq!(
+        (header.log_time, header.log_block_digest),
+        (close_time, exchange.header.compute_digest())
+    );
+}
+
+#[test]
+fn batch_closes_with_the_old_deadline_and_fees_before_settlement_advances() {
+    let mut exchange = create_exchange();
+    fill_markets(&mut exchange, &[0]);
+    let fee_rates = FeeRates { maker_ppm: 1, taker_ppm: 2 };
+    let proposal = exchange
+        .chain
+        .create_proposal(GovernanceOperation::SetFeeRates { market: MARKET, fee_rates });
+    exchange.advance_settlement(5, &[proposal], 1);
+    exchange.enter_order(BOB, create_bid(1, 100, 1));
+    let deadlines = exchange.unsubmitted_batches.iter().map(|batch| batch.get_header().deadline.0);
+    assert!(deadlines.eq([RECEIPT_TTL_US, RECEIPT_TTL_US + 5]));
+    let has_new_rates = |receipt: &Receipt| matches!(receipt.body, ReceiptBody::Fills { fee_rates: rates, .. } if rates == fee_rates);
+    assert!(
+        list_receipts(&exchange.unsubmitted_batches).iter().map(has_new_rates).eq([false, true])
+    );
+}
+
+#[test]
+fn last_block_of_epoch_closes_the_batch_and_the_chain_continues() {
+    let mut exchange = create_exchange();
+    let content = OrderLogContent { settlement_height: BlockHeight(0), ends_epoch: true };
+    exchange.header.content = BlockContent::OrderLog(content);
+    let old_batch = fill_markets(&mut exchange, &[0]).remove(0);
+    exchange.header.epoch = Epoch(1);
+    let new_header = *fill_markets(&mut exchange, &[0])[0].get_header();
+    assert_eq!((old_batch.get_header().epoch, new_header.epoch), (Epoch(0), Epoch(1)));
+    assert_eq!(new_header.parent_digest, old_batch.get_digest());
+}
+
+#[test]
+fn new_engine_continues_the_ledger_sequences() {
+    let mut exchange = create_exchange();
+    let unlock = Action::Unlock { asset: BASE, amount: Amount(1) };
+    exchange.submit_action(ALICE, unlock).unwrap();
+    exchange.settle_batches(2);
+    exchange.engine = MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
+    assert_eq!(
+        exchange.submit_action(ALICE, unlock),
+        Ok(ActionEffect::UnlockIssued { receipt_sequence: 1 })
+    );
+    exchange.enter_order(ALICE, create_ask(0, 100, 1));
+    assert_eq!(exchange.enter_order(BOB, create_bid(1, 100, 1)).first_fill_sequence, 1);
+    assert_eq!(exchange.settle_batches(2), [ReceiptOutcome::Settled; 2]);
+}
+
+#[test]
+fn sweep_spans_full_batches_that_resolve_separately() {
+    const FILL_COUNT: u64 = 30_000;
+    let mut exchange =
+        Exchange::with_config(|config| config.parameters.max_open_orders_per_account = u32::MAX);
+    // The largest IDs have the longest encoding.
+    exchange.submit_actions(ALICE, (0..FILL_COUNT).map(|index| create_ask(!index, 100, 1)));
+    let effect = exchange.enter_order(BOB, create_bid(u64::MAX, 100, FILL_COUNT));
+    assert_eq!(u64::from(effect.fill_count), FILL_COUNT);
+    exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+    let batches = exchange.unsubmitted_batches.clone();
+    assert_eq!(batches.len(), 3);
+    assert!(batches[0].count_bytes() > MAX_BATCH_BODY_BYTES * 99 / 100);
+    let receipts = list_receipts(&batches);
+    assert!(
+        receipts
+            .iter()
+            .flat_map(Receipt::iter_fills)
+            .map(|(sequence, _)| sequence)
+            .eq(1..=FILL_COUNT)
+    );
+
+    assert!(exchange.settle_batches(1).iter().all(|outcome| *outcome == ReceiptOutcome::Settled));
+    exchange.advance_settlement(RECEIPT_TTL_US + 1, &[], 0);
+    assert!(exchange.settle_batches(2).iter().all(|outcome| *outcome == ReceiptOutcome::Expired));
+    let settled_count =
+        list_receipts(&batches[..1]).iter().flat_map(Receipt::iter_fills).count() as u64;
+    assert_eq!(
+        exchange.chain.get_balance(BOB, QUOTE).locked.0,
+        1_000_000_000 - 100 * settled_count
+    );
+    assert_eq!(exchange.get_claims(BOB, QUOTE), (0, 0));
+}

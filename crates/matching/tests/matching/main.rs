@@ -1,0 +1,12 @@
+//! Tests of the matching engine through its public interface, with the real ledger.
+
+mod batches;
+mod expiry;
+mod funds;
+mod harness;
+mod orders;
+mod properties;
+mod random_traffic;
+mod reference;
+mod requests;
+mod snapshots;

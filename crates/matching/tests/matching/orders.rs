@@ -1,0 +1,132 @@
+//! Matching rules and feed events, by example.
+
+use bexley_matching::{
+    BookEvent,
+    book::{BookListener, Order, OrderBooks},
+};
+use bexley_types::{client_protocol::OrderStatus, *};
+
+use crate::harness::*;
+
+#[test]
+fn fok_does_not_count_own_orders() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 5));
+    exchange.enter_order(BOB, create_ask(1, 100, 5));
+    let fok = set_time_in_force(TimeInForce::Fok, create_bid(2, 100, 10));
+    assert_eq!(exchange.submit_action(ALICE, fok), Err(ActionError::FokNotFillable));
+    assert_eq!(exchange.list_levels(Side::Sell), [(100, 10)]);
+    assert_eq!(exchange.get_order_status(ALICE, 2), Some(OrderStatus::Rejected));
+}
+
+#[test]
+fn self_trade_mode_selects_the_cancelled_order() {
+    use OrderStatus::*;
+    for (self_trade_mode, maker_status, taker_status) in [
+        (SelfTradeMode::CancelMaker, Cancelled, Filled),
+        (SelfTradeMode::CancelTaker, Resting, Cancelled),
+        (SelfTradeMode::CancelBoth, Cancelled, Cancelled),
+    ] {
+        let mut exchange = Exchange::new();
+        exchange.enter_order(ALICE, create_ask(1, 100, 5));
+        exchange.enter_order(BOB, create_ask(1, 100, 5));
+        exchange.enter_order(ALICE, NewOrder { self_trade_mode, ..create_bid(2, 100, 5) });
+        assert_eq!(exchange.get_order_status(ALICE, 1), Some(maker_status));
+        assert_eq!(exchange.get_order_status(ALICE, 2), Some(taker_status));
+    }
+}
+
+#[test]
+fn amend_to_lower_quantity_updates_feed_and_keeps_priority() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 5));
+    exchange.enter_order(ALICE, create_amend(1, 100, 3));
+    let expected = BookEvent::LevelChanged {
+        market: MARKET,
+        side: Side::Sell,
+        price_ticks: 100,
+        quantity_lots: 3,
+    };
+    assert_eq!(exchange.get_last_result().events[0], expected);
+    exchange.enter_order(BOB, create_ask(1, 100, 5));
+    exchange.enter_order(ALICE, create_amend(1, 100, 2));
+    exchange.enter_order(CAROL, create_bid(1, 100, 2));
+    let order = exchange.engine.get_order(ALICE, ClientOrderId(1)).unwrap();
+    assert_eq!((order.status, order.filled_lots, order.resting_lots), (OrderStatus::Filled, 2, 0));
+}
+
+#[test]
+fn fill_has_one_id_in_ack_event_and_receipt() {
+    let mut exchange = Exchange::new();
+    exchange.submit_actions(ALICE, (0..5).map(|id| create_ask(id, 100, 1)));
+    exchange.enter_order(BOB, create_bid(1, 100, 1));
+    let effect = exchange.enter_order(BOB, create_bid(2, 100, 4));
+    assert_eq!((effect.first_fill_sequence, effect.fill_count), (2, 4));
+    let result = exchange.get_last_result();
+    let event_fills = result.events.iter().filter_map(|event| match event {
+        BookEvent::Filled { fill_id, fill } => Some((fill_id.fill_sequence, fill)),
+        _ => None,
+    });
+    assert!(event_fills.clone().map(|(sequence, _)| sequence).eq(2..6));
+    assert!(event_fills.eq(list_receipts(&result.closed_batches)[0].iter_fills()));
+    assert_eq!(result.fill_count, 4);
+}
+
+#[test]
+fn client_order_id_is_in_use_only_while_its_order_rests() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_bid(7, 100, 1));
+    let duplicate = NewOrder { market: MarketId(1), ..create_bid(7, 90, 1) };
+    let expected = ActionError::DuplicateClientOrderId { client_order_id: ClientOrderId(7) };
+    assert_eq!(exchange.submit_action(ALICE, duplicate), Err(expected));
+    assert_eq!(exchange.get_order_status(ALICE, 7), Some(OrderStatus::Resting));
+    exchange.submit_action(ALICE, create_cancel(7)).unwrap();
+    assert_eq!(exchange.enter_order(ALICE, duplicate).resting_lots, 1);
+}
+
+#[test]
+fn market_and_account_added_after_genesis_trade() {
+    let mut exchange = Exchange::with_config(|config| config.account_count = 1_024);
+    let market = Market {
+        base_asset: AssetId(2),
+        quote_asset: BASE,
+        ..exchange.chain.genesis.config.market
+    };
+    exchange.commit_proposal(GovernanceOperation::ListMarket(market));
+    let (account, amount, market) = (AccountId(1_024), Amount(100), MarketId(2));
+    exchange.commit_transaction(exchange.chain.create_deposit(account, BASE, amount)).unwrap();
+    let lock = OwnerOperation::Lock { asset: BASE, amount, lock_deadline: LedgerTime::MAX };
+    exchange.commit_command(account, lock);
+    exchange.enter_order(account, NewOrder { market, ..create_bid(1, 100, 1) });
+    exchange.enter_order(ALICE, NewOrder { market, ..create_ask(1, 100, 1) });
+    assert_eq!(exchange.settle_batches(1), [ReceiptOutcome::Settled]);
+}
+
+struct MakerIds(Vec<u64>);
+
+impl BookListener for MakerIds {
+    fn record_fill(&mut self, _market: MarketId, fill: Fill) {
+        self.0.push(fill.maker_client_order_id.0);
+    }
+}
+
+/// An operation that is linear in the queue length would take hours here.
+#[test]
+fn million_orders_at_one_price_cancel_from_the_middle() {
+    const ORDER_COUNT: u64 = 1_000_000;
+    let (mut books, mut makers) = (OrderBooks::default(), MakerIds(Vec::new()));
+    books.grow_to(1, 4);
+    let create_order = |account, terms| Order::new(account, terms, Timestamp(0));
+    for id in 0..ORDER_COUNT {
+        books.place_order(create_order(ALICE, create_ask(id, 100, 1)), &mut makers).unwrap();
+    }
+    let fok = set_time_in_force(TimeInForce::Fok, create_bid(0, 100, 2 * ORDER_COUNT));
+    for id in (ORDER_COUNT / 2..ORDER_COUNT - 2).chain((2..ORDER_COUNT / 2).rev()) {
+        let slot = books.find_slot(ALICE, ClientOrderId(id)).unwrap();
+        books.close_order(slot, OrderStatus::Cancelled, &mut makers);
+        assert!(books.place_order(create_order(BOB, fok), &mut makers).is_err());
+    }
+    books.place_order(create_order(BOB, create_bid(0, 100, 9)), &mut makers).unwrap();
+    assert_eq!(makers.0, [0, 1, ORDER_COUNT - 2, ORDER_COUNT - 1]);
+    assert_eq!(books.iter_levels(MARKET, Side::Sell).count(), 0);
+}

@@ -1,0 +1,185 @@
+//! Seeded comparisons with the reference matcher, and the funding invariants.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
+};
+
+use bexley_matching::BookEvent;
+use bexley_types::{client_protocol::PriceLevelView, *};
+
+use crate::{harness::*, random_traffic::*, reference::*};
+
+const SEED_COUNT: u64 = 100;
+const BLOCK_COUNT: usize = 400;
+
+fn compare_values<T: PartialEq + Debug>(name: &str, actual: T, expected: T) -> Result<(), String> {
+    let is_equal = actual == expected;
+    is_equal.then_some(()).ok_or_else(|| format!("{name}: expected {expected:?}, got {actual:?}"))
+}
+
+struct Comparison {
+    traffic: RandomTraffic,
+    reference: Reference,
+    /// The books as a subscriber rebuilds them from events.
+    feed_levels: BTreeMap<(MarketId, Side, u64), u64>,
+    /// The variant names of the action results.
+    observed_results: BTreeSet<String>,
+}
+
+impl Comparison {
+    fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<BTreeSet<String>, String> {
+        let traffic = RandomTraffic::new(seed);
+        let reference = Reference::new(traffic.exchange.chain.ledger.clone(), mutation);
+        let (feed_levels, observed_results) = Default::default();
+        let mut comparison = Self { traffic, reference, feed_levels, observed_results };
+        for index in 0..BLOCK_COUNT {
+            comparison.traffic.execute_block();
+            (comparison.compare_results())
+                .and_then(|()| comparison.compare_books())
+                .and_then(|()| comparison.compare_accounts())
+                .map_err(|error| format!("seed {seed}, block {index}: {error}"))?;
+        }
+        comparison.compare_receipts().map_err(|error| format!("seed {seed}: {error}"))?;
+        Ok(comparison.observed_results)
+    }
+
+    fn compare_results(&mut self) -> Result<(), String> {
+        let (block, payloads, result) = self.traffic.exchange.history.last().unwrap();
+        self.reference.advance_time(block.get_header().timestamp);
+        for (payload, results) in payloads.iter().zip(&result.results) {
+            let requests = match payload {
+                LogPayload::Requests(batch) => batch.get_requests(),
+                LogPayload::Settlement(block) => {
+                    self.reference.apply_settlement(block);
+                    continue;
+                }
+            };
+            for (SignedRequest { request, .. }, result) in requests.iter().zip(results) {
+                // The reference has no backpressure; `requests.rs` tests it.
+                if *result == Err(RequestError::SettlementBacklog) {
+                    continue;
+                }
+                let expected = self.reference.execute_action(request.account, request.actions[0]);
+                let actual = result.clone().map(|ack| ack.results);
+                compare_values(&format!("{request:?}"), actual, Ok(vec![expected]))?;
+                let text = format!("{expected:?}");
+                self.observed_results.extend(text.split(['(', ' ', ')']).nth(1).map(str::to_owned));
+            }
+        }
+        Ok(())
+    }
+
+    fn compare_books(&mut self) -> Result<(), String> {
+        let exchange = &self.traffic.exchange;
+        for event in &exchange.get_last_result().events {
+            if let BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } = *event {
+                self.feed_levels.insert((market, side, price_ticks), quantity_lots);
+            }
+        }
+        self.feed_levels.retain(|_, quantity_lots| *quantity_lots > 0);
+        let mut expected_feed = BTreeMap::new();
+        for market in (0..MARKET_COUNT).map(MarketId) {
+            let book = exchange.engine.get_order_book(market, usize::MAX).unwrap();
+            for (side, levels) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
+                compare_values("levels", &levels, &self.reference.list_levels(market, side))?;
+                for PriceLevelView { price_ticks, quantity_lots } in levels {
+                    expected_feed.insert((market, side, price_ticks), quantity_lots);
+                }
+            }
+        }
+        compare_values("feed", &self.feed_levels, &expected_feed)
+    }
+
+    fn compare_accounts(&self) -> Result<(), String> {
+        for account in (0..ACCOUNT_COUNT).map(AccountId) {
+            let view = self.traffic.exchange.engine.get_trading_account(account).unwrap();
+            for funds in &view.funds {
+                let expected = self.reference.compute_claims(account, funds.asset);
+                compare_values("claims", (funds.reserved.0, funds.pending.0), expected)?;
+            }
+            let actual: BTreeMap<_, _> = (view.open_orders.iter())
+                .map(|view| (view.order.client_order_id, view.resting_lots))
+                .collect();
+            let expected = (self.reference.orders.iter().filter(|order| order.account == account))
+                .map(|order| (order.terms.client_order_id, order.terms.quantity_lots));
+            compare_values("open orders", actual, expected.collect())?;
+            let expected = self.reference.triggers.get(&account).copied();
+            compare_values("trigger", view.cancel_all_trigger_at, expected)?;
+        }
+        Ok(())
+    }
+
+    fn compare_receipts(&mut self) -> Result<(), String> {
+        let exchange = &mut self.traffic.exchange;
+        exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+        let mut fills_by_market: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (_, _, result) in &exchange.history {
+            for receipt in list_receipts(&result.closed_batches) {
+                for (fill_sequence, fill) in receipt.iter_fills() {
+                    let fills = fills_by_market.entry(receipt.market).or_default();
+                    fills.push(*fill);
+                    compare_values("fill_sequence", fill_sequence, fills.len() as u64)?;
+                }
+            }
+        }
+        compare_values("fills", &fills_by_market, &self.reference.fills)
+    }
+}
+
+#[test]
+fn engine_equals_reference_matcher() {
+    let results: BTreeSet<_> = (0..SEED_COUNT)
+        .flat_map(|seed| Comparison::run_seed(seed, None).unwrap_or_else(|error| panic!("{error}")))
+        .collect();
+    // All 4 effects, and all 15 errors except `OwnerKeyRequired` and `SettlementBacklog`.
+    assert_eq!(results.len(), 4 + 13, "{results:?}");
+}
+
+#[test]
+fn comparison_detects_each_mutation() {
+    use Mutation::*;
+    for mutation in
+        [NewestFirst, AmendKeepsPriority, FillAtTakerPrice, PendingIsSpendable, LockNeverExpires]
+    {
+        let is_detected =
+            (0..SEED_COUNT).any(|seed| Comparison::run_seed(seed, Some(mutation)).is_err());
+        assert!(is_detected, "{mutation:?} was not detected");
+    }
+}
+
+/// The ledger rejects an unfunded receipt, so the absence of rejections is the invariant.
+#[test]
+fn every_receipt_settles_or_expires() {
+    let mut outcomes = Vec::new();
+    for seed in SEED_COUNT..3 * SEED_COUNT {
+        let mut traffic = RandomTraffic::new(seed);
+        (0..BLOCK_COUNT).for_each(|_| traffic.execute_block());
+        let exchange = &mut traffic.exchange;
+        (0..2).for_each(|_| _ = exchange.settle_batches(usize::MAX));
+        assert_eq!(exchange.engine.get_unresolved_receipt_count(), 0, "seed {seed}");
+        assert_eq!(
+            exchange.engine.get_batch_position(),
+            exchange.chain.ledger.get_replay_position()
+        );
+        for account in (0..ACCOUNT_COUNT).map(AccountId) {
+            for funds in exchange.engine.get_trading_account(account).unwrap().funds {
+                assert!(
+                    funds.pending == Amount::ZERO && funds.reserved <= funds.locked,
+                    "seed {seed}"
+                );
+            }
+        }
+        for payload in exchange.history.iter().flat_map(|(_, payloads, _)| payloads) {
+            if let LogPayload::Settlement(block) = payload {
+                outcomes.extend(block.iter_receipts().map(|(_, _, outcome)| (seed, outcome)));
+            }
+        }
+    }
+    let rejection =
+        outcomes.iter().find(|(_, outcome)| matches!(outcome, ReceiptOutcome::Rejected(_)));
+    assert_eq!(rejection, None);
+    for expected in [ReceiptOutcome::Settled, ReceiptOutcome::Expired] {
+        assert!(outcomes.iter().filter(|(_, outcome)| *outcome == expected).count() > 100);
+    }
+}

@@ -1,0 +1,140 @@
+//! Seeded log blocks over few accounts, prices and order IDs, with scarce funds and short locks,
+//! so that every rule and most errors occur.
+
+use bexley_types::*;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+
+pub const ACCOUNT_COUNT: u32 = 5;
+pub const MARKET_COUNT: u16 = 2;
+
+pub struct RandomTraffic {
+    pub exchange: Exchange,
+    rng: ChaCha8Rng,
+}
+
+impl RandomTraffic {
+    pub fn new(seed: u64) -> Self {
+        let exchange = Exchange::with_config(|config| {
+            config.account_count = ACCOUNT_COUNT;
+            config.market_count = MARKET_COUNT;
+            config.market.base_atoms_per_lot = 50;
+            config.locked = Amount(4_000);
+            config.lock_deadline = LedgerTime(3 * RECEIPT_TTL_US);
+            config.parameters.max_open_orders_per_account = 8;
+            config.parameters.result_retention_us = SECOND_US;
+        });
+        Self { exchange, rng: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    /// Executes one block of single-action requests, often after a settlement block.
+    pub fn execute_block(&mut self) {
+        let mut payloads = Vec::new();
+        let mut elapsed_us = self.rng.random_range(0..4) * BLOCK_INTERVAL_US / 2;
+        if self.rng.random_bool(0.4) {
+            let is_outage = self.rng.random_bool(0.02);
+            let step_us = if is_outage { RECEIPT_TTL_US + 1 } else { SECOND_US };
+            let transactions: Vec<_> =
+                (0..2).filter_map(|_| self.create_transaction()).take(1).collect();
+            let max_batch_count = self.rng.random_range(0..6);
+            let block = self.exchange.commit_settlement(step_us, &transactions, max_batch_count);
+            elapsed_us =
+                block.block.get_header().timestamp.get_us_since(self.exchange.get_log_time());
+            payloads.push(LogPayload::Settlement(block));
+        }
+        let log_time = self.exchange.get_log_time().add_us(elapsed_us);
+        let requests = (0..self.rng.random_range(0..16)).map(|_| {
+            let (account, action) = (self.choose_account(), self.create_action(log_time));
+            let expires_at = log_time.add_us(self.rng.random_range(0..5) * SECOND_US);
+            Request { expires_at, ..self.exchange.create_request(account, vec![action]) }
+        });
+        payloads.push(create_payload(requests.collect()));
+        self.exchange.execute_block(elapsed_us, payloads);
+    }
+
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        *values.choose(&mut self.rng).unwrap()
+    }
+
+    fn choose_account(&mut self) -> AccountId {
+        AccountId(self.rng.random_range(0..ACCOUNT_COUNT))
+    }
+
+    /// Occasionally returns 0 or `u64::MAX`.
+    fn choose_integer(&mut self, range: std::ops::Range<u64>) -> u64 {
+        match self.rng.random_range(0..100) {
+            0 => 0,
+            1 => u64::MAX,
+            _ => self.rng.random_range(range),
+        }
+    }
+
+    fn create_action(&mut self, log_time: Timestamp) -> Action {
+        let id = self.choose_integer(1..12);
+        let client_order_id = ClientOrderId(id);
+        let market = match self.rng.random_range(0..50) {
+            0 => MarketId::UNLOCK,
+            1..5 => MarketId(1),
+            _ => MarketId((id % 4 / 3) as u16),
+        };
+        let (price_ticks, quantity_lots) =
+            (self.choose_integer(48..53), self.choose_integer(1..15));
+        let time = log_time.add_us(self.rng.random_range(0..8) * SECOND_US);
+        match self.rng.random_range(0..100) {
+            0..62 => {
+                use {SelfTradeMode::*, TimeInForce::*};
+                let good_till_time = GoodTillTime { expires_at: time };
+                Action::Place(NewOrder {
+                    client_order_id,
+                    market,
+                    side: self.choose_value(&[Side::Buy, Side::Sell]),
+                    time_in_force: self.choose_value(&[
+                        Gtc,
+                        Gtc,
+                        good_till_time,
+                        Ioc,
+                        Fok,
+                        PostOnly,
+                    ]),
+                    self_trade_mode: self.choose_value(&[CancelMaker, CancelTaker, CancelBoth]),
+                    price_ticks,
+                    quantity_lots,
+                })
+            }
+            62..86 => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
+            86..95 => Action::Cancel { client_order_id, market },
+            95 => Action::CancelAll { market: self.choose_value(&[None, Some(market)]) },
+            96 => Action::ScheduleCancelAll { trigger_at: self.choose_value(&[None, Some(time)]) },
+            _ => {
+                let asset = AssetId(self.rng.random_range(0..MARKET_COUNT + 2));
+                Action::Unlock { asset, amount: Amount(self.choose_integer(1..1_000)) }
+            }
+        }
+    }
+
+    fn create_transaction(&mut self) -> Option<Transaction> {
+        let (account, market) =
+            (self.choose_account(), MarketId(self.rng.random_range(0..MARKET_COUNT)));
+        let asset = AssetId(self.rng.random_range(0..=MARKET_COUNT));
+        let duration_us = self.choose_value(&[0, 103, 200, 400, 400, 400]) * SECOND_US;
+        let status = self.choose_value(&[MarketStatus::Halted, MarketStatus::CancelOnly]);
+        let fee_rates = FeeRates { maker_ppm: self.rng.random_range(0..10_000), taker_ppm: 5_000 };
+        let chain = &self.exchange.chain;
+        let lock_deadline = chain.ledger.get_clock().add_us(duration_us);
+        let lock = OwnerOperation::Lock { asset, amount: Amount(2_000), lock_deadline };
+        let set_status = |status| GovernanceOperation::SetMarketStatus { market, status };
+        Some(match self.rng.random_range(0..40) {
+            0..14 => chain.create_command(account, lock),
+            14..16 => {
+                chain.create_command(account, OwnerOperation::SetLockDeadline { lock_deadline })
+            }
+            16 => chain.create_deposit(account, asset, Amount(1)),
+            17 => chain.create_proposal(set_status(status)),
+            18..26 => chain.create_proposal(set_status(MarketStatus::Open)),
+            26 => chain.create_proposal(GovernanceOperation::SetFeeRates { market, fee_rates }),
+            _ => return None,
+        })
+    }
+}

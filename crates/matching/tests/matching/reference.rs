@@ -1,0 +1,352 @@
+//! A reference matcher, written for clarity: one list of orders, linear searches, eager expiry,
+//! and balances recomputed on each use. It shares no code with the engine.
+
+use std::collections::BTreeMap;
+
+use bexley_ledger::Ledger;
+use bexley_types::{client_protocol::*, *};
+
+/// A deliberate deviation from the rules, which the comparison must detect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    NewestFirst,
+    AmendKeepsPriority,
+    FillAtTakerPrice,
+    PendingIsSpendable,
+    LockNeverExpires,
+}
+
+#[derive(Clone)]
+pub struct ReferenceOrder {
+    pub account: AccountId,
+    /// `quantity_lots` is the remaining quantity.
+    pub terms: NewOrder,
+    lock_generation: u32,
+}
+
+#[derive(Clone)]
+struct Debit {
+    /// The market and the fill sequence, or `MarketId::UNLOCK` and the receipt sequence.
+    source: (MarketId, u64),
+    account: AccountId,
+    asset: AssetId,
+    atoms: u64,
+}
+
+#[derive(Clone)]
+pub struct Reference {
+    mutation: Option<Mutation>,
+    pub ledger: Ledger,
+    log_time: Timestamp,
+    /// Oldest first.
+    pub orders: Vec<ReferenceOrder>,
+    pub fills: BTreeMap<MarketId, Vec<Fill>>,
+    pub triggers: BTreeMap<AccountId, Timestamp>,
+    debits: Vec<Debit>,
+    unlock_count: u64,
+}
+
+impl Reference {
+    pub fn new(ledger: Ledger, mutation: Option<Mutation>) -> Self {
+        let (log_time, orders, fills, triggers, debits, unlock_count) = Default::default();
+        Self { mutation, ledger, log_time, orders, fills, triggers, debits, unlock_count }
+    }
+
+    pub fn advance_time(&mut self, log_time: Timestamp) {
+        self.log_time = log_time;
+        self.orders.retain(|order| match order.terms.time_in_force {
+            TimeInForce::GoodTillTime { expires_at } => log_time <= expires_at,
+            _ => true,
+        });
+        self.orders
+            .retain(|order| self.triggers.get(&order.account).is_none_or(|at| log_time <= *at));
+        self.triggers.retain(|_, trigger_at| log_time <= *trigger_at);
+    }
+
+    pub fn apply_settlement(&mut self, block: &SettlementBlock) {
+        self.ledger.apply_finalized_block(block).unwrap();
+        for (_, receipt, _) in block.iter_receipts() {
+            let mut sequences: Vec<_> =
+                receipt.iter_fills().map(|(sequence, _)| sequence).collect();
+            if receipt.market == MarketId::UNLOCK {
+                sequences.push(receipt.sequence);
+            }
+            self.debits.retain(|debit| {
+                debit.source.0 != receipt.market || !sequences.contains(&debit.source.1)
+            });
+        }
+        let mut orders = std::mem::take(&mut self.orders);
+        orders.retain(|order| {
+            let is_backed = self.check_lock(order.account) == Ok(order.lock_generation);
+            (is_backed || self.mutation == Some(Mutation::LockNeverExpires))
+                && self.find_market(order.terms.market).unwrap().status != MarketStatus::Halted
+        });
+        self.orders = orders;
+    }
+
+    /// Works on a copy, so that an error changes nothing.
+    pub fn execute_action(&mut self, account: AccountId, action: Action) -> ActionResult {
+        let mut next = self.clone();
+        let effect = next.apply_action(account, action)?;
+        *self = next;
+        Ok(effect)
+    }
+
+    fn apply_action(&mut self, account: AccountId, action: Action) -> ActionResult {
+        match action {
+            Action::Place(terms) => self.place_order(account, terms),
+            Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
+                self.check_terms(market, price_ticks, quantity_lots)?;
+                let index = self.find_order(account, client_order_id, market)?;
+                self.amend_order(index, price_ticks, quantity_lots)
+            }
+            Action::Cancel { client_order_id, market } => {
+                self.find_market(market)?;
+                self.orders.remove(self.find_order(account, client_order_id, market)?);
+                Ok(ActionEffect::Cancelled { order_count: 1 })
+            }
+            Action::CancelAll { market } => {
+                self.find_market(market.unwrap_or_default())?;
+                let cancelled = self.orders.extract_if(.., |order| {
+                    order.account == account && market.is_none_or(|id| id == order.terms.market)
+                });
+                Ok(ActionEffect::Cancelled { order_count: cancelled.count() as u32 })
+            }
+            Action::ScheduleCancelAll { trigger_at } => {
+                match trigger_at {
+                    Some(time) if time <= self.log_time => return Err(ActionError::TimeInPast),
+                    Some(time) => self.triggers.insert(account, time),
+                    None => self.triggers.remove(&account),
+                };
+                Ok(ActionEffect::CancelScheduled)
+            }
+            Action::Unlock { amount: Amount::ZERO, .. } => Err(ActionError::InvalidAmount),
+            Action::Unlock { asset, amount } => {
+                self.check_lock(account)?;
+                self.check_funds(account, (asset, amount.0))?;
+                let receipt_sequence = self.unlock_count;
+                self.unlock_count += 1;
+                let source = (MarketId::UNLOCK, receipt_sequence);
+                self.debits.push(Debit { source, account, asset, atoms: amount.0 });
+                Ok(ActionEffect::UnlockIssued { receipt_sequence })
+            }
+        }
+    }
+
+    fn place_order(&mut self, account: AccountId, terms: NewOrder) -> ActionResult {
+        self.check_terms(terms.market, terms.price_ticks, terms.quantity_lots)?;
+        if let TimeInForce::GoodTillTime { expires_at } = terms.time_in_force
+            && expires_at <= self.log_time
+        {
+            return Err(ActionError::TimeInPast);
+        }
+        let own_orders: Vec<_> =
+            self.orders.iter().filter(|order| order.account == account).collect();
+        let client_order_id = terms.client_order_id;
+        if own_orders.iter().any(|order| order.terms.client_order_id == client_order_id) {
+            return Err(ActionError::DuplicateClientOrderId { client_order_id });
+        }
+        let limit = self.ledger.get_parameters().max_open_orders_per_account;
+        if own_orders.len() >= limit as usize && !is_immediate(&terms) {
+            return Err(ActionError::TooManyOpenOrders { limit });
+        }
+        let lock_generation = self.check_lock(account)?;
+        self.match_order(ReferenceOrder { account, terms, lock_generation })
+    }
+
+    fn amend_order(&mut self, index: usize, price_ticks: u64, quantity_lots: u64) -> ActionResult {
+        let mut order = self.orders.remove(index);
+        let keeps_priority = price_ticks == order.terms.price_ticks
+            && (quantity_lots < order.terms.quantity_lots
+                || self.mutation == Some(Mutation::AmendKeepsPriority));
+        order.terms = NewOrder { price_ticks, quantity_lots, ..order.terms };
+        if !keeps_priority {
+            return self.match_order(order);
+        }
+        self.check_funds(order.account, self.compute_payment(&order.terms))?;
+        self.orders.insert(index, order);
+        Ok(ActionEffect::Order(OrderEffect { resting_lots: quantity_lots, ..Default::default() }))
+    }
+
+    fn match_order(&mut self, mut taker: ReferenceOrder) -> ActionResult {
+        self.check_funds(taker.account, self.compute_payment(&taker.terms))?;
+        let mut effect = OrderEffect::default();
+        let mut is_cancelled = false;
+        while let Some(index) = self.find_maker(&taker.terms) {
+            if taker.terms.quantity_lots == 0 || is_cancelled {
+                break;
+            } else if taker.terms.time_in_force == TimeInForce::PostOnly {
+                return Err(ActionError::PostOnlyWouldCross);
+            } else if self.orders[index].account != taker.account {
+                self.fill_order(index, &mut taker, &mut effect);
+                continue;
+            }
+            match taker.terms.self_trade_mode {
+                SelfTradeMode::CancelMaker => _ = self.orders.remove(index),
+                SelfTradeMode::CancelTaker => is_cancelled = true,
+                SelfTradeMode::CancelBoth => (_, is_cancelled) = (self.orders.remove(index), true),
+            }
+        }
+        if taker.terms.quantity_lots > 0 && taker.terms.time_in_force == TimeInForce::Fok {
+            return Err(ActionError::FokNotFillable);
+        }
+        if taker.terms.quantity_lots > 0 && !is_cancelled && !is_immediate(&taker.terms) {
+            effect.resting_lots = taker.terms.quantity_lots;
+            self.orders.push(taker);
+        }
+        Ok(ActionEffect::Order(effect))
+    }
+
+    fn find_maker(&self, taker: &NewOrder) -> Option<usize> {
+        let sign = if taker.side == Side::Buy { 1 } else { -1 };
+        let age_sign = if self.mutation == Some(Mutation::NewestFirst) { -1 } else { 1 };
+        (self.orders.iter().map(|order| order.terms).enumerate())
+            .filter(|(_, maker)| maker.market == taker.market && maker.side != taker.side)
+            .filter(|(_, maker)| sign * maker.price_ticks as i64 <= sign * taker.price_ticks as i64)
+            .min_by_key(|(index, maker)| {
+                (sign * maker.price_ticks as i64, age_sign * *index as i64)
+            })
+            .map(|(index, _)| index)
+    }
+
+    fn fill_order(&mut self, index: usize, taker: &mut ReferenceOrder, effect: &mut OrderEffect) {
+        let maker = self.orders[index].clone();
+        let quantity_lots = maker.terms.quantity_lots.min(taker.terms.quantity_lots);
+        let is_mutated = self.mutation == Some(Mutation::FillAtTakerPrice);
+        let price_ticks =
+            if is_mutated { taker.terms.price_ticks } else { maker.terms.price_ticks };
+        let fills = self.fills.entry(taker.terms.market).or_default();
+        fills.push(Fill {
+            maker_account: maker.account,
+            maker_client_order_id: maker.terms.client_order_id,
+            taker_account: taker.account,
+            taker_client_order_id: taker.terms.client_order_id,
+            taker_side: taker.terms.side,
+            price_ticks,
+            quantity_lots,
+        });
+        let source = (taker.terms.market, fills.len() as u64);
+        for order in [&maker, taker] {
+            let (asset, atoms) =
+                self.compute_payment(&NewOrder { price_ticks, quantity_lots, ..order.terms });
+            self.debits.push(Debit { source, account: order.account, asset, atoms });
+        }
+        if effect.fill_count == 0 {
+            effect.first_fill_sequence = source.1;
+        }
+        effect.fill_count += 1;
+        effect.filled_lots += quantity_lots;
+        taker.terms.quantity_lots -= quantity_lots;
+        self.orders[index].terms.quantity_lots -= quantity_lots;
+        self.orders.retain(|order| order.terms.quantity_lots > 0);
+    }
+
+    fn find_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+        market: MarketId,
+    ) -> Result<usize, ActionError> {
+        let is_match = |order: &ReferenceOrder| {
+            (order.account, order.terms.client_order_id, order.terms.market)
+                == (account, client_order_id, market)
+        };
+        self.orders
+            .iter()
+            .position(is_match)
+            .ok_or(ActionError::OrderNotResting { client_order_id })
+    }
+
+    fn find_market(&self, market: MarketId) -> Result<Market, ActionError> {
+        let listing = self.ledger.get_markets().get(usize::from(market.0));
+        listing.copied().ok_or(ActionError::UnknownMarket { market })
+    }
+
+    fn check_terms(
+        &self,
+        market: MarketId,
+        price_ticks: u64,
+        lots: u64,
+    ) -> Result<(), ActionError> {
+        let Market { status, max_price_ticks, max_quantity_lots, .. } = self.find_market(market)?;
+        if status != MarketStatus::Open {
+            Err(ActionError::MarketNotOpen { market })
+        } else if price_ticks == 0 || price_ticks > max_price_ticks {
+            Err(ActionError::InvalidPrice { max_price_ticks })
+        } else if lots == 0 || lots > max_quantity_lots {
+            Err(ActionError::InvalidQuantity { max_quantity_lots })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the lock generation.
+    fn check_lock(&self, account: AccountId) -> Result<u32, ActionError> {
+        let lock = self.ledger.get_lock(account).unwrap();
+        if self.ledger.get_clock().0 + self.ledger.get_parameters().receipt_ttl_us > lock.deadline.0
+        {
+            return Err(ActionError::LockDeadlineTooNear);
+        }
+        Ok(lock.generation)
+    }
+
+    fn compute_payment(&self, terms: &NewOrder) -> (AssetId, u64) {
+        let (market, lots) = (self.find_market(terms.market).unwrap(), terms.quantity_lots);
+        match terms.side {
+            Side::Buy => {
+                (market.quote_asset, lots * terms.price_ticks * market.quote_atoms_per_tick_lot)
+            }
+            Side::Sell => (market.base_asset, lots * market.base_atoms_per_lot),
+        }
+    }
+
+    /// Returns `(reserved, pending)`.
+    pub fn compute_claims(&self, account: AccountId, asset: AssetId) -> (u64, u64) {
+        let orders = self.orders.iter().filter(|order| order.account == account);
+        let payments = orders.map(|order| self.compute_payment(&order.terms));
+        let reserved = payments.filter(|payment| payment.0 == asset).map(|payment| payment.1).sum();
+        let debits =
+            self.debits.iter().filter(|debit| (debit.account, debit.asset) == (account, asset));
+        (reserved, debits.map(|debit| debit.atoms).sum())
+    }
+
+    fn check_funds(
+        &self,
+        account: AccountId,
+        (asset, atoms): (AssetId, u64),
+    ) -> Result<(), ActionError> {
+        let (reserved, pending) = self.compute_claims(account, asset);
+        let pending = if self.mutation == Some(Mutation::PendingIsSpendable) { 0 } else { pending };
+        let spendable =
+            Amount(self.ledger.get_locked(account, asset).0.saturating_sub(reserved + pending));
+        if atoms > spendable.0 {
+            return Err(ActionError::InsufficientFunds {
+                asset,
+                required: Amount(atoms),
+                spendable,
+            });
+        }
+        Ok(())
+    }
+
+    /// Best price first.
+    pub fn list_levels(&self, market: MarketId, side: Side) -> Vec<PriceLevelView> {
+        let mut totals = BTreeMap::new();
+        for terms in self.orders.iter().map(|order| order.terms) {
+            if (terms.market, terms.side) == (market, side) {
+                *totals.entry(terms.price_ticks).or_default() += terms.quantity_lots;
+            }
+        }
+        let mut levels: Vec<_> = (totals.into_iter())
+            .map(|(price_ticks, quantity_lots)| PriceLevelView { price_ticks, quantity_lots })
+            .collect();
+        if side == Side::Buy {
+            levels.reverse();
+        }
+        levels
+    }
+}
+
+fn is_immediate(terms: &NewOrder) -> bool {
+    matches!(terms.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
+}

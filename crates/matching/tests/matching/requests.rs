@@ -1,0 +1,219 @@
+//! Admission, trading keys, retries and backpressure.
+
+use bexley_types::{client_protocol::OrderStatus, *};
+
+use crate::harness::*;
+
+const RETENTION_US: u64 = 30 * SECOND_US;
+
+fn create_ioc_request(exchange: &mut Exchange, id: u64) -> Request {
+    let order = set_time_in_force(TimeInForce::Ioc, create_bid(id, 100, 1));
+    exchange.create_request(BOB, vec![Action::Place(order)])
+}
+
+fn advance_log_time(exchange: &mut Exchange, time: Timestamp) {
+    exchange.advance_settlement(time.get_us_since(exchange.get_log_time()), &[], usize::MAX);
+}
+
+#[test]
+fn retries_after_restart_return_the_first_result() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 20));
+    let request = create_ioc_request(&mut exchange, 1);
+    let results = exchange.submit_requests(vec![request.clone(); 2]);
+    assert!(results[0].is_ok() && results[0] == results[1]);
+    exchange.restart_engine();
+    assert_eq!(exchange.submit_requests(vec![request; 12]), vec![results[0].clone(); 12]);
+    assert_eq!(exchange.list_levels(Side::Sell), [(100, 19)]);
+}
+
+#[test]
+fn requests_in_reverse_order_are_all_accepted() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 20));
+    let mut requests: Vec<_> = (0..20).map(|id| create_ioc_request(&mut exchange, id)).collect();
+    requests.reverse();
+    assert!(exchange.submit_requests(requests).iter().all(Result::is_ok));
+    assert_eq!(exchange.get_last_result().fill_count, 20);
+}
+
+#[test]
+fn result_and_order_are_retained_until_expiry_plus_retention() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 20));
+    let [executed, undelivered] = [1, 2].map(|id| create_ioc_request(&mut exchange, id));
+    let result = exchange.submit_request(&executed);
+    let log_time = executed.expires_at.add_us(RETENTION_US);
+    advance_log_time(&mut exchange, log_time);
+    assert_eq!(exchange.engine.check_request(&executed, log_time), Ok(()));
+    let payload = create_payload(vec![executed.clone(), undelivered]);
+    let results = exchange.execute_block(0, vec![payload.clone()]).results;
+    assert_eq!(results, [[result, Err(RequestError::Expired { log_time })]]);
+    assert_eq!(
+        [1, 2].map(|id| exchange.get_order_status(BOB, id)),
+        [Some(OrderStatus::Filled), None]
+    );
+
+    let results = exchange.execute_block(1, vec![payload]).results;
+    assert_eq!(results[0][0], Err(RequestError::Expired { log_time: log_time.add_us(1) }));
+    assert_eq!(exchange.get_order_status(BOB, 1), None);
+    assert_eq!(exchange.list_levels(Side::Sell), [(100, 19)]);
+}
+
+#[test]
+fn maker_record_outlives_the_request_that_placed_it() {
+    let mut exchange = Exchange::new();
+    let mut request = exchange.create_request(ALICE, vec![create_ask(1, 100, 1).to_action()]);
+    request.expires_at = exchange.get_log_time().add_us(MAX_REQUEST_LIFETIME_US);
+    exchange.submit_request(&request).unwrap();
+    exchange.enter_order(BOB, create_bid(1, 100, 1));
+    advance_log_time(&mut exchange, request.expires_at.add_us(RETENTION_US));
+    assert_eq!(exchange.get_order_status(ALICE, 1), Some(OrderStatus::Filled));
+}
+
+#[test]
+fn retry_record_is_exact_across_segment_reuse() {
+    let mut exchange = Exchange::with_config(|config| config.parameters.result_retention_us = 0);
+    let mut rounds = Vec::new();
+    for _ in 0..25 {
+        let requests: Vec<_> = (0..3_000).map(|id| create_ioc_request(&mut exchange, id)).collect();
+        rounds.push((requests.clone(), exchange.submit_requests(requests)));
+        exchange.advance_settlement(SECOND_US, &[], 0);
+    }
+    for (requests, first_results) in rounds {
+        let log_time = exchange.get_log_time().add_us(BLOCK_INTERVAL_US);
+        let is_retained = log_time <= requests[0].expires_at;
+        let expected = if is_retained {
+            first_results
+        } else {
+            vec![Err(RequestError::Expired { log_time }); 3_000]
+        };
+        assert!(exchange.submit_requests(requests) == expected);
+    }
+}
+
+#[test]
+fn invalid_request_gets_a_typed_error_and_is_not_recorded() {
+    let mut exchange = Exchange::new();
+    let valid = create_ioc_request(&mut exchange, 1);
+    let (log_time, book_generation, account) =
+        (exchange.get_log_time(), BookGeneration(0), AccountId(u32::MAX));
+    let cases = [
+        (
+            Request { actions: Vec::new(), ..valid.clone() },
+            RequestError::InvalidActionCount { action_count: 0 },
+        ),
+        (
+            Request { actions: vec![create_cancel(1); 257], ..valid.clone() },
+            RequestError::InvalidActionCount { action_count: 257 },
+        ),
+        (Request { account, ..valid.clone() }, RequestError::UnknownAccount { account }),
+        (
+            Request { account: ALICE, ..valid.clone() },
+            RequestError::UnauthorizedKey { account: ALICE },
+        ),
+        (Request { expires_at: Timestamp(0), ..valid.clone() }, RequestError::Expired { log_time }),
+        (
+            Request { expires_at: Timestamp::MAX, ..valid.clone() },
+            RequestError::ExpiryTooFar { log_time },
+        ),
+        (
+            Request { book_generation: BookGeneration(1), ..valid.clone() },
+            RequestError::FutureGeneration { book_generation },
+        ),
+    ];
+    for (request, expected) in cases {
+        assert_eq!(exchange.engine.check_request(&request, log_time), Err(expected));
+        let result = exchange.execute_block(0, vec![create_payload(vec![request])]);
+        assert_eq!((result.results, result.events), (vec![vec![Err(expected)]], vec![]));
+    }
+    assert_eq!(exchange.submit_request(&valid).unwrap().log_height, exchange.header.height);
+}
+
+#[test]
+fn request_of_an_older_generation_never_executes() {
+    let mut exchange = Exchange::new();
+    let request = create_ioc_request(&mut exchange, 1);
+    let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
+    exchange.commit_proposal(GovernanceOperation::CloseEpoch {
+        epoch,
+        expected_status,
+        drain_period_us: 0,
+    });
+    let schedule = exchange.chain.create_schedule(4..8);
+    exchange.commit_transaction(schedule).unwrap();
+    exchange.header = BlockHeader::create_order_log_anchor(&exchange.chain.header, Epoch(1));
+    exchange.engine =
+        bexley_matching::MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
+    exchange.restart_engine();
+    let book_generation = BookGeneration(1);
+    assert_eq!(
+        exchange.submit_request(&request),
+        Err(RequestError::OutcomeUnknown { book_generation })
+    );
+    assert!(exchange.submit_request(&Request { book_generation, ..request }).is_ok());
+}
+
+#[test]
+fn trading_key_trades_until_it_expires_or_is_revoked() {
+    for is_revoked in [false, true] {
+        let mut exchange = Exchange::new();
+        let public_key = exchange.chain.genesis.create_owner(AccountId(99)).get_public_key();
+        let expires_at = (!is_revoked).then(|| exchange.get_log_time().add_us(SECOND_US));
+        exchange.commit_command(
+            ALICE,
+            OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at }),
+        );
+        let actions = vec![
+            create_ask(1, 100, 1).to_action(),
+            Action::Unlock { asset: BASE, amount: Amount(1) },
+        ];
+        let request = Request { public_key, ..exchange.create_request(ALICE, actions) };
+        let ack = exchange.submit_request(&request).unwrap();
+        assert!(matches!(ack.results[..], [Ok(_), Err(ActionError::OwnerKeyRequired)]));
+
+        exchange.execute_block(SECOND_US, Vec::new());
+        if is_revoked {
+            exchange.commit_command(ALICE, OwnerOperation::RevokeTradingKey { public_key });
+        }
+        assert_eq!(exchange.submit_request(&request), Ok(ack));
+        let other_key = Request { public_key: Ed25519PublicKey::ZERO, ..request.clone() };
+        for request in [other_key, Request { request_id: 0, ..request }] {
+            assert_eq!(
+                exchange.submit_request(&request),
+                Err(RequestError::UnauthorizedKey { account: ALICE })
+            );
+        }
+    }
+}
+
+#[test]
+fn backpressure_refuses_orders_and_admits_cancels() {
+    let triggers: [fn(&mut Exchange); 3] = [
+        |exchange| _ = exchange.enter_order(BOB, create_bid(1, 100, 1)),
+        |exchange| _ = exchange.advance_settlement(RECEIPT_TTL_US / 2, &[], 0),
+        |exchange| _ = exchange.execute_block(RECEIPT_TTL_US / 2, Vec::new()),
+    ];
+    for start_backlog in triggers {
+        let mut exchange =
+            Exchange::with_config(|config| config.parameters.max_unresolved_receipts = 1);
+        exchange.submit_actions(ALICE, [1, 2, 3].map(|id| create_ask(id, 100, 9)));
+        exchange.enter_order(BOB, create_bid(1, 100, 1));
+        start_backlog(&mut exchange);
+        let request = create_ioc_request(&mut exchange, 2);
+        let expected = RequestError::SettlementBacklog;
+        assert_eq!(exchange.engine.check_request(&request, exchange.get_log_time()), Err(expected));
+        assert_eq!(exchange.submit_request(&request), Err(expected));
+        let cancelled = Ok(ActionEffect::Cancelled { order_count: 1 });
+        assert_eq!(exchange.submit_action(ALICE, create_cancel(2)), cancelled);
+        let results =
+            exchange.submit_actions(ALICE, [create_ask(4, 100, 1).to_action(), create_cancel(3)]);
+        assert_eq!(results, [Err(ActionError::SettlementBacklog), cancelled]);
+
+        let elapsed_us = exchange.get_log_time().get_us_since(exchange.chain.header.timestamp);
+        let block = exchange.commit_settlement(elapsed_us, &[], usize::MAX);
+        exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
+        exchange.submit_request(&request).unwrap();
+        assert_eq!(exchange.get_last_result().fill_count, 1);
+    }
+}
