@@ -1,0 +1,75 @@
+//! Snapshot files: an indexed segment whose entries are the chunks, and then the manifest.
+//!
+//! A file gets its final name only when it is complete and durable. Equal chunks give equal files.
+
+use std::{path::Path, sync::Arc};
+
+use bexley_types::{
+    Digest, MAX_SNAPSHOT_CHUNK_BYTES, decode_value, encode_value, merkle::hash_leaf,
+};
+
+use crate::{
+    StorageError,
+    files::{DiskFile, remove_path, rename_path},
+    indexed_segment::{SegmentIndex, SegmentWriter},
+};
+
+/// A snapshot is never scanned or recycled, so its salt can be constant.
+const SNAPSHOT_SALT: u64 = u64::from_le_bytes(*b"SNAPSHOT");
+
+/// Writes `chunks` to `path` atomically and durably, and returns `hash_leaf` of each.
+pub fn write_snapshot_file(
+    path: &Path,
+    chunks: &mut dyn Iterator<Item = Vec<u8>>,
+) -> Result<Vec<Digest>, StorageError> {
+    let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()));
+    let manifest = write_chunks(&temporary_path, chunks)
+        .inspect_err(|_| drop(remove_path(&temporary_path)))?;
+    rename_path(&temporary_path, path).map(|()| manifest)
+}
+
+fn write_chunks(
+    path: &Path,
+    chunks: &mut dyn Iterator<Item = Vec<u8>>,
+) -> Result<Vec<Digest>, StorageError> {
+    let mut writer = SegmentWriter::create_segment(path, 0, SNAPSHOT_SALT)?;
+    let mut manifest = Vec::new();
+    for chunk in chunks {
+        let (chunk_bytes, limit_bytes) = (chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES);
+        if chunk_bytes > limit_bytes {
+            return Err(StorageError::ChunkTooLarge { chunk_bytes, limit_bytes });
+        }
+        manifest.push(hash_leaf(&chunk));
+        writer.append_entry(&chunk)?;
+    }
+    writer.append_entry(&encode_value(&manifest))?;
+    writer.seal_segment().map(|()| manifest)
+}
+
+pub struct SnapshotFile {
+    index: SegmentIndex,
+    manifest: Vec<Digest>,
+}
+
+impl SnapshotFile {
+    pub fn open(path: &Path) -> Result<Self, StorageError> {
+        let mut index = SegmentIndex::load_index(Arc::new(DiskFile::open_for_reading(path)?))?;
+        let chunk_count = index.offsets.len().saturating_sub(1);
+        let encoded_manifest = index.locate_entry(chunk_count as u64)?.read_entry()?;
+        let manifest_offset = index.offsets.pop().unwrap_or_default();
+        let manifest = (decode_value::<Vec<Digest>>(&encoded_manifest).ok())
+            .filter(|manifest| manifest.len() == chunk_count)
+            .ok_or_else(|| StorageError::for_damage(path, manifest_offset))?;
+        Ok(Self { index, manifest })
+    }
+
+    /// Returns `hash_leaf` of each chunk.
+    pub fn get_manifest(&self) -> &[Digest] {
+        &self.manifest
+    }
+
+    /// Checks the chunk's checksum, but not its digest.
+    pub fn read_chunk(&self, chunk_index: u32) -> Result<Vec<u8>, StorageError> {
+        self.index.locate_entry(chunk_index.into())?.read_entry()
+    }
+}

@@ -1,0 +1,144 @@
+//! The [`Store`] of a data directory.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bexley_types::{BlockHeight, Digest, SnapshotId, Store, Tier};
+use parking_lot::Mutex;
+
+use crate::{
+    SnapshotFile,
+    block_log::BlockLog,
+    error::{Result, exit_on_error},
+    files::{create_directory, list_file_names, remove_path, sync_directory},
+    write_snapshot_file,
+};
+
+pub(crate) const TIERS: [Tier; 2] = [Tier::Settlement, Tier::OrderLog];
+
+pub(crate) fn get_tier_name(tier: Tier) -> &'static str {
+    match tier {
+        Tier::Settlement => "settlement",
+        Tier::OrderLog => "order_log",
+    }
+}
+
+/// A snapshot's file, which opens at the first read.
+type LazySnapshot = Arc<Mutex<Option<Arc<SnapshotFile>>>>;
+
+pub(crate) struct DiskStore {
+    /// In the order of `TIERS`.
+    block_logs: [Arc<BlockLog>; 2],
+    snapshot_directory: PathBuf,
+    genesis_snapshot_path: PathBuf,
+    snapshots: Mutex<BTreeMap<SnapshotId, LazySnapshot>>,
+}
+
+fn parse_snapshot_name(name: &str) -> Option<SnapshotId> {
+    let (tier_name, height) = name.strip_suffix(".snapshot")?.split_once('-')?;
+    let tier = TIERS.into_iter().find(|tier| get_tier_name(*tier) == tier_name)?;
+    Some(SnapshotId { tier, height: height.parse().ok()? })
+}
+
+impl DiskStore {
+    pub fn open(data_directory: &Path, genesis_snapshot_path: &Path) -> Result<Self> {
+        let snapshot_directory = data_directory.join("snapshots");
+        create_directory(&snapshot_directory)?;
+        let mut snapshots = BTreeMap::from([(SnapshotId::GENESIS, LazySnapshot::default())]);
+        for name in list_file_names(&snapshot_directory)? {
+            if name.ends_with(".tmp") {
+                remove_path(&snapshot_directory.join(&name))?;
+            }
+            snapshots.extend(parse_snapshot_name(&name).map(|id| (id, LazySnapshot::default())));
+        }
+        // A process that was killed may have renamed a snapshot without syncing the directory.
+        sync_directory(&snapshot_directory)?;
+        let [settlement, order_log] = TIERS.map(|tier| BlockLog::recover_log(data_directory, tier));
+        Ok(Self {
+            block_logs: [Arc::new(settlement?), Arc::new(order_log?)],
+            snapshot_directory,
+            genesis_snapshot_path: genesis_snapshot_path.to_owned(),
+            snapshots: Mutex::new(snapshots),
+        })
+    }
+
+    pub fn get_block_log(&self, tier: Tier) -> &Arc<BlockLog> {
+        &self.block_logs[tier as usize]
+    }
+
+    fn get_snapshot_path(&self, id: SnapshotId) -> PathBuf {
+        if id == SnapshotId::GENESIS {
+            return self.genesis_snapshot_path.clone();
+        }
+        let name = format!("{}-{:020}.snapshot", get_tier_name(id.tier), id.height.0);
+        self.snapshot_directory.join(name)
+    }
+
+    fn open_snapshot(&self, id: SnapshotId) -> Option<Arc<SnapshotFile>> {
+        let lazy_snapshot = self.snapshots.lock().get(&id)?.clone();
+        let mut snapshot = lazy_snapshot.lock();
+        if snapshot.is_none() {
+            let result = SnapshotFile::open(&self.get_snapshot_path(id));
+            *snapshot = log_read_error(result).map(Arc::new);
+        }
+        snapshot.clone()
+    }
+}
+
+fn log_read_error<T>(result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot")).ok()
+}
+
+impl Store for DiskStore {
+    fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
+        self.get_block_log(tier).read_block(height)
+    }
+
+    fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
+        self.get_block_log(tier).list_ranges()
+    }
+
+    fn get_durable_end(&self, tier: Tier) -> BlockHeight {
+        self.get_block_log(tier).get_durable_end()
+    }
+
+    fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        let snapshots = self.snapshots.lock();
+        let ids = snapshots.keys().filter(|id| id.tier == tier && **id != SnapshotId::GENESIS);
+        ids.map(|id| id.height).collect()
+    }
+
+    fn read_snapshot_manifest(&self, id: SnapshotId) -> Option<Vec<Digest>> {
+        Some(self.open_snapshot(id)?.get_manifest().to_vec())
+    }
+
+    fn read_snapshot_chunk(&self, id: SnapshotId, chunk_index: u32) -> Option<Vec<u8>> {
+        let snapshot = self.open_snapshot(id)?;
+        snapshot.get_manifest().get(chunk_index as usize)?;
+        log_read_error(snapshot.read_chunk(chunk_index))
+    }
+
+    fn write_snapshot(
+        &self,
+        id: SnapshotId,
+        chunks: &mut dyn Iterator<Item = Vec<u8>>,
+    ) -> Vec<Digest> {
+        assert_ne!(id, SnapshotId::GENESIS, "the genesis snapshot is read-only");
+        let manifest = exit_on_error(write_snapshot_file(&self.get_snapshot_path(id), chunks));
+        // Closing a deleted file frees its blocks, which must happen outside the lock.
+        let _replaced = self.snapshots.lock().insert(id, LazySnapshot::default());
+        manifest
+    }
+
+    fn delete_snapshot(&self, id: SnapshotId) {
+        if id != SnapshotId::GENESIS {
+            let _removed = self.snapshots.lock().remove(&id);
+            exit_on_error(remove_path(&self.get_snapshot_path(id)));
+            exit_on_error(sync_directory(&self.snapshot_directory));
+        }
+    }
+}
