@@ -20,8 +20,8 @@ use crate::{
     write_set::{WriteLog, WriteSet},
 };
 
-/// The receipts whose accounts are prefetched together.
-const PREFETCH_GROUP_LENGTH: usize = 32;
+/// The receipts whose accounts are prefetched together. A longer group was no faster.
+const PREFETCH_GROUP_LENGTH: usize = 6;
 
 /// A receipt's bytes, and their decoding if they have one.
 type DecodedReceipt<'a> = (&'a [u8], Option<Receipt>);
