@@ -243,6 +243,12 @@ fn state_digest_differs_for_every_kind_of_change() {
         create_withdrawal(QUOTE, 0),
     ];
     transactions.extend(operations.map(|operation| chain.create_command(BUYER, operation)));
+    for (recipient, asset, atoms) in
+        [(SELLER, QUOTE, 1), (SELLER, QUOTE, 2), (SELLER, BASE, 1), (FEE_ACCOUNT, QUOTE, 1)]
+    {
+        let operation = OwnerOperation::Transfer { recipient, asset, amount: Amount(atoms) };
+        transactions.push(chain.create_command(BUYER, operation));
+    }
     let batch = assemble_batch(chain.create_batch_header(), []);
     let blocks = (transactions.into_iter().map(|transaction| (0, vec![transaction], vec![])))
         .chain([
