@@ -1,1 +1,29 @@
-//! The Rust SDK.
+//! The Rust SDK. It needs only a genesis header and a Tokio runtime; see `docs/sdk.md`.
+//!
+//! Blocks, final fills and proofs are verified from the genesis header. Acks and views are claims
+//! of the nodes that sent them.
+
+mod channel;
+mod client;
+mod connection;
+mod directory;
+mod error;
+mod options;
+mod queries;
+mod signing;
+mod streams;
+mod submission;
+mod trader;
+mod transactions;
+mod verification;
+
+pub use channel::NodeEndpoint;
+pub use client::Client;
+pub use connection::{NodeConnection, ResponseStream};
+pub use error::*;
+pub use options::*;
+pub use signing::*;
+pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
+pub use trader::Trader;
+pub use transactions::FinalTransaction;
+pub use verification::*;

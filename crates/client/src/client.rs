@@ -1,0 +1,114 @@
+//! The handle to a whole cluster.
+
+use std::sync::Arc;
+
+use bexley_types::{BookGeneration, ChainId, GenesisHeader, MatcherSet, RequestAck, SignedRequest};
+use tokio::sync::oneshot;
+
+use crate::{
+    ClientError, ClientOptions, SubmitError, VerificationError, Verifier, directory::Directory,
+    submission::SubmissionQueue,
+};
+
+/// Cloning is cheap. Its tasks end once every clone and stream is dropped and every request has
+/// its outcome.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) directory: Arc<Directory>,
+    verifier: Arc<Verifier>,
+    submissions: SubmissionQueue,
+}
+
+impl Client {
+    /// Returns once a node has supplied the current matcher set.
+    pub async fn connect(genesis: GenesisHeader) -> Result<Self, ClientError> {
+        Self::connect_with_options(genesis, ClientOptions::default()).await
+    }
+
+    pub async fn connect_with_options(
+        genesis: GenesisHeader,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let directory = Arc::new(Directory::new(genesis, options));
+        let source = directory.clone();
+        let create_verifier =
+            move || Verifier::with_crypto(&source.genesis, source.options.crypto.clone());
+        let verifier = Arc::new(run_blocking(create_verifier).await?);
+        directory.read_ledger().await?;
+        Ok(Self { submissions: SubmissionQueue::start(directory.clone()), directory, verifier })
+    }
+
+    pub fn get_genesis(&self) -> &GenesisHeader {
+        &self.directory.genesis
+    }
+
+    pub fn get_chain_id(&self) -> &ChainId {
+        &self.directory.chain_id
+    }
+
+    pub fn get_verifier(&self) -> &Arc<Verifier> {
+        &self.verifier
+    }
+
+    /// Returns the newest set that the client has read from the ledger.
+    pub fn get_matcher_set(&self) -> Arc<MatcherSet> {
+        self.directory.get_matcher_set()
+    }
+
+    /// Returns the newest generation that the client has read from the ledger.
+    pub fn get_book_generation(&self) -> BookGeneration {
+        self.directory.get_cached_ledger().book_generation
+    }
+
+    /// Queues `request` without waiting, from any thread. The same bytes are retried until
+    /// `expires_at`. An account's requests execute in the order of these calls, except that later
+    /// ones overtake a request that a matcher refused as overloaded or backlogged.
+    ///
+    /// `on_outcome` runs exactly once, normally on the submission task, so it must not block.
+    pub fn enqueue_request(
+        &self,
+        request: SignedRequest,
+        on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
+    ) {
+        self.submissions.enqueue(request, Box::new(on_outcome));
+    }
+
+    /// Like [`Self::enqueue_request`]: the request is queued by this call, not by the first poll.
+    pub fn submit_request(
+        &self,
+        request: SignedRequest,
+    ) -> impl Future<Output = Result<RequestAck, SubmitError>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue_request(request, |outcome| drop(sender.send(outcome)));
+        async { receiver.await.unwrap_or(Err(SubmitError::Timeout)) }
+    }
+
+    /// Runs `verify` off the reactor threads.
+    pub(crate) async fn run_verifier<T: Send + 'static>(
+        &self,
+        verify: impl FnOnce(&Verifier) -> Result<T, VerificationError> + Send + 'static,
+    ) -> Result<T, VerificationError> {
+        let verifier = self.verifier.clone();
+        run_blocking(move || verify(&verifier)).await
+    }
+
+    /// Runs `wait`, and fails with `WaitTimeout` after `operation_timeout`.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        condition: String,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, ClientError> {
+        let timeout = self.directory.options.operation_timeout;
+        let result = tokio::time::timeout(timeout, wait).await;
+        result.map_err(|_| ClientError::WaitTimeout { timeout, condition })
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,158 @@
+//! One pipelined connection to one node, with no retry and no verification.
+//!
+//! Every queue is bounded. A subscription that is not read therefore stops the whole connection,
+//! so give a long subscription a connection of its own.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bexley_types::{
+    ChainId,
+    client_protocol::{Call, ClientFrame, NodeStatus, Query, Response, Subscription},
+};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::{
+    ClientError, NodeEndpoint,
+    channel::{ChannelEvent, FrameChannel},
+    error::match_response,
+};
+
+const OUTGOING_FRAME_CAPACITY: usize = 1_024;
+/// The limit on decoded responses, in the connection's queue and in each subscription's.
+const RESPONSE_CAPACITY: usize = 8;
+
+/// Cloning is cheap. The connection closes when its last clone and last stream are dropped.
+#[derive(Clone)]
+pub struct NodeConnection(Arc<ConnectionParts>);
+
+struct ConnectionParts {
+    endpoint: NodeEndpoint,
+    channel: FrameChannel,
+    calls: Arc<Mutex<CallTable>>,
+}
+
+#[derive(Default)]
+struct CallTable {
+    next_call_id: u64,
+    sinks: HashMap<u64, mpsc::Sender<Response>>,
+    error: Option<ClientError>,
+}
+
+/// The responses to one call. Dropping it ends a subscription.
+pub struct ResponseStream {
+    connection: NodeConnection,
+    call_id: u64,
+    is_subscription: bool,
+    responses: mpsc::Receiver<Response>,
+}
+
+impl NodeConnection {
+    /// Dials in the background; calls report a failure. It must run inside a Tokio runtime.
+    pub fn open(endpoint: NodeEndpoint, chain_id: ChainId) -> Self {
+        let (sender, events) = mpsc::channel(RESPONSE_CAPACITY);
+        let channel =
+            FrameChannel::open(endpoint.clone(), chain_id, OUTGOING_FRAME_CAPACITY, (), sender);
+        let calls = Arc::default();
+        tokio::spawn(route_responses(events, Arc::clone(&calls)));
+        Self(Arc::new(ConnectionParts { endpoint, channel, calls }))
+    }
+
+    pub fn get_endpoint(&self) -> &NodeEndpoint {
+        &self.0.endpoint
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.calls.lock().error.is_some()
+    }
+
+    /// Waits without a timeout. `Response::Error` becomes `ClientError::Call`.
+    pub async fn query(&self, query: Query) -> Result<Response, ClientError> {
+        self.start_call(Call::Query(query)).await?.recv().await
+    }
+
+    pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        match_response!(self.query(Query::GetStatus).await?, Response::Status(status) => *status)
+    }
+
+    pub async fn subscribe(
+        &self,
+        subscription: Subscription,
+    ) -> Result<ResponseStream, ClientError> {
+        self.start_call(Call::Subscribe(subscription)).await
+    }
+
+    /// Runs `call`, and fails with `NodeTimeout` after `timeout`.
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        tokio::time::timeout(timeout, call).await.unwrap_or_else(|_| {
+            Err(ClientError::NodeTimeout { address: self.0.endpoint.address.clone(), timeout })
+        })
+    }
+
+    async fn start_call(&self, call: Call) -> Result<ResponseStream, ClientError> {
+        let (sink, responses) = mpsc::channel(RESPONSE_CAPACITY);
+        let call_id = self.0.calls.lock().register_sink(sink)?;
+        let is_subscription = matches!(call, Call::Subscribe(_));
+        let stream =
+            ResponseStream { connection: self.clone(), call_id, is_subscription, responses };
+        // If the channel has failed, `stream` reports its error.
+        self.0.channel.outgoing.send(ClientFrame { call_id, call }).await.ok();
+        Ok(stream)
+    }
+}
+
+impl CallTable {
+    fn register_sink(&mut self, sink: mpsc::Sender<Response>) -> Result<u64, ClientError> {
+        self.error.clone().map_or(Ok(()), Err)?;
+        self.next_call_id += 1;
+        self.sinks.insert(self.next_call_id, sink);
+        Ok(self.next_call_id)
+    }
+}
+
+async fn route_responses(
+    mut events: mpsc::Receiver<ChannelEvent<()>>,
+    calls: Arc<Mutex<CallTable>>,
+) {
+    while let Some(((), event)) = events.recv().await {
+        match event {
+            Ok(frame) => {
+                let sink = calls.lock().sinks.get(&frame.call_id).cloned();
+                if let Some(sink) = sink {
+                    sink.send(frame.response).await.ok();
+                }
+            }
+            Err(error) => *calls.lock() = CallTable { error: Some(error), ..CallTable::default() },
+        }
+    }
+}
+
+impl ResponseStream {
+    /// Cancel-safe. An error ends the subscription.
+    pub async fn recv(&mut self) -> Result<Response, ClientError> {
+        match self.responses.recv().await {
+            Some(Response::Error(error)) => Err(error.into()),
+            Some(response) => Ok(response),
+            None => {
+                let error = self.connection.0.calls.lock().error.clone();
+                Err(error.expect("a live stream's sink is dropped only after an error"))
+            }
+        }
+    }
+}
+
+impl Drop for ResponseStream {
+    fn drop(&mut self) {
+        let ConnectionParts { channel, calls, .. } = &*self.connection.0;
+        calls.lock().sinks.remove(&self.call_id);
+        if self.is_subscription {
+            // If the queue is full, the subscription's responses are discarded on arrival.
+            let frame = ClientFrame { call_id: self.call_id, call: Call::Unsubscribe };
+            channel.outgoing.try_send(frame).ok();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The SDK's errors.
+
+use std::time::Duration;
+
+use bexley_types::{
+    ActionError, BlockHeight, BookGeneration, Digest, RequestError, TransactionError,
+    client_protocol::CallError,
+};
+
+use crate::VerificationError;
+
+/// Why a request has no ack.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// f + 1 matchers found the request invalid. Sending it again will not help.
+    #[error("the request was rejected: {0}")]
+    Rejected(RequestError),
+    /// Every attempt was refused. A new request may succeed.
+    #[error("the request was refused: {0}")]
+    Refused(RefusalReason),
+    /// An attempt got no answer, so the request may have executed.
+    #[error("the request got no ack before expires_at; look the order up by client_order_id")]
+    Timeout,
+    #[error("the books restarted as generation {book_generation}; the outcome is unknown")]
+    OutcomeUnknown { book_generation: BookGeneration },
+}
+
+/// The last obstacle that a refused request met.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefusalReason {
+    #[error(transparent)]
+    Request(RequestError),
+    #[error(transparent)]
+    Call(CallError),
+    #[error("no matcher accepts requests, so trading is stalled")]
+    NoMatcherAvailable,
+    #[error("the client already has max_pending_request_count requests without an outcome")]
+    QueueFull,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error("the connection to {address} failed: {reason}")]
+    Connection { address: String, reason: String },
+    #[error("the node at {address} did not answer within {timeout:?}")]
+    NodeTimeout { address: String, timeout: Duration },
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("the node's response is not {expected}")]
+    UnexpectedResponse { expected: &'static str },
+    #[error("no node served the call within {timeout:?}; last error: {last_error}")]
+    Unavailable { timeout: Duration, last_error: Box<ClientError> },
+    #[error("timed out after {timeout:?} waiting for {condition}")]
+    WaitTimeout { timeout: Duration, condition: String },
+    #[error(transparent)]
+    Verification(#[from] VerificationError),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error("the action was rejected: {0}")]
+    Action(#[from] ActionError),
+    /// `height` is `None` if the transaction was refused without entering a block.
+    #[error("the transaction failed: {error}")]
+    TransactionFailed { height: Option<BlockHeight>, error: TransactionError },
+    #[error("transaction {digest} may have executed; check the ledger before replacing it")]
+    TransactionOutcomeUnknown { digest: Digest },
+    #[error("{0} was not found")]
+    NotFound(String),
+}
+
+/// Returns `Ok($value)` if `$response` matches `$pattern`, and `UnexpectedResponse` otherwise.
+macro_rules! match_response {
+    ($response:expr, $pattern:pat => $value:expr) => {
+        match $response {
+            $pattern => Ok($value),
+            _ => Err($crate::ClientError::UnexpectedResponse { expected: stringify!($pattern) }),
+        }
+    };
+}
+pub(crate) use match_response;

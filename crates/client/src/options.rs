@@ -1,0 +1,79 @@
+//! A client's settings.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_crypto::{NativeCrypto, SharedCrypto};
+use bexley_types::{NodeKey, SignedRequest, client_protocol::Response};
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Requires equal acks from f + 1 matchers, so that no Byzantine matcher can invent one. It is
+    /// off because it multiplies each request's load by f + 1; turn it on to act on an ack without
+    /// waiting for the fill stream (journal/client-failover.md).
+    pub requires_ack_quorum: bool,
+    /// Further requests are refused with `QueueFull`.
+    pub max_pending_request_count: usize,
+    /// A node that sends nothing for this long after a status probe is treated as down.
+    pub silence_timeout: Duration,
+    /// A live node gets this long to answer a call or to send the next block. It doubles with
+    /// each retry of a request or a transaction.
+    pub attempt_timeout: Duration,
+    /// The limit on a query, a transaction or a proof, with all its retries.
+    pub operation_timeout: Duration,
+    /// Sees every attempt of every request. It runs on the submission task, so it must not block.
+    pub attempt_observer: Option<AttemptObserver>,
+    pub crypto: SharedCrypto,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            requires_ack_quorum: false,
+            // About 4 s of the 60,000/s peak.
+            max_pending_request_count: 1 << 18,
+            silence_timeout: Duration::from_millis(500),
+            attempt_timeout: Duration::from_secs(2),
+            operation_timeout: Duration::from_secs(30),
+            attempt_observer: None,
+            crypto: NativeCrypto::new_shared(),
+        }
+    }
+}
+
+pub type AttemptObserver = Arc<dyn Fn(AttemptEvent<'_>) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct AttemptEvent<'a> {
+    pub request: &'a SignedRequest,
+    pub matcher: &'a NodeKey,
+    pub kind: AttemptKind<'a>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum AttemptKind<'a> {
+    Sent,
+    /// Responses that arrive after the request's outcome are not reported.
+    Answered(&'a Response),
+    /// The client stopped waiting for this matcher. The attempt may still execute.
+    Abandoned,
+}
+
+/// Returns `initial_delay` doubled `failure_count` times, but at most `max_delay`.
+pub(crate) fn compute_backoff(
+    initial_delay: Duration,
+    failure_count: u32,
+    max_delay: Duration,
+) -> Duration {
+    initial_delay.saturating_mul(1 << failure_count.min(16)).min(max_delay)
+}
+
+/// Returns the delay before trying another node, after `failure_count` consecutive failures.
+pub(crate) fn compute_failover_delay(failure_count: u32) -> Duration {
+    compute_backoff(Duration::from_millis(1), failure_count, Duration::from_millis(100))
+}
+
+impl ClientOptions {
+    pub(crate) fn compute_attempt_timeout(&self, retry_count: u32) -> Duration {
+        compute_backoff(self.attempt_timeout, retry_count, self.attempt_timeout.saturating_mul(8))
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads. None returns a state older than one that this client saw before the call.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_types::{
+    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId,
+    client_protocol::{
+        AccountSelector, AccountView, LedgerView, LogPosition, OrderBookView, OrderView, Query,
+        Response, TradingAccountView,
+    },
+    compute_quorum_size,
+};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::{
+    Client, ClientError, NodeConnection, NodeEndpoint, Verifier, directory::NodeGroup,
+    error::match_response, options::compute_failover_delay,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A view of the matching state, or `None` if its subject does not exist at the position.
+type LogRead<T> = Result<(LogPosition, Option<T>), ClientError>;
+
+impl Client {
+    pub async fn get_ledger(&self) -> Result<Arc<LedgerView>, ClientError> {
+        self.directory.read_ledger().await
+    }
+
+    pub async fn get_account(
+        &self,
+        selector: AccountSelector,
+    ) -> Result<Option<AccountView>, ClientError> {
+        let min_height = self.directory.settlement_height.get();
+        let query = Query::GetAccount { selector, min_height };
+        let parse = |response| {
+            let (height, account) = match_response!(
+                response, Response::Account { height, account } => (height, account)
+            )?;
+            self.directory.settlement_height.record_read(min_height, height)?;
+            Ok(account.map(|view| *view))
+        };
+        self.directory.query_with_failover(NodeGroup::ValidatorsThenMatchers, query, parse).await
+    }
+
+    pub async fn get_trading_account(&self, account: AccountId) -> LogRead<TradingAccountView> {
+        self.read_log(
+            |min_log_height| Query::GetTradingAccount { account, min_log_height },
+            |response| {
+                match_response!(
+                    response, Response::TradingAccount { position, account } => (position, account)
+                )
+            },
+        )
+        .await
+    }
+
+    /// `None` is definite for a request once the position's `log_time` is past its `expires_at`,
+    /// and until `result_retention_us` after that.
+    pub async fn get_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+    ) -> LogRead<OrderView> {
+        self.read_log(
+            |min_log_height| Query::GetOrder { account, client_order_id, min_log_height },
+            |response| {
+                match_response!(response, Response::Order { position, order } => (position, order))
+            },
+        )
+        .await
+    }
+
+    pub async fn get_order_book(
+        &self,
+        market: MarketId,
+        max_level_count: u32,
+    ) -> LogRead<OrderBookView> {
+        self.read_log(
+            |min_log_height| Query::GetOrderBook { market, max_level_count, min_log_height },
+            |response| {
+                match_response!(response, Response::OrderBook { position, book } => (position, book))
+            },
+        )
+        .await
+    }
+
+    async fn read_log<T>(
+        &self,
+        create_query: impl FnOnce(BlockHeight) -> Query,
+        parse: impl Fn(Response) -> LogRead<Box<T>>,
+    ) -> LogRead<T> {
+        let min_height = self.directory.log_height.get();
+        let parse = |response| {
+            let (position, view) = parse(response)?;
+            self.directory.log_height.record_read(min_height, position.log_height)?;
+            self.directory.settlement_height.raise_to(position.settlement_height);
+            Ok((position, view.map(|view| *view)))
+        };
+        let query = create_query(min_height);
+        self.directory.query_with_failover(NodeGroup::Matchers, query, parse).await
+    }
+
+    /// Returns a verified proof of `account` at a recent checkpoint, which lags the ledger.
+    pub async fn get_balance_proof(&self, account: AccountId) -> Result<BalanceProof, ClientError> {
+        let timeout = self.directory.options.attempt_timeout;
+        let attempt = |node: NodeConnection| async move {
+            let query = node.query(Query::GetBalanceProof { account });
+            let response = node.run_with_timeout(timeout, query).await?;
+            let proof = match_response!(response, Response::BalanceProof(proof) => *proof)?;
+            // The proof must hold for the requested account, whichever one the node named.
+            let proof = BalanceProof { account, ..proof };
+            let verify = |verifier: &Verifier| verifier.verify_balance_proof(&proof).and(Ok(proof));
+            Ok(self.run_verifier(verify).await?)
+        };
+        self.directory.call_with_failover(NodeGroup::Validators, attempt).await
+    }
+
+    /// Waits until a quorum of matchers has executed the settlement block `height`. Later requests
+    /// can then use the accounts, locks and trading keys of that block.
+    pub async fn wait_for_settlement_height(&self, height: BlockHeight) -> Result<(), ClientError> {
+        let mut sets = self.directory.matcher_set.subscribe();
+        let wait = async {
+            loop {
+                let set = sets.borrow_and_update().clone();
+                let mut polls: JoinSet<_> = (set.members.iter())
+                    .map(|member| self.clone().poll_settlement_height(member.into(), height))
+                    .collect();
+                let wait_for_quorum = async {
+                    for _ in 0..compute_quorum_size(set.members.len()) {
+                        polls.join_next().await;
+                    }
+                };
+                tokio::select! {
+                    () = wait_for_quorum => return,
+                    _ = sets.changed() => {}
+                }
+            }
+        };
+        self.run_with_timeout(format!("the matchers to reach settlement_height {height}"), wait)
+            .await
+    }
+
+    async fn poll_settlement_height(self, endpoint: NodeEndpoint, height: BlockHeight) {
+        for poll_count in 0.. {
+            let node = self.directory.get_connection(endpoint.clone());
+            let timeout = self.directory.options.attempt_timeout;
+            match node.run_with_timeout(timeout, node.get_status()).await {
+                Ok(status) => {
+                    if status.log_position.is_some_and(|log| log.settlement_height >= height) {
+                        return;
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+                Err(_) => {
+                    self.directory.discard_connection(&node);
+                    sleep(compute_failover_delay(poll_count)).await;
+                }
+            }
+        }
+    }
+}

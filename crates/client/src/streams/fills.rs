@@ -1,0 +1,183 @@
+//! Feeds a [`FillTracker`] from two subscriptions. The final blocks alone give every event except
+//! `Void`; the certified receipts make `Certified` arrive earlier.
+
+use std::sync::Arc;
+
+use bexley_types::{
+    BlockExtract, BlockHeight, CertifiedExtract, FillId,
+    client_protocol::{Response, Subscription},
+};
+use tokio::sync::{Mutex, mpsc, watch};
+
+use super::{
+    EventStream, FillEvent,
+    blocks::{ChainReader, FIRST_HEIGHT},
+    fill_tracker::{FillTracker, MissingReceipt},
+    subscriber::Subscriber,
+};
+use crate::{Client, ClientError, error::match_response, verification::iter_final_receipts};
+
+const EVENT_QUEUE_CAPACITY: usize = 4_096;
+/// The backward search doubles its window from this many blocks.
+const FIRST_WINDOW_LENGTH: u64 = 64;
+
+/// Where a fill stream starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct FillCursor {
+    /// The first fill to deliver. It names the market.
+    pub next_fill: FillId,
+    /// A height at or before the block of `next_fill`. Without it, the stream searches backward
+    /// from the newest block. One that is too high is corrected at the market's next fill.
+    pub height_hint: Option<BlockHeight>,
+}
+
+impl FillEvent {
+    /// Returns the cursor that resumes after this event, if it is final. A `Void` fill has none.
+    pub fn get_resume_cursor(&self) -> Option<FillCursor> {
+        let height = self.height.filter(|_| self.status != super::FillStatus::Void)?;
+        Some(FillCursor { next_fill: self.get_next_fill_id(), height_hint: Some(height) })
+    }
+}
+
+/// Reads a market's verified extracts, and rewinds when a receipt is missing.
+pub(super) struct MarketReader {
+    reader: ChainReader,
+    start_height: BlockHeight,
+}
+
+impl MarketReader {
+    pub async fn open(client: &Client, cursor: FillCursor) -> Self {
+        let newest_height = client.directory.settlement_height.get();
+        let start_height = cursor.height_hint.unwrap_or(newest_height);
+        let reader = ChainReader::new(client.clone(), Some(cursor.next_fill.market), start_height);
+        let mut market_reader = Self { reader, start_height };
+        if cursor.height_hint.is_none() {
+            market_reader.search_backward(cursor.next_fill).await;
+        }
+        market_reader
+    }
+
+    pub async fn read_block(&mut self) -> Arc<BlockExtract> {
+        self.reader.read_verified().await
+    }
+
+    /// Restarts on another node, at a height before the missing receipt.
+    pub async fn rewind(&mut self, next_fill: FillId, anchor_height: Option<BlockHeight>) {
+        self.reader.fail_over("a receipt is missing").await;
+        match anchor_height {
+            Some(height) => self.reader.seek_height(height),
+            None => self.search_backward(next_fill).await,
+        }
+    }
+
+    /// Seeks the last block before `start_height` with a receipt at or before `fill`, or else the
+    /// market's first receipt. The search is unverified: a wrong result causes a `rewind`.
+    async fn search_backward(&mut self, fill: FillId) {
+        let (mut end, mut window_length) = (self.start_height.0, FIRST_WINDOW_LENGTH);
+        let mut is_found = false;
+        while end > FIRST_HEIGHT.0 && !is_found {
+            let start = end.saturating_sub(window_length).max(FIRST_HEIGHT.0);
+            self.reader.seek_height(BlockHeight(start));
+            for height in (start..end).map(BlockHeight) {
+                match find_first_fill(&*self.reader.read_unverified().await) {
+                    Some(first) if first <= fill => (self.start_height, is_found) = (height, true),
+                    Some(_) => self.start_height = self.start_height.min(height),
+                    None => {}
+                }
+            }
+            (end, window_length) = (start, window_length.saturating_mul(2));
+        }
+        self.reader.seek_height(self.start_height);
+    }
+}
+
+fn find_first_fill(block: &BlockExtract) -> Option<FillId> {
+    iter_final_receipts(block).find_map(|found| {
+        let (fill_sequence, _) = found.receipt.iter_fills().next()?;
+        let (book_generation, market) = (found.batch.book_generation, found.receipt.market);
+        Some(FillId { book_generation, market, fill_sequence })
+    })
+}
+
+struct FillFeed {
+    client: Client,
+    cursor: FillCursor,
+    /// Held while events are sent, which keeps them in order.
+    tracker: Mutex<FillTracker>,
+    sender: mpsc::Sender<FillEvent>,
+    /// Signals each applied block.
+    progress: watch::Sender<()>,
+}
+
+impl FillFeed {
+    async fn update_tracker<T>(&self, update: impl FnOnce(&mut FillTracker) -> T) -> T {
+        let mut tracker = self.tracker.lock().await;
+        let result = update(&mut tracker);
+        for event in tracker.events.drain(..) {
+            self.sender.send(event).await.ok();
+        }
+        result
+    }
+
+    async fn follow_blocks(&self) {
+        let mut reader = MarketReader::open(&self.client, self.cursor).await;
+        loop {
+            let block = reader.read_block().await;
+            let apply = |tracker: &mut FillTracker| {
+                (tracker.apply_block(&block), tracker.get_next_final_fill(), tracker.anchor_height)
+            };
+            match self.update_tracker(apply).await {
+                (Ok(()), ..) => self.progress.send_replace(()),
+                (Err(MissingReceipt), next_fill, anchor) => reader.rewind(next_fill, anchor).await,
+            }
+        }
+    }
+
+    async fn follow_certified_batches(&self) {
+        let subscription = Subscription::CertifiedReceipts { market: self.cursor.next_fill.market };
+        let mut subscriber = Subscriber::new(self.client.directory.clone());
+        let mut progress = self.progress.subscribe();
+        loop {
+            let response = subscriber.receive_response(&subscription).await;
+            match self.verify_certified_extract(response).await {
+                Ok(extract) => {
+                    subscriber.record_progress();
+                    let batch = &extract.batch;
+                    while !self.update_tracker(|tracker| tracker.apply_certified_batch(batch)).await
+                    {
+                        progress.changed().await.ok();
+                    }
+                }
+                Err(error) => subscriber.fail_over(&error).await,
+            }
+        }
+    }
+
+    async fn verify_certified_extract(
+        &self,
+        response: Response,
+    ) -> Result<Arc<CertifiedExtract>, ClientError> {
+        let extract = match_response!(response, Response::CertifiedExtract(extract) => extract)?;
+        let epoch = extract.batch.header.epoch;
+        let set = self.client.find_matcher_set(epoch).ok_or_else(|| {
+            self.client.directory.refresh_signal.notify_one();
+            ClientError::NotFound(format!("the matcher set of epoch {epoch}"))
+        })?;
+        let verification = self.client.run_verifier(move |verifier| {
+            verifier.verify_certified_extract(&extract, &set).and(Ok(extract))
+        });
+        Ok(verification.await?)
+    }
+}
+
+impl Client {
+    /// Streams one market's fills in match order: each `Certified`, and then one final status.
+    pub fn stream_fills(&self, cursor: FillCursor) -> EventStream<FillEvent> {
+        let (client, tracker) = (self.clone(), Mutex::new(FillTracker::new(cursor.next_fill)));
+        EventStream::spawn(EVENT_QUEUE_CAPACITY, |sender| async move {
+            let feed =
+                FillFeed { client, cursor, tracker, sender, progress: watch::Sender::new(()) };
+            tokio::join!(feed.follow_blocks(), feed.follow_certified_batches());
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! Keeps one subscription open on some live node, over a connection of its own.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bexley_types::{
+    BlockHeight,
+    client_protocol::{CallError, Response, Subscription},
+};
+use tokio::time::sleep;
+
+use crate::{
+    ClientError, NodeConnection, NodeEndpoint, ResponseStream,
+    directory::{Directory, NodeGroup},
+    options::compute_failover_delay,
+};
+
+/// A subscription that is quiet this long gets a status probe.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// The first validators are archives: at least this many, and more if their status says so.
+const MIN_ARCHIVE_COUNT: usize = 7;
+
+pub struct Subscriber {
+    directory: Arc<Directory>,
+    node_index: usize,
+    archive_index: usize,
+    /// Heights below this come from an archive, because the preferred node has pruned them.
+    pruned_end: BlockHeight,
+    failure_count: u32,
+    source: Option<Source>,
+    /// Whether the node in use, or being dialed, was selected as an archive.
+    uses_archive: bool,
+}
+
+struct Source {
+    node: NodeConnection,
+    responses: ResponseStream,
+}
+
+fn get_from_height(subscription: &Subscription) -> Option<BlockHeight> {
+    match *subscription {
+        Subscription::Blocks { from_height } | Subscription::MarketBlocks { from_height, .. } => {
+            Some(from_height)
+        }
+        _ => None,
+    }
+}
+
+impl Subscriber {
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self {
+            directory,
+            node_index: 0,
+            archive_index: 0,
+            pruned_end: BlockHeight(0),
+            failure_count: 0,
+            source: None,
+            uses_archive: false,
+        }
+    }
+
+    /// Returns the next response of the open subscription, or opens `subscription`. The caller
+    /// then calls `record_progress` or `fail_over`.
+    pub async fn receive_response(&mut self, subscription: &Subscription) -> Response {
+        loop {
+            match self.try_receive(subscription).await {
+                Ok(response) => return response,
+                Err(ClientError::Call(CallError::Pruned { first_height }))
+                    if !self.uses_archive =>
+                {
+                    // The bound is above `from_height` even if the node's is not.
+                    let from_height = get_from_height(subscription).unwrap_or_default();
+                    self.pruned_end =
+                        first_height.max(BlockHeight(from_height.0.saturating_add(1)));
+                    self.fail_over(&CallError::Pruned { first_height }).await;
+                }
+                Err(error) => self.fail_over(&error).await,
+            }
+        }
+    }
+
+    pub fn record_progress(&mut self) {
+        self.failure_count = 0;
+    }
+
+    /// Ends the subscription, so that the next one may start at another height.
+    pub fn unsubscribe(&mut self) {
+        self.source = None;
+    }
+
+    pub async fn fail_over(&mut self, reason: &(dyn std::fmt::Display + Sync)) {
+        tracing::debug!(%reason, "subscription fails over");
+        self.unsubscribe();
+        if self.uses_archive {
+            self.archive_index = (self.archive_index + 1) % self.directory.genesis.validators.len();
+            // If every archive is down, another node may still hold the height.
+            if self.archive_index == 0 {
+                self.pruned_end = BlockHeight(0);
+            }
+        } else {
+            self.node_index += 1;
+        }
+        sleep(compute_failover_delay(self.failure_count)).await;
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    async fn try_receive(&mut self, subscription: &Subscription) -> Result<Response, ClientError> {
+        let from_height = get_from_height(subscription);
+        let needs_archive = from_height.is_some_and(|height| height < self.pruned_end);
+        let source = match self.source.take() {
+            Some(source) if self.uses_archive == needs_archive => source,
+            _ => {
+                self.uses_archive = needs_archive;
+                self.open_source(subscription).await?
+            }
+        };
+        let Source { node, responses } = self.source.insert(source);
+        let directory = &*self.directory;
+        let receive = async {
+            tokio::select! {
+                biased;
+                response = responses.recv() => response,
+                Err(error) = probe_node(directory, node, from_height.is_none()) => Err(error),
+            }
+        };
+        match from_height {
+            // Even an idle chain makes blocks, so a node that sends none is partitioned or lying.
+            Some(_) => node.run_with_timeout(directory.options.attempt_timeout, receive).await,
+            None => receive.await,
+        }
+    }
+
+    fn select_node(&self, subscription: &Subscription) -> NodeEndpoint {
+        let group = match get_from_height(subscription) {
+            Some(_) if self.uses_archive => {
+                return (&self.directory.genesis.validators[self.archive_index]).into();
+            }
+            Some(_) => NodeGroup::MatchersThenValidators,
+            None => NodeGroup::Matchers,
+        };
+        self.directory.select_node(group, self.node_index)
+    }
+
+    async fn open_source(&mut self, subscription: &Subscription) -> Result<Source, ClientError> {
+        let node = NodeConnection::open(self.select_node(subscription), self.directory.chain_id);
+        let timeout = self.directory.options.attempt_timeout;
+        let status = node.run_with_timeout(timeout, node.get_status()).await?;
+        if self.uses_archive
+            && self.archive_index >= MIN_ARCHIVE_COUNT
+            && !status.settlement.is_archive
+        {
+            // This validator is past the last archive, so `fail_over` wraps to the first.
+            self.archive_index = self.directory.genesis.validators.len() - 1;
+            return Err(CallError::Pruned { first_height: self.pruned_end }.into());
+        }
+        Ok(Source { responses: node.subscribe(subscription.clone()).await?, node })
+    }
+}
+
+/// Fails once `node` is silent, or with `requires_matcher` once it has left the matcher set.
+async fn probe_node(
+    directory: &Directory,
+    node: &NodeConnection,
+    requires_matcher: bool,
+) -> Result<Infallible, ClientError> {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        node.run_with_timeout(directory.options.silence_timeout, node.get_status()).await?;
+        let node_key = &node.get_endpoint().node_key;
+        if requires_matcher && directory.get_matcher_set().find_member(node_key).is_none() {
+            return Err(CallError::Unsupported.into());
+        }
+    }
+}

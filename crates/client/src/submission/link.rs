@@ -1,0 +1,136 @@
+//! The connection to one matcher, and whether requests may use it.
+//!
+//! A link starts usable, so accounts spread over all matchers before any has answered. After a
+//! failure it is usable again once its penalty has passed and a status probe says so.
+
+use std::time::Duration;
+
+use bexley_types::client_protocol::{Call, ClientFrame, Query};
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::{
+    NodeEndpoint,
+    channel::{ChannelEvent, FrameChannel},
+    directory::Directory,
+    options::compute_backoff,
+};
+
+/// No request has this `call_id`.
+pub const PROBE_CALL_ID: u64 = 0;
+/// A link that has been quiet this long is probed while requests are pending.
+const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection that is silent this long is replaced, because its packets may be dropped.
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PENALTY: Duration = Duration::from_millis(20);
+const MAX_PENALTY: Duration = Duration::from_secs(2);
+
+/// Identifies a connection, so that a replaced one's events are ignored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LinkTag {
+    pub link_index: usize,
+    pub opened_at: Instant,
+}
+
+pub type EventSender = mpsc::Sender<ChannelEvent<LinkTag>>;
+
+pub struct Link {
+    pub endpoint: NodeEndpoint,
+    pub tag: LinkTag,
+    pub is_usable: bool,
+    channel: Option<FrameChannel>,
+    last_frame_at: Instant,
+    /// Set until any frame arrives.
+    probed_at: Option<Instant>,
+    /// Failures since the last ack.
+    failure_count: u32,
+    penalty_ends_at: Instant,
+}
+
+impl Link {
+    /// The first `poll` dials.
+    pub fn new(endpoint: NodeEndpoint, link_index: usize, now: Instant) -> Self {
+        Self {
+            endpoint,
+            tag: LinkTag { link_index, opened_at: now },
+            is_usable: true,
+            channel: None,
+            last_frame_at: now,
+            probed_at: None,
+            failure_count: 0,
+            penalty_ends_at: now,
+        }
+    }
+
+    /// Drops `query` if the connection is closed or its queue is full. The connection's error, or
+    /// a timeout, then suspends the link.
+    pub fn send_query(&self, call_id: u64, query: Query) {
+        if let Some(channel) = &self.channel {
+            channel.outgoing.try_send(ClientFrame { call_id, call: Call::Query(query) }).ok();
+        }
+    }
+
+    pub fn record_frame(&mut self, now: Instant) {
+        (self.last_frame_at, self.probed_at) = (now, None);
+    }
+
+    pub fn record_ack(&mut self) {
+        self.failure_count = 0;
+    }
+
+    pub fn try_restore(&mut self, now: Instant) {
+        self.is_usable |= self.channel.is_some() && now >= self.penalty_ends_at;
+    }
+
+    /// Keeps the connection, on which a late ack may still arrive.
+    pub fn suspend(&mut self, now: Instant) {
+        self.is_usable = false;
+        self.penalty_ends_at = now + compute_backoff(MIN_PENALTY, self.failure_count, MAX_PENALTY);
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    pub fn close(&mut self, now: Instant) {
+        self.channel = None;
+        self.suspend(now);
+    }
+
+    /// Dials, probes, and suspends the link if the matcher is silent.
+    pub fn poll(
+        &mut self,
+        directory: &Directory,
+        events: &EventSender,
+        is_busy: bool,
+        now: Instant,
+    ) {
+        let probe_interval = if is_busy { BUSY_PROBE_INTERVAL } else { IDLE_PROBE_INTERVAL };
+        let silence_timeout = directory.options.silence_timeout;
+        if self.channel.is_none() {
+            if now >= self.penalty_ends_at {
+                self.dial(directory, events, now);
+            }
+        } else if let Some(silence) = self.probed_at.map(|probed_at| now - probed_at) {
+            if silence > silence_timeout + REDIAL_TIMEOUT {
+                self.close(now);
+            } else if silence > silence_timeout && self.is_usable {
+                self.suspend(now);
+            }
+        } else if now - self.last_frame_at >= probe_interval {
+            self.send_probe(now);
+        }
+    }
+
+    fn dial(&mut self, directory: &Directory, events: &EventSender, now: Instant) {
+        self.tag.opened_at = now;
+        // Room for every pending request and a probe.
+        let capacity = directory.options.max_pending_request_count.min(1 << 24) + 1;
+        let (endpoint, events) = (self.endpoint.clone(), events.clone());
+        self.channel =
+            Some(FrameChannel::open(endpoint, directory.chain_id, capacity, self.tag, events));
+        self.send_probe(now);
+    }
+
+    fn send_probe(&mut self, now: Instant) {
+        self.send_query(PROBE_CALL_ID, Query::GetStatus);
+        self.probed_at = Some(now);
+    }
+}

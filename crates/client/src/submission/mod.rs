@@ -1,0 +1,101 @@
+//! Submits signed requests. One task owns every pending request and one timer, so a request costs
+//! no task and no timer.
+
+mod dispatcher;
+mod link;
+mod pending;
+mod router;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bexley_types::{MAX_ACTIONS_PER_REQUEST, RequestAck, RequestError, SignedRequest};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior},
+};
+
+use self::dispatcher::Dispatcher;
+use crate::{RefusalReason, SubmitError, directory::Directory};
+
+/// The resolution of every timeout and retry delay.
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The limit on queued responses, and on the items that one step takes from each queue.
+const STEP_CAPACITY: usize = 4_096;
+
+type RequestOutcome = Result<RequestAck, SubmitError>;
+type OutcomeCallback = Box<dyn FnOnce(RequestOutcome) + Send>;
+type Submission = (SignedRequest, OutcomeCallback);
+
+#[derive(Clone)]
+pub(crate) struct SubmissionQueue {
+    /// Bounded by `free_slot_count`.
+    sender: mpsc::UnboundedSender<Submission>,
+    free_slot_count: Arc<AtomicUsize>,
+}
+
+impl SubmissionQueue {
+    pub fn start(directory: Arc<Directory>) -> Self {
+        let (sender, submissions) = mpsc::unbounded_channel();
+        let free_slot_count = Arc::new(directory.options.max_pending_request_count.into());
+        let slots = Arc::clone(&free_slot_count);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = run_dispatcher(&directory, submissions, &slots) => {}
+                () = directory.follow_ledger() => {}
+            }
+        });
+        Self { sender, free_slot_count }
+    }
+
+    pub fn enqueue(&self, request: SignedRequest, on_outcome: OutcomeCallback) {
+        let action_count = request.request.actions.len();
+        if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&action_count) {
+            let action_count = action_count.try_into().unwrap_or(u32::MAX);
+            let error = RequestError::InvalidActionCount { action_count };
+            return on_outcome(Err(SubmitError::Rejected(error)));
+        }
+        if self.free_slot_count.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_err() {
+            return on_outcome(Err(SubmitError::Refused(RefusalReason::QueueFull)));
+        }
+        if let Err(mpsc::error::SendError((_, on_outcome))) =
+            self.sender.send((request, on_outcome))
+        {
+            // The runtime has shut down.
+            on_outcome(Err(SubmitError::Refused(RefusalReason::NoMatcherAvailable)));
+        }
+    }
+}
+
+/// Returns once `submissions` is closed and every request has its outcome.
+async fn run_dispatcher(
+    directory: &Directory,
+    mut submissions: mpsc::UnboundedReceiver<Submission>,
+    free_slot_count: &AtomicUsize,
+) {
+    let (event_sender, mut events) = mpsc::channel(STEP_CAPACITY);
+    let mut sets = directory.matcher_set.subscribe();
+    let mut dispatcher = Dispatcher::new(directory, event_sender, free_slot_count);
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut new_submissions, mut new_events, mut is_open) = (Vec::new(), Vec::new(), true);
+    while is_open || !dispatcher.is_idle() {
+        tokio::select! {
+            _ = events.recv_many(&mut new_events, STEP_CAPACITY) => {
+                let now = Instant::now();
+                new_events.drain(..).for_each(|event| dispatcher.handle_event(event, now));
+            }
+            count = submissions.recv_many(&mut new_submissions, STEP_CAPACITY), if is_open => {
+                is_open = count > 0;
+                dispatcher.add_requests(new_submissions.drain(..), Instant::now());
+            }
+            Ok(()) = sets.changed() => dispatcher.replace_links(Instant::now()),
+            _ = ticks.tick() => dispatcher.handle_tick(Instant::now()),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! One request without an outcome, and the rules that give it one.
+//!
+//! A rejection needs f + 1 matchers, because one may be behind or Byzantine. A request with an
+//! unanswered attempt is never reported as refused, because that attempt may have executed.
+
+use std::{mem::discriminant, time::Duration};
+
+use bexley_types::{RequestError, RequestResult, SignedRequest, Timestamp};
+use tokio::time::Instant;
+
+use super::{OutcomeCallback, RequestOutcome, Submission};
+use crate::{RefusalReason, SubmitError, options::compute_backoff};
+
+/// The time after `expires_at` in which a last ack may arrive.
+const EXPIRY_GRACE: Duration = Duration::from_secs(1);
+/// Above the longest valid lifetime, which the matchers enforce.
+const MAX_LIFETIME: Duration = Duration::from_secs(120);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The number of matchers that must give equal results.
+#[derive(Clone, Copy)]
+pub struct Thresholds {
+    pub ack_count: usize,
+    pub rejection_count: usize,
+}
+
+pub struct Attempt {
+    pub link_index: usize,
+    pub timeout_at: Instant,
+}
+
+pub struct PendingRequest {
+    pub request: SignedRequest,
+    pub on_outcome: OutcomeCallback,
+    pub deadline: Instant,
+    pub retry_at: Instant,
+    /// The attempts that await an answer.
+    pub attempts: Vec<Attempt>,
+    /// Each link's ack or rejection.
+    pub results: Vec<(usize, RequestResult)>,
+    /// Attempts sent minus answers received.
+    pub unanswered_count: u32,
+    pub delay_count: u32,
+    pub last_refusal: Option<RefusalReason>,
+}
+
+fn are_results_equal(left: &RequestResult, right: &RequestResult) -> bool {
+    match (left, right) {
+        // An error's fields hold the answering matcher's log time.
+        (Err(left), Err(right)) => discriminant(left) == discriminant(right),
+        _ => left == right,
+    }
+}
+
+impl PendingRequest {
+    pub fn new((request, on_outcome): Submission, wall_time: Timestamp, now: Instant) -> Self {
+        let lifetime = Duration::from_micros(request.request.expires_at.get_us_since(wall_time));
+        Self {
+            request,
+            on_outcome,
+            deadline: now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE,
+            retry_at: now,
+            attempts: Vec::new(),
+            results: Vec::new(),
+            unanswered_count: 0,
+            delay_count: 0,
+            last_refusal: None,
+        }
+    }
+
+    pub fn has_used_link(&self, link_index: usize) -> bool {
+        self.attempts.iter().any(|attempt| attempt.link_index == link_index)
+            || self.results.iter().any(|(index, _)| *index == link_index)
+    }
+
+    /// Returns how many more matchers must give `result`.
+    fn count_missing_results(&self, result: &RequestResult, thresholds: Thresholds) -> usize {
+        let threshold =
+            if result.is_ok() { thresholds.ack_count } else { thresholds.rejection_count };
+        let equal = self.results.iter().filter(|(_, other)| are_results_equal(result, other));
+        threshold.saturating_sub(equal.count())
+    }
+
+    /// Returns the fewest further attempts that could decide the outcome.
+    pub fn count_missing_attempts(&self, thresholds: Thresholds) -> usize {
+        let missing_counts =
+            self.results.iter().map(|(_, result)| self.count_missing_results(result, thresholds));
+        missing_counts.fold(thresholds.ack_count, usize::min).saturating_sub(self.attempts.len())
+    }
+
+    pub fn record_answer(&mut self, link_index: usize) {
+        self.attempts.retain(|attempt| attempt.link_index != link_index);
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+    }
+
+    /// Discards results, whose link indexes belong to a replaced set.
+    pub fn forget_results(&mut self) {
+        let ack_count = self.results.drain(..).filter(|(_, result)| result.is_ok()).count();
+        self.unanswered_count += ack_count as u32;
+    }
+
+    pub fn delay_retry(&mut self, now: Instant) {
+        self.retry_at = now + compute_backoff(MIN_RETRY_DELAY, self.delay_count, MAX_RETRY_DELAY);
+        self.delay_count = self.delay_count.saturating_add(1);
+    }
+
+    /// Records an ack or a rejection. Returns the outcome once enough matchers agree.
+    pub fn record_result(
+        &mut self,
+        link_index: usize,
+        result: RequestResult,
+        thresholds: Thresholds,
+    ) -> Option<RequestOutcome> {
+        self.results.retain(|(index, _)| *index != link_index);
+        if self.count_missing_results(&result, thresholds) > 1 {
+            self.results.push((link_index, result));
+            return None;
+        }
+        Some(result.map_err(|error| match error {
+            RequestError::OutcomeUnknown { book_generation } => {
+                SubmitError::OutcomeUnknown { book_generation }
+            }
+            RequestError::Expired { .. }
+                if self.last_refusal.is_some() || self.may_have_executed() =>
+            {
+                self.create_expiry_error()
+            }
+            _ => SubmitError::Rejected(error),
+        }))
+    }
+
+    fn may_have_executed(&self) -> bool {
+        self.unanswered_count > 0 || self.results.iter().any(|(_, result)| result.is_ok())
+    }
+
+    pub fn create_expiry_error(&self) -> SubmitError {
+        if self.may_have_executed() {
+            return SubmitError::Timeout;
+        }
+        let rejection = self.results.iter().find_map(|(_, result)| result.as_ref().err().copied());
+        let reason = self.last_refusal.clone().or(rejection.map(RefusalReason::Request));
+        SubmitError::Refused(reason.unwrap_or(RefusalReason::NoMatcherAvailable))
+    }
+}

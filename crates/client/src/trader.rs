@@ -1,0 +1,172 @@
+//! Signs and submits one account's actions and ledger operations.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_crypto::Ed25519Signer;
+use bexley_types::{
+    AccountId, Action, ActionEffect, Amount, AssetId, ClientOrderId, LedgerTime, MarketId,
+    NewOrder, OrderEffect, OwnerCommand, OwnerOperation, Request, RequestAck, SelfTradeMode, Side,
+    SignedRequest, TimeInForce, Timestamp,
+    client_protocol::{AccountSelector, OrderView},
+};
+use tokio::sync::Mutex;
+
+use crate::{
+    Client, ClientError, FinalTransaction, SubmitError, error::match_response, get_wall_time,
+    sign_owner_command, sign_request,
+};
+
+const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+
+pub struct Trader {
+    client: Client,
+    account: AccountId,
+    signer: Arc<dyn Ed25519Signer>,
+    request_lifetime: Duration,
+    /// Serializes ledger operations, each of which reads the account's nonce.
+    operation_lock: Mutex<()>,
+}
+
+impl Trader {
+    /// `signer` holds the owner key or a trading key. Unlocks and ledger operations need the former.
+    pub fn new(client: Client, account: AccountId, signer: Arc<dyn Ed25519Signer>) -> Self {
+        let request_lifetime = DEFAULT_REQUEST_LIFETIME;
+        Self { client, account, signer, request_lifetime, operation_lock: Mutex::new(()) }
+    }
+
+    /// Sets how long each request is valid and retried. Matchers reject more than 60 s.
+    #[must_use]
+    pub fn with_request_lifetime(self, request_lifetime: Duration) -> Self {
+        Self { request_lifetime, ..self }
+    }
+
+    pub fn get_account_id(&self) -> AccountId {
+        self.account
+    }
+
+    /// Signs `actions` under a random `request_id`, so that processes may share an account.
+    pub fn sign_actions(&self, actions: Vec<Action>) -> SignedRequest {
+        let lifetime_us = self.request_lifetime.as_micros().try_into().unwrap_or(u64::MAX);
+        let request = Request {
+            book_generation: self.client.get_book_generation(),
+            account: self.account,
+            public_key: self.signer.get_public_key(),
+            request_id: rand::random(),
+            expires_at: get_wall_time().add_us(lifetime_us),
+            actions,
+        };
+        sign_request(self.signer.as_ref(), self.client.get_chain_id(), request)
+    }
+
+    /// Executes up to 256 actions consecutively. Each succeeds or fails by itself.
+    pub async fn submit_actions(&self, actions: Vec<Action>) -> Result<RequestAck, SubmitError> {
+        self.client.submit_request(self.sign_actions(actions)).await
+    }
+
+    async fn submit_action(&self, action: Action) -> Result<ActionEffect, ClientError> {
+        let ack = self.submit_actions(vec![action]).await?;
+        Ok(match_response!(ack.results[..], [result] => result)??)
+    }
+
+    async fn submit_order_action(&self, action: Action) -> Result<OrderEffect, ClientError> {
+        match_response!(self.submit_action(action).await?, ActionEffect::Order(effect) => effect)
+    }
+
+    pub async fn place_order(&self, order: NewOrder) -> Result<OrderEffect, ClientError> {
+        self.submit_order_action(Action::Place(order)).await
+    }
+
+    /// Fills at `price_cap_ticks` or better, and drops the remainder.
+    pub async fn place_market_order(
+        &self,
+        client_order_id: ClientOrderId,
+        market: MarketId,
+        side: Side,
+        price_cap_ticks: u64,
+        quantity_lots: u64,
+    ) -> Result<OrderEffect, ClientError> {
+        self.place_order(NewOrder {
+            client_order_id,
+            market,
+            side,
+            time_in_force: TimeInForce::Ioc,
+            self_trade_mode: SelfTradeMode::default(),
+            price_ticks: price_cap_ticks,
+            quantity_lots,
+        })
+        .await
+    }
+
+    /// `quantity_lots` is the new remaining quantity.
+    pub async fn amend_order(
+        &self,
+        client_order_id: ClientOrderId,
+        market: MarketId,
+        price_ticks: u64,
+        quantity_lots: u64,
+    ) -> Result<OrderEffect, ClientError> {
+        let action = Action::Amend { client_order_id, market, price_ticks, quantity_lots };
+        self.submit_order_action(action).await
+    }
+
+    pub async fn cancel_order(
+        &self,
+        client_order_id: ClientOrderId,
+        market: MarketId,
+    ) -> Result<(), ClientError> {
+        self.submit_action(Action::Cancel { client_order_id, market }).await.map(drop)
+    }
+
+    /// Returns the number of cancelled orders. `None` selects every market.
+    pub async fn cancel_all_orders(&self, market: Option<MarketId>) -> Result<u32, ClientError> {
+        let effect = self.submit_action(Action::CancelAll { market }).await?;
+        match_response!(effect, ActionEffect::Cancelled { order_count } => order_count)
+    }
+
+    /// Replaces the time at which the matchers cancel all of the account's orders.
+    pub async fn schedule_cancel_all(
+        &self,
+        trigger_at: Option<Timestamp>,
+    ) -> Result<(), ClientError> {
+        self.submit_action(Action::ScheduleCancelAll { trigger_at }).await.map(drop)
+    }
+
+    /// Returns the sequence of the receipt that makes `amount` available when it settles.
+    pub async fn unlock_funds(&self, asset: AssetId, amount: Amount) -> Result<u64, ClientError> {
+        let effect = self.submit_action(Action::Unlock { asset, amount }).await?;
+        match_response!(effect, ActionEffect::UnlockIssued { receipt_sequence } => receipt_sequence)
+    }
+
+    pub async fn get_order(
+        &self,
+        client_order_id: ClientOrderId,
+    ) -> Result<Option<OrderView>, ClientError> {
+        Ok(self.client.get_order(self.account, client_order_id).await?.1)
+    }
+
+    /// Signs `operation` with the account's next nonce, and waits until it is final.
+    pub async fn execute_operation(
+        &self,
+        operation: OwnerOperation,
+    ) -> Result<FinalTransaction, ClientError> {
+        let (account, _guard) = (self.account, self.operation_lock.lock().await);
+        let view = self.client.get_account(AccountSelector::Id(account)).await?;
+        let view = view.ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        let command = OwnerCommand { account, nonce: view.next_nonce, operation };
+        let signed = sign_owner_command(self.signer.as_ref(), self.client.get_chain_id(), command);
+        self.client.submit_transaction(signed).await
+    }
+
+    /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final.
+    pub async fn lock_funds(
+        &self,
+        asset: AssetId,
+        amount: Amount,
+        lock_deadline: LedgerTime,
+    ) -> Result<FinalTransaction, ClientError> {
+        let operation = OwnerOperation::Lock { asset, amount, lock_deadline };
+        let transaction = self.execute_operation(operation).await?;
+        self.client.wait_for_settlement_height(transaction.height).await?;
+        Ok(transaction)
+    }
+}

@@ -1,0 +1,216 @@
+//! Verification from the genesis header alone. It needs no connection and no runtime.
+//!
+//! The validators' keys come from the genesis header. A matcher set may come from anywhere,
+//! because it is used only if a finalized header holds its digest. Each call computes pairings for
+//! a few milliseconds, so asynchronous code should use `spawn_blocking`.
+
+mod proofs;
+
+use std::{collections::HashMap, sync::Arc};
+
+use bexley_crypto::{CertificateError, Committee, CommitteeError, NativeCrypto, SharedCrypto};
+use bexley_types::{
+    AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, CertifiedExtract,
+    Digest, Epoch, FillId, FinalityProof, GenesisHeader, MatcherSet, PROTOCOL_VERSION,
+    SettlementBlock, SettlementContent,
+};
+use parking_lot::Mutex;
+pub(crate) use proofs::{FinalReceipt, iter_final_receipts};
+pub use proofs::{VerifiedBalance, VerifiedFill};
+
+const MAX_CACHED_COMMITTEE_COUNT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerificationError {
+    #[error("protocol_version {0} is not supported, expected {PROTOCOL_VERSION}")]
+    UnsupportedVersion(u16),
+    #[error("invalid committee: {0}")]
+    InvalidCommittee(#[from] CommitteeError),
+    #[error("invalid finality proof: {0}")]
+    InvalidFinality(CertificateError),
+    #[error("invalid matcher certificate for epoch {epoch}: {error}")]
+    InvalidBatchCertificate { epoch: Epoch, error: CertificateError },
+    #[error("the matcher set of epoch {epoch} with digest {digest} was not supplied")]
+    UnknownMatcherSet { epoch: Epoch, digest: Digest },
+    #[error("the batches differ from the header's payload_digests or batch_runs")]
+    BatchListMismatch,
+    #[error("batch {batch_sequence} has the wrong chain_id, epoch, batch_sequence or parent")]
+    BrokenBatchChain { batch_sequence: u64 },
+    #[error("a receipt of batch {batch_sequence} is out of order or has an invalid Merkle path")]
+    InvalidReceiptPath { batch_sequence: u64 },
+    #[error("the proof holds no receipt with {0:?}")]
+    MissingFill(FillId),
+    #[error("the chunk is not under the checkpoint root that the header publishes")]
+    InvalidChunkPath,
+    #[error("the chunk does not hold account {0}")]
+    MissingAccount(AccountId),
+}
+
+pub struct Verifier {
+    validators: Committee,
+    genesis: GenesisHeader,
+    /// By set digest.
+    matcher_committees: Mutex<HashMap<Digest, Arc<Committee>>>,
+}
+
+impl Verifier {
+    pub fn new(genesis: &GenesisHeader) -> Result<Self, VerificationError> {
+        Self::with_crypto(genesis, NativeCrypto::new_shared())
+    }
+
+    pub fn with_crypto(
+        genesis: &GenesisHeader,
+        crypto: SharedCrypto,
+    ) -> Result<Self, VerificationError> {
+        check_version(genesis.protocol_version)?;
+        let validators = Committee::for_validators(crypto, genesis)?;
+        let verifier =
+            Self { validators, genesis: genesis.clone(), matcher_committees: Mutex::default() };
+        verifier.load_committee(&genesis.matchers)?;
+        Ok(verifier)
+    }
+
+    /// Checks the finality proof, and each batch run's header chain and certificate.
+    /// `matcher_sets` must hold the set of each run, except that of epoch 0.
+    pub fn verify_block(
+        &self,
+        block: &SettlementBlock,
+        matcher_sets: &[MatcherSet],
+    ) -> Result<(), VerificationError> {
+        let batches: Vec<_> = block.payloads.iter().map(|batch| batch.get_header()).collect();
+        let runs = self.verify_header(block.block.get_header(), &block.proof, &batches)?;
+        runs.iter().try_for_each(|run| self.verify_run(run, matcher_sets))
+    }
+
+    /// Like [`Self::verify_block`], and checks each receipt's Merkle path. It cannot show that the
+    /// selection of receipts is complete.
+    pub fn verify_block_extract(
+        &self,
+        extract: &BlockExtract,
+        matcher_sets: &[MatcherSet],
+    ) -> Result<(), VerificationError> {
+        let runs = self.verify_extract_header(extract)?;
+        runs.iter().try_for_each(|run| self.verify_run(run, matcher_sets))
+    }
+
+    /// Checks that `matcher_set` certified the receipts. No header binds `matcher_set` here, so
+    /// the caller vouches for it.
+    pub fn verify_certified_extract(
+        &self,
+        extract: &CertifiedExtract,
+        matcher_set: &MatcherSet,
+    ) -> Result<(), VerificationError> {
+        let (header, epoch) = (&extract.batch.header, matcher_set.epoch);
+        self.check_batch_chain(epoch, &[header])?;
+        check_receipt_paths(&extract.batch)?;
+        (self.load_committee(matcher_set)?)
+            .verify_batch_certificate(&header.compute_digest(), &extract.certificate)
+            .map_err(|error| VerificationError::InvalidBatchCertificate { epoch, error })
+    }
+
+    fn verify_finality<'a>(
+        &self,
+        header: &'a BlockHeader,
+        proof: &FinalityProof,
+    ) -> Result<&'a SettlementContent, VerificationError> {
+        self.validators
+            .verify_finality(header, proof)
+            .map_err(VerificationError::InvalidFinality)?;
+        Ok(header.as_settlement().expect("verify_finality checks the tier"))
+    }
+
+    fn verify_extract_header<'a>(
+        &self,
+        extract: &'a BlockExtract,
+    ) -> Result<Vec<LinkedRun<'a>>, VerificationError> {
+        let batches: Vec<_> = extract.batches.iter().map(|batch| &batch.header).collect();
+        let runs = self.verify_header(&extract.header, &extract.proof, &batches)?;
+        extract.batches.iter().try_for_each(check_receipt_paths)?;
+        Ok(runs)
+    }
+
+    /// Checks everything but the matcher certificates.
+    fn verify_header<'a>(
+        &self,
+        header: &'a BlockHeader,
+        proof: &FinalityProof,
+        batches: &[&BatchHeader],
+    ) -> Result<Vec<LinkedRun<'a>>, VerificationError> {
+        let mismatch = VerificationError::BatchListMismatch;
+        let content = self.verify_finality(header, proof)?;
+        let digests = batches.iter().map(|batch| batch.compute_digest());
+        if !digests.eq(header.payload_digests.iter().copied()) {
+            return Err(mismatch);
+        }
+        let (mut runs, mut start_index) = (Vec::new(), 0);
+        for run in &content.batch_runs {
+            let end_index = start_index + run.batch_count as usize;
+            let run_batches = batches.get(start_index..end_index).filter(|run| !run.is_empty());
+            self.check_batch_chain(run.epoch, run_batches.ok_or(mismatch.clone())?)?;
+            runs.push(LinkedRun { run, end_index, digest: header.payload_digests[end_index - 1] });
+            start_index = end_index;
+        }
+        if start_index == batches.len() { Ok(runs) } else { Err(mismatch) }
+    }
+
+    fn check_batch_chain(
+        &self,
+        epoch: Epoch,
+        batches: &[&BatchHeader],
+    ) -> Result<(), VerificationError> {
+        let chain_id = self.validators.get_chain_id();
+        let foreign = batches.iter().find(|b| b.epoch != epoch || b.chain_id != *chain_id);
+        let unlinked = batches.array_windows().find_map(|[parent, child]| {
+            let is_linked = child.parent_digest == parent.compute_digest()
+                && child.batch_sequence.checked_sub(1) == Some(parent.batch_sequence);
+            (!is_linked).then_some(child)
+        });
+        foreign.or(unlinked).map_or(Ok(()), |batch| {
+            Err(VerificationError::BrokenBatchChain { batch_sequence: batch.batch_sequence })
+        })
+    }
+
+    fn verify_run(&self, linked: &LinkedRun, sets: &[MatcherSet]) -> Result<(), VerificationError> {
+        let BatchRun { epoch, matcher_set_digest: digest, ref certificate, .. } = *linked.run;
+        let set = (sets.iter().chain([&self.genesis.matchers]))
+            .find(|set| set.epoch == epoch && set.compute_digest() == digest)
+            .ok_or(VerificationError::UnknownMatcherSet { epoch, digest })?;
+        (self.load_committee(set)?.verify_batch_certificate(&linked.digest, certificate))
+            .map_err(|error| VerificationError::InvalidBatchCertificate { epoch, error })
+    }
+
+    fn load_committee(&self, set: &MatcherSet) -> Result<Arc<Committee>, CommitteeError> {
+        let (digest, mut committees) = (set.compute_digest(), self.matcher_committees.lock());
+        if let Some(committee) = committees.get(&digest) {
+            return Ok(committee.clone());
+        }
+        if committees.len() >= MAX_CACHED_COMMITTEE_COUNT {
+            committees.clear();
+        }
+        let (crypto, chain_id) = (self.validators.get_crypto(), self.validators.get_chain_id());
+        let committee = Arc::new(Committee::for_matchers(crypto.clone(), *chain_id, set)?);
+        committees.insert(digest, committee.clone());
+        Ok(committee)
+    }
+}
+
+/// A run whose headers form a chain that ends in `digest`, before the batch `end_index`.
+struct LinkedRun<'a> {
+    run: &'a BatchRun,
+    end_index: usize,
+    digest: Digest,
+}
+
+fn check_version(version: u16) -> Result<(), VerificationError> {
+    (version == PROTOCOL_VERSION)
+        .then_some(())
+        .ok_or(VerificationError::UnsupportedVersion(version))
+}
+
+fn check_receipt_paths(batch: &BatchExtract) -> Result<(), VerificationError> {
+    let BatchHeader { receipts_root, batch_sequence, .. } = batch.header;
+    let is_valid = batch.receipts.is_sorted_by(|a, b| a.path.leaf_index < b.path.leaf_index)
+        && (batch.receipts.iter())
+            .all(|proven| proven.path.compute_root(&proven.receipt) == Some(receipts_root));
+    is_valid.then_some(()).ok_or(VerificationError::InvalidReceiptPath { batch_sequence })
+}

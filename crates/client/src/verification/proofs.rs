@@ -1,0 +1,115 @@
+//! Fill proofs and balance proofs.
+
+use std::slice;
+
+use bexley_ledger::decode_account_from_chunk;
+use bexley_types::{
+    BalanceProof, BatchHeader, BlockExtract, BlockHeight, Digest, Epoch, Fill, FillId, FillProof,
+    LedgerTime, Receipt, ReceiptOutcome, RejectionReason, Timestamp, client_protocol::AccountView,
+};
+
+use super::{VerificationError, Verifier, check_version};
+
+/// What a [`FillProof`] proves. The fill moved funds only if `outcome` is `Settled`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct VerifiedFill {
+    pub fill_id: FillId,
+    pub fill: Fill,
+    pub outcome: ReceiptOutcome,
+    pub height: BlockHeight,
+    pub block_digest: Digest,
+    pub timestamp: Timestamp,
+    /// The receipt's ID is `(epoch, fill_id.market, receipt_sequence)`.
+    pub epoch: Epoch,
+    pub receipt_sequence: u64,
+    pub batch_sequence: u64,
+    /// The matchers that certified the receipt.
+    pub signer_count: usize,
+    /// The validators that finalized the block.
+    pub validator_signer_count: usize,
+}
+
+/// What a [`BalanceProof`] proves.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct VerifiedBalance {
+    /// The checkpoint's height.
+    pub height: BlockHeight,
+    /// The account as stored. The proof does not hold the checkpoint's ledger clock, so `locked`
+    /// includes funds whose `lock_deadline` has passed.
+    pub account: AccountView,
+}
+
+pub(crate) struct FinalReceipt<'a> {
+    pub batch_index: usize,
+    pub batch: &'a BatchHeader,
+    /// The index in the batch extract's `receipts`.
+    pub extract_index: usize,
+    pub receipt: Receipt,
+    pub outcome: ReceiptOutcome,
+}
+
+/// Yields the decodable receipts of `block` that consumed their market's sequence.
+pub(crate) fn iter_final_receipts(block: &BlockExtract) -> impl Iterator<Item = FinalReceipt<'_>> {
+    const NOT_CONSUMED: ReceiptOutcome =
+        ReceiptOutcome::Rejected(RejectionReason::UnexpectedSequence);
+    block.batches.iter().enumerate().flat_map(move |(batch_index, extract)| {
+        extract.receipts.iter().enumerate().filter_map(move |(extract_index, proven)| {
+            let content = block.header.as_settlement()?;
+            let outcome = content.get_receipt_outcome(batch_index as u32, proven.path.leaf_index);
+            let receipt =
+                Receipt::decode(&proven.receipt).ok().filter(|_| outcome != NOT_CONSUMED)?;
+            let batch = &extract.header;
+            Some(FinalReceipt { batch_index, batch, extract_index, receipt, outcome })
+        })
+    })
+}
+
+impl FinalReceipt<'_> {
+    pub fn find_fill(&self, fill_id: &FillId) -> Option<Fill> {
+        let is_same_book = self.batch.book_generation == fill_id.book_generation
+            && self.receipt.market == fill_id.market;
+        let mut fills = self.receipt.iter_fills().filter(|_| is_same_book);
+        fills.find(|(sequence, _)| *sequence == fill_id.fill_sequence).map(|(_, fill)| *fill)
+    }
+}
+
+impl Verifier {
+    pub fn verify_fill_proof(&self, proof: &FillProof) -> Result<VerifiedFill, VerificationError> {
+        let FillProof { protocol_version, fill_id, ref block, ref matcher_set } = *proof;
+        check_version(protocol_version)?;
+        let runs = self.verify_extract_header(block)?;
+        let (fill, found) = iter_final_receipts(block)
+            .find_map(|receipt| Some((receipt.find_fill(&fill_id)?, receipt)))
+            .ok_or(VerificationError::MissingFill(fill_id))?;
+        let run = &runs[runs.partition_point(|run| run.end_index <= found.batch_index)];
+        self.verify_run(run, slice::from_ref(matcher_set))?;
+        Ok(VerifiedFill {
+            fill_id,
+            fill,
+            outcome: found.outcome,
+            height: block.header.height,
+            block_digest: block.header.compute_digest(),
+            timestamp: block.header.timestamp,
+            epoch: found.batch.epoch,
+            receipt_sequence: found.receipt.sequence,
+            batch_sequence: found.batch.batch_sequence,
+            signer_count: run.run.certificate.signers.count_signers(),
+            validator_signer_count: block.proof.certificate.signature.get_signers().count_signers(),
+        })
+    }
+
+    pub fn verify_balance_proof(
+        &self,
+        proof: &BalanceProof,
+    ) -> Result<VerifiedBalance, VerificationError> {
+        check_version(proof.protocol_version)?;
+        self.verify_finality(&proof.header, &proof.proof)?;
+        let checkpoint = (proof.header.checkpoints.published)
+            .filter(|checkpoint| proof.path.compute_root(&proof.chunk) == Some(checkpoint.root))
+            .ok_or(VerificationError::InvalidChunkPath)?;
+        // The header's clock is after the checkpoint, and the lock may have been extended since.
+        let account = decode_account_from_chunk(&proof.chunk, proof.account, LedgerTime(0))
+            .ok_or(VerificationError::MissingAccount(proof.account))?;
+        Ok(VerifiedBalance { height: checkpoint.height, account })
+    }
+}
