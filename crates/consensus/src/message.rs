@@ -26,7 +26,7 @@ message_types! {
         Broadcast { hop: Hop, content: Broadcast },
         /// The sender's own vote.
         Vote(SignedVote),
-        /// A relay's unverified sum of its row's votes. A later sum supersedes it.
+        /// A relay's unverified sum of its row's votes. A larger sum supersedes it.
         VoteSum { vote: Vote, signers: SignerBitmap, sum: BlsShare },
         /// The root found the relay's sum invalid. The relay checks its shares and sends again.
         SumRejected(Vote),

@@ -6,11 +6,22 @@ use crate::SignedVote;
 
 /// A certificate is cut at the quorum, so a healthy member is missing from many in a row.
 const PRESENCE_WINDOW_VIEWS: u64 = 64;
+const ACTIVE_WINDOW_VIEWS: u64 = 2;
 /// After a start, every member counts as present for this many views.
 const INITIAL_PRESENCE_VIEWS: u64 = 6;
 /// The limit on one sender's requests per view or per `REQUEST_WINDOW_US`, whichever ends first.
 const MAX_REQUESTS_PER_WINDOW: u8 = 16;
 const REQUEST_WINDOW_US: u64 = 100 * MILLISECOND_US;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Liveness {
+    Unreachable,
+    Absent,
+    /// Voted within `PRESENCE_WINDOW_VIEWS`.
+    Present,
+    /// Voted within `ACTIVE_WINDOW_VIEWS`.
+    Active,
+}
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -81,9 +92,19 @@ impl Peers {
         !peer.is_disconnected && !peer.is_banned
     }
 
-    /// Returns whether `member` is reachable and has voted recently.
+    pub fn get_liveness(&self, member: MemberIndex) -> Liveness {
+        match self.get_peer(member).absent_from.saturating_sub(self.entered_view_count) {
+            _ if !self.is_reachable(member) => Liveness::Unreachable,
+            0 => Liveness::Absent,
+            remaining if remaining + ACTIVE_WINDOW_VIEWS < PRESENCE_WINDOW_VIEWS => {
+                Liveness::Present
+            }
+            _ => Liveness::Active,
+        }
+    }
+
     pub fn is_present(&self, member: MemberIndex) -> bool {
-        self.is_reachable(member) && self.entered_view_count < self.get_peer(member).absent_from
+        self.get_liveness(member) >= Liveness::Present
     }
 
     /// Counts a request that makes this node send or sign. Returns `false` above the limit.

@@ -44,19 +44,29 @@ impl RelayTable {
         }
     }
 
-    /// Moves on to the row's next member, preferring one that is present, then one reachable.
+    /// Returns the row's members after its relay, in rotation, the most likely to be live first.
+    pub fn list_substitutes(
+        &self,
+        grid: &Grid,
+        peers: &Peers,
+        row_index: usize,
+    ) -> Vec<MemberIndex> {
+        let mut row = grid.list_rows()[row_index].clone();
+        let current = self.get_relay(row_index);
+        let start = grid.get_column_index(current.unwrap_or(self.own_index)) % row.len();
+        row.rotate_left(start);
+        row.retain(|member| Some(*member) != current);
+        row.sort_by_key(|member| std::cmp::Reverse(peers.get_liveness(*member)));
+        row
+    }
+
     pub fn replace_relay(&mut self, grid: &Grid, peers: &Peers, row_index: usize) -> MemberIndex {
         let row = &grid.list_rows()[row_index];
-        let previous = self.get_relay(row_index);
-        let start = previous.map_or(grid.get_column_index(self.own_index), |relay| {
-            grid.get_column_index(relay) + 1
-        });
-        let candidates = (start..start + row.len())
-            .map(|index| row[index % row.len()])
-            .filter(|member| Some(*member) != previous);
-        let relay = (candidates.clone().find(|member| peers.is_present(*member)))
-            .or_else(|| candidates.clone().find(|member| peers.is_reachable(*member)))
-            .unwrap_or(row[start % row.len()]);
+        let neighbor = row[grid.get_column_index(self.own_index) % row.len()];
+        let relay = match self.get_relay(row_index) {
+            None if peers.is_present(neighbor) => neighbor,
+            _ => self.list_substitutes(grid, peers, row_index)[0],
+        };
         self.set_relay(row_index, relay);
         relay
     }

@@ -7,6 +7,7 @@ use bexley_types::{MILLISECOND_US, SECOND_US};
 
 const SAMPLE_COUNT: usize = 8;
 const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
+const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
 const MAX_BACKOFF_LEVEL: u32 = 12;
 const FINALIZED_VIEWS_PER_LEVEL: u32 = 4;
 /// Before any sample: 1,000 members that share a machine take about half a second per round.
@@ -66,7 +67,7 @@ impl Timeouts {
     /// The time after which a root that lacks a quorum tries further relays.
     pub fn get_widening_delay_us(&self) -> u64 {
         let delay_us = (self.min_timeout_us / 5).max(2 * self.median_round_us);
-        self.apply_backoff(delay_us, 5).min(MAX_TIMEOUT_US / 10)
+        self.apply_backoff(delay_us, 5).min(MAX_WIDENING_DELAY_US)
     }
 
     /// The longest time that a relay holds a share.

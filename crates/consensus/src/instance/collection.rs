@@ -1,7 +1,7 @@
 //! The root of a tree: asking for votes, widening, and forming certificates.
 //!
 //! The root alone chooses routes, and each vote returns along the path of its request. Without a
-//! quorum, the root asks a further relay of each incomplete row after 1, 2 and 4 widening delays,
+//! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
 //! and after 8 it asks every missing member directly. In a mesh, votes go to everyone, each node
 //! forms its own certificates, and none is broadcast.
 
@@ -100,6 +100,10 @@ impl Consensus {
         if let Some(collection) =
             pool.collection.as_mut().filter(|collection| collection.vote == vote)
             && collection.relays.get(&sender).is_some_and(|count| *count < MAX_REJECTIONS_PER_RELAY)
+            && collection
+                .sums
+                .get(&sender)
+                .is_none_or(|held| held.signers.count_signers() < signer_count)
         {
             collection.sums.insert(sender, Contribution { sender, signers, share, is_sum: true });
             pool.update_candidate(vote, self.config.committee.get_quorum_size());
@@ -146,13 +150,15 @@ impl Consensus {
         }
     }
 
-    /// Keeps, for each row, the relay whose sum was used. Returns the routes of the used sums and
-    /// votes.
+    /// Makes the sender of each row's largest contribution its relay. Returns the routes of all
+    /// contributions.
     fn adopt_working_routes(&mut self, vote: Vote) -> Vec<Route> {
         let pool = &self.pools[&get_pool_key(&vote)];
         let (contributions, _) = pool.select_disjoint(vote, self.get_member_count());
-        for sum in contributions.iter().rev().filter(|contribution| contribution.is_sum) {
-            self.relay_table.set_relay(self.grid.get_row_index(sum.sender), sum.sender);
+        for used in contributions.iter().rev() {
+            if !self.is_in_own_row(used.sender) {
+                self.relay_table.set_relay(self.grid.get_row_index(used.sender), used.sender);
+            }
         }
         let get_route = |used: Contribution| {
             (used.sender, if used.is_sum { Hop::ToRelay } else { Hop::Direct })
@@ -213,13 +219,16 @@ impl Consensus {
             2 * missing.clone().count() > row.len()
                 || step > 0 && missing.any(|member| self.peers.is_present(member))
         };
+        let is_untried = |member: &MemberIndex| {
+            pool.collection.iter().all(|collection| !collection.relays.contains_key(member))
+        };
         let rows = self.grid.list_rows().iter().enumerate();
-        let row_indexes: Vec<_> = rows
+        let relays: Vec<_> = rows
             .filter(|(_, row)| !self.is_in_own_row(row[0]) && is_incomplete(row))
-            .map(|(row_index, _)| row_index)
-            .collect();
-        let relays: Vec<_> = (row_indexes.into_iter())
-            .map(|row_index| self.relay_table.replace_relay(&self.grid, &self.peers, row_index))
+            .map(|(row_index, _)| {
+                self.relay_table.list_substitutes(&self.grid, &self.peers, row_index)
+            })
+            .flat_map(|members| members.into_iter().filter(is_untried).take(step as usize + 1))
             .collect();
         self.add_relays(vote, &relays);
     }

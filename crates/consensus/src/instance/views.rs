@@ -3,16 +3,17 @@
 //! In a grid, one root at a time asks for the nullify votes: first the next leader, then the
 //! other members in an order that depends on the view alone.
 
-use bexley_types::{BlockReference, MonotonicTime, Vote};
+use bexley_types::{BlockReference, MILLISECOND_US, MonotonicTime, Vote};
 
 use super::Consensus;
 use crate::Broadcast;
 
 /// This many roots follow the next leader quickly. The later ones serve a long outage.
 const EARLY_ROOT_COUNT: u64 = 4;
-/// The time between two early roots, and between two later ones, in widening delays.
+/// The time between two early roots, in widening delays.
 const EARLY_ROOT_SPACING: u64 = 2;
-const LATE_ROOT_SPACING: u64 = 32;
+/// A root may dial hundreds of members, so an outage has few roots.
+const LATE_ROOT_SPACING_US: u64 = 1_500 * MILLISECOND_US;
 
 pub(super) struct ViewState {
     pub entered_at: MonotonicTime,
@@ -77,8 +78,8 @@ impl Consensus {
             self.abandon_view();
         }
         if self.now >= self.view_state.nullify_request_at {
-            let cycle_length = LATE_ROOT_SPACING * self.get_member_count() as u64;
-            self.schedule_nullify_request(cycle_length);
+            let cycle_us = LATE_ROOT_SPACING_US * self.get_member_count() as u64;
+            self.view_state.nullify_request_at = self.now.add_us(cycle_us);
             let view = self.get_view();
             let certificate = self.chain.get_highest_certificate().cloned();
             let content = Broadcast::NullifyRequest { view, certificate };
@@ -93,14 +94,9 @@ impl Consensus {
         }
         let rank = self.compute_nullify_rank();
         let early_count = rank.min(EARLY_ROOT_COUNT);
-        self.schedule_nullify_request(
-            early_count * EARLY_ROOT_SPACING + (rank - early_count) * LATE_ROOT_SPACING,
-        );
-    }
-
-    fn schedule_nullify_request(&mut self, widening_delay_count: u64) {
-        let delay_us = widening_delay_count * self.timeouts.get_widening_delay_us();
-        self.view_state.nullify_request_at = self.now.add_us(delay_us);
+        let early_us = early_count * EARLY_ROOT_SPACING * self.timeouts.get_widening_delay_us();
+        let late_us = (rank - early_count) * LATE_ROOT_SPACING_US;
+        self.view_state.nullify_request_at = self.now.add_us(early_us + late_us);
     }
 
     /// Returns the number of roots that ask for the current view's nullify votes before this node.
