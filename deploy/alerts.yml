@@ -1,0 +1,121 @@
+# Prometheus alert rules. docs/monitoring.md describes the metrics.
+groups:
+  - name: bexley
+    rules:
+      - alert: BexleySettlementStalled
+        expr: sum(increase(bexley_settlement_blocks_total[30s])) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node has finalized a settlement block for 30 s"
+          description: "The validators have no quorum. Restore validators or their network."
+
+      - alert: BexleyOrderLogStalled
+        expr: sum(increase(bexley_order_log_blocks_total[30s])) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node has finalized an order log block for 30 s"
+          description: "Trading has stopped. Restore matchers, or close the epoch by force."
+
+      - alert: BexleyReceiptRejected
+        expr: max(increase(bexley_receipts_rejected_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger rejected a certified receipt"
+          description: "Honest matchers never certify one. Audit the chain, and treat the matcher set as faulty."
+
+      - alert: BexleyReceiptExpired
+        expr: max(increase(bexley_receipts_expired_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A certified receipt expired before it settled"
+          description: "Its fills are void. Check the links from matchers to validators."
+
+      - alert: BexleyDiskAlmostFull
+        expr: bexley_disk_available_bytes < 5e9 or predict_linear(bexley_disk_available_bytes[30m], 4 * 3600) < 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GB or 4 hours of disk space"
+          description: "A full disk stops the node. Add space, or unblock pruning."
+
+      - alert: BexleySettlementBacklog
+        expr: max(bexley_unresolved_receipts) > 500000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 500,000 receipts are unresolved"
+          description: "New orders are refused at max_unresolved_receipts. Check settlement latency."
+
+      - alert: BexleyNodeDown
+        expr: up{job="bexley"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is unreachable"
+          description: "Read its log, and restart it."
+
+      - alert: BexleyNodeSyncing
+        expr: bexley_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up for 5 minutes"
+          description: "Check its peer connections and its clock."
+
+      - alert: BexleyNodeLagging
+        expr: histogram_quantile(0.99, rate(bexley_apply_lag_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} applies blocks over 1 s late at p99"
+          description: "Check its CPU, network and clock."
+
+      - alert: BexleyPruningBlocked
+        expr: bexley_pruning_blocked > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot prune"
+          description: "Fewer than required_archive_count archives hold its old blocks. Restore archives."
+
+      - alert: BexleyViewsSkipped
+        expr: max(rate(bexley_settlement_views_skipped_total[5m])) > 0.5 or max(rate(bexley_order_log_views_skipped_total[5m])) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Views keep ending without a block"
+          description: "Look for slow leaders and clock skew."
+
+      - alert: BexleySlowVoteLog
+        expr: histogram_quantile(0.99, rate(bexley_vote_log_sync_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} syncs its vote log in over 20 ms at p99"
+          description: "Every vote waits for this sync. Move data_directory to a faster disk."
+
+      - alert: BexleyReplicaSaturated
+        expr: rate(bexley_loop_busy_seconds_total[1m]) > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replica thread of {{ $labels.instance }} is over 80% busy"
+          description: "Give the node a faster or less contended core."
+
+      - alert: BexleyClientsRefused
+        expr: rate(bexley_queries_overloaded_total[1m]) + rate(bexley_requests_refused_total[1m]) > 100
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 100 calls a second"
+          description: "Look for a backlog, a saturated replica thread or one abusive client."
+
+      - alert: BexleyBatchesRefused
+        expr: rate(bexley_batches_refused_total[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps receiving invalid receipt batches"
+          description: "None can settle. Find the sender if CPU use rises."
