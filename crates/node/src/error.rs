@@ -2,10 +2,13 @@
 
 use std::{
     io,
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
-use bexley_types::PROTOCOL_VERSION;
+use bexley_network::NetworkError;
+use bexley_storage::StorageError;
+use bexley_types::{Digest, PROTOCOL_VERSION};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +23,20 @@ pub enum NodeError {
     KeyPermissions { path: PathBuf, mode: u32 },
     #[error("{path} has protocol_version {version}, but this build has {PROTOCOL_VERSION}")]
     ProtocolVersion { path: PathBuf, version: u16 },
+    #[error("{path} has root {root}, but the genesis header has state_root {state_root}")]
+    GenesisRoot { path: PathBuf, root: Digest, state_root: Digest },
+    #[error("cannot listen on {field} {address}: {cause}")]
+    Listen { field: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("the peer transport failed: {0}")]
+    PeerTransport(NetworkError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the replica cannot start: {reason}")]
+    ReplicaStart { reason: String },
+    #[error("the replica stopped: {reason}")]
+    ReplicaStopped { reason: String },
+    #[error("the {thread_name} thread panicked")]
+    Panicked { thread_name: &'static str },
     #[error("cannot {operation}: {cause}")]
     System { operation: &'static str, cause: io::Error },
 }

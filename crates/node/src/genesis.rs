@@ -2,7 +2,8 @@
 
 use std::{fs, path::Path};
 
-use bexley_types::{GenesisHeader, PROTOCOL_VERSION};
+use bexley_storage::SnapshotFile;
+use bexley_types::{GenesisHeader, PROTOCOL_VERSION, merkle::MerkleTree};
 use serde::Deserialize;
 
 use crate::NodeError;
@@ -23,4 +24,20 @@ pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> 
         return Err(NodeError::ProtocolVersion { path: path.into(), version: protocol_version });
     }
     serde_json::from_slice(&bytes).map_err(convert_error)
+}
+
+/// Checks the snapshot's manifest, against which each chunk is checked when it is read.
+pub(crate) fn verify_genesis_snapshot(
+    path: &Path,
+    genesis: &GenesisHeader,
+) -> Result<(), NodeError> {
+    let root = MerkleTree::new(SnapshotFile::open(path)?.get_manifest().to_vec()).get_root();
+    if root != genesis.state_root {
+        return Err(NodeError::GenesisRoot {
+            path: path.into(),
+            root,
+            state_root: genesis.state_root,
+        });
+    }
+    Ok(())
 }

@@ -55,6 +55,18 @@ impl KeyDirectory {
             result => result.map(Some),
         }
     }
+
+    /// Reads every key file, so that a bad one stops the node at start and not at its epoch.
+    pub(crate) fn check_key_files(&self) -> Result<(), NodeError> {
+        let convert_error = NodeError::for_file("list", &self.0);
+        for entry in self.0.read_dir().map_err(&convert_error)? {
+            let path = entry.map_err(&convert_error)?.path();
+            if path.extension().is_some_and(|extension| extension == "key") {
+                read_seed_file(path)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Draws a seed from the operating system.

@@ -1,10 +1,32 @@
 //! Drives a replica with sockets, disks and clocks.
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | `replica` | The replica and the peer sockets |
+//! | `client` | Client connections, subscriptions, metrics and signals |
+//! | `critical`, `read`, `background` | The replica's jobs; started on demand |
 
+mod clients;
 mod config;
+mod context;
+mod driver;
 mod error;
+mod feeds;
 mod genesis;
+mod handle;
+mod key_source;
 pub mod keys;
+mod logging;
+mod metrics;
+mod options;
+mod process;
+mod start;
+mod status;
 
 pub use config::*;
 pub use error::NodeError;
 pub use genesis::read_genesis;
+pub use handle::{ListenAddresses, NodeHandle};
+pub use logging::init_logging;
+pub use options::NodeOptions;
+pub use start::start_node;

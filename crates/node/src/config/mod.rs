@@ -85,6 +85,7 @@ pub struct LimitSettings {
     pub max_client_connections: usize,
     pub max_pending_queries: usize,
     pub max_pending_queries_per_connection: usize,
+    pub max_subscriptions: usize,
     pub max_subscriptions_per_connection: usize,
     /// 0 selects a count from the role and the core count.
     pub client_thread_count: usize,
@@ -99,6 +100,7 @@ impl Default for LimitSettings {
             // About one second of peak load.
             max_pending_queries: 65_536,
             max_pending_queries_per_connection: 16_384,
+            max_subscriptions: 250_000,
             max_subscriptions_per_connection: 1_024,
             client_thread_count: 0,
             signature_thread_count: 0,
@@ -188,6 +190,21 @@ impl NodeConfig {
         ])
     }
 
+    pub(crate) fn count_client_threads(&self) -> usize {
+        match self.limits.client_thread_count {
+            0 if self.role == NodeRole::Validator => 1,
+            0 => (count_cores() / 2).clamp(1, 3),
+            thread_count => thread_count,
+        }
+    }
+
+    pub(crate) fn count_signature_threads(&self) -> usize {
+        match self.limits.signature_thread_count {
+            0 => count_cores().min(6),
+            thread_count => thread_count,
+        }
+    }
+
     pub fn to_replica_config(&self) -> ReplicaConfig {
         let role = if self.role == NodeRole::Validator { Role::Validator } else { Role::Matcher };
         let mut config = ReplicaConfig::new(role);
@@ -197,6 +214,10 @@ impl NodeConfig {
         config.publishes_book_events = self.role == NodeRole::Gateway;
         config
     }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn check_positive(fields: &[(&str, u64)]) -> Result<(), String> {

@@ -1,0 +1,159 @@
+//! One client connection. Its queries reach the replica in the order of their frames.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_network::{FrameReader, FrameWriter, NetworkError};
+use bexley_types::{
+    client_protocol::{Call, CallError, ClientFrame, Query, Response},
+    decode_value,
+};
+use prometheus::IntCounter;
+use tokio::time::timeout;
+
+use super::{ClientService, Destination, Outbox, subscriptions::Subscriptions};
+
+/// After a group of this size, the writer and the other connections run first.
+const YIELD_BYTES: usize = 16 << 10;
+/// Frames are copied into the TLS buffer in groups of this size.
+const FLUSH_BYTES: usize = 64 << 10;
+/// A flush gets this long, and a further microsecond per byte.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The `call_id` of an error about a frame whose own is unknown.
+const UNKNOWN_CALL_ID: u64 = 0;
+
+/// The `reason` label of `client_connections_dropped_total`.
+type DropReason = &'static str;
+
+/// Returns `Ok` if the client ended the connection.
+pub(super) async fn serve_connection(
+    service: &ClientService,
+    connection_id: u64,
+    reader: FrameReader,
+    writer: FrameWriter,
+) -> Result<(), DropReason> {
+    let outbox = Arc::new(Outbox::new(Arc::clone(&service.outbox_byte_count)));
+    let calls = CallHandler {
+        service,
+        connection_id,
+        outbox: &outbox,
+        subscriptions: Subscriptions::default(),
+        queries: Vec::new(),
+    };
+    let reading = async {
+        calls.read_calls(reader).await;
+        std::future::pending().await
+    };
+    let outcome = tokio::select! {
+        () = outbox.wait_for_overflow() => Err("slow_reader"),
+        never = reading => never,
+        outcome = write_frames(&outbox, writer, &service.context.metrics.client_sent_bytes) => outcome,
+    };
+    outbox.discard_frames();
+    outcome
+}
+
+struct CallHandler<'a> {
+    service: &'a ClientService,
+    connection_id: u64,
+    outbox: &'a Arc<Outbox>,
+    subscriptions: Subscriptions,
+    /// The queries of one socket read, which go to the replica together.
+    queries: Vec<(Query, Destination)>,
+}
+
+impl CallHandler<'_> {
+    /// Reads until the stream ends, and then closes the outbox, which the writer drains.
+    async fn read_calls(mut self, mut reader: FrameReader) {
+        let context = &self.service.context;
+        let mut group_bytes = 0;
+        let outcome = loop {
+            let frame = match reader.read_frame().await {
+                Ok(Some(frame)) => frame,
+                outcome => break outcome,
+            };
+            self.handle_frame(&frame);
+            group_bytes += size_of_val(&frame) + frame.len();
+            if !reader.has_buffered_frame() {
+                self.submit_queries();
+                if std::mem::take(&mut group_bytes) >= YIELD_BYTES {
+                    tokio::task::yield_now().await;
+                }
+            }
+        };
+        self.submit_queries();
+        if let Err(NetworkError::FrameTooLarge { frame_bytes, limit_bytes }) = outcome {
+            let (byte_count, limit) = (frame_bytes as u64, limit_bytes as u64);
+            self.refuse_call(UNKNOWN_CALL_ID, CallError::FrameTooLarge { byte_count, limit });
+            context.metrics.record_dropped_client("frame_too_large");
+        }
+        self.outbox.close();
+    }
+
+    fn submit_queries(&mut self) {
+        let (context, queries) = (&self.service.context, std::mem::take(&mut self.queries));
+        context.router.submit_queries(context, self.connection_id, queries);
+    }
+
+    fn handle_frame(&mut self, frame: &[u8]) {
+        self.service.context.metrics.client_received_bytes.inc_by(frame.len() as u64);
+        let ClientFrame { call_id, call } = match decode_value(frame) {
+            Ok(frame) => frame,
+            Err(error) => {
+                let call_id =
+                    frame.first_chunk().map_or(UNKNOWN_CALL_ID, |id| u64::from_le_bytes(*id));
+                return self.refuse_call(call_id, CallError::Malformed { reason: error.reason });
+            }
+        };
+        match call {
+            Call::Query(query) => {
+                let outbox = Arc::clone(self.outbox);
+                self.queries.push((query, Destination::Connection { outbox, call_id }));
+            }
+            Call::Subscribe(subscription) => {
+                let outcome = self.subscriptions.start_subscription(
+                    self.service,
+                    self.outbox,
+                    call_id,
+                    subscription,
+                );
+                if let Err(error) = outcome {
+                    self.refuse_call(call_id, error);
+                }
+            }
+            Call::Unsubscribe => self.subscriptions.end_subscription(call_id),
+        }
+    }
+
+    fn refuse_call(&self, call_id: u64, error: CallError) {
+        self.outbox.push_response(call_id, &Response::Error(error));
+    }
+}
+
+/// Writes until the outbox is closed and empty, or the client is gone.
+async fn write_frames(
+    outbox: &Outbox,
+    mut writer: FrameWriter,
+    sent_bytes: &IntCounter,
+) -> Result<(), DropReason> {
+    while let Some(frames) = outbox.take_frames().await {
+        let mut frames = frames.into_iter();
+        while frames.len() > 0 {
+            let mut byte_count = 0;
+            while byte_count < FLUSH_BYTES
+                && let Some(frame) = frames.next()
+            {
+                // The Borsh encoding of `ServerFrame`.
+                let encoded_frame = [&frame.call_id.to_le_bytes()[..], &frame.response].concat();
+                writer.queue_frame(&encoded_frame);
+                sent_bytes.inc_by(encoded_frame.len() as u64);
+                byte_count += frame.count_bytes();
+            }
+            let time_limit = WRITE_TIMEOUT + Duration::from_micros(byte_count as u64);
+            if timeout(time_limit, writer.flush()).await.map_err(|_| "slow_reader")?.is_err() {
+                return Ok(());
+            }
+            outbox.release_bytes(byte_count);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! The client service. Connections decode and encode on Tokio's threads, and exchange groups of
+//! queries and responses with the replica thread.
+
+mod connection;
+mod outbox;
+mod router;
+mod subscriptions;
+
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+use bexley_network::ClientAcceptor;
+pub(crate) use outbox::Outbox;
+pub(crate) use router::{Destination, LOCAL_CONNECTION_ID, QueryRouter};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::sleep,
+};
+
+use crate::context::NodeContext;
+
+/// Lets descriptors become free after `accept` fails.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct ClientService {
+    context: Arc<NodeContext>,
+    acceptor: ClientAcceptor,
+    /// The backlog of all outboxes.
+    outbox_byte_count: Arc<AtomicUsize>,
+    subscription_permits: Arc<Semaphore>,
+}
+
+/// Accepts up to `max_connection_count` connections at a time, until the runtime stops.
+pub(crate) async fn serve_clients(
+    context: Arc<NodeContext>,
+    listener: TcpListener,
+    acceptor: ClientAcceptor,
+    max_connection_count: usize,
+) {
+    let connection_permits = create_semaphore(max_connection_count);
+    let subscription_permits = create_semaphore(context.config.limits.max_subscriptions);
+    let outbox_byte_count = Arc::default();
+    let service =
+        Arc::new(ClientService { context, acceptor, outbox_byte_count, subscription_permits });
+    for connection_id in LOCAL_CONNECTION_ID + 1.. {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let Ok(permit) = Arc::clone(&connection_permits).try_acquire_owned() else {
+            service.context.metrics.record_dropped_client("connection_limit");
+            continue;
+        };
+        let service = Arc::clone(&service);
+        tokio::spawn(async move {
+            service.serve_stream(stream, connection_id).await;
+            drop(permit);
+        });
+    }
+}
+
+fn create_semaphore(permit_count: usize) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS)))
+}
+
+impl ClientService {
+    async fn serve_stream(&self, stream: TcpStream, connection_id: u64) {
+        let metrics = &self.context.metrics;
+        // Boxed, so that the handshake's state is freed when it ends.
+        let Ok((reader, writer)) = Box::pin(self.acceptor.accept(stream)).await else {
+            return metrics.record_dropped_client("handshake");
+        };
+        metrics.client_connections.inc();
+        let outcome = connection::serve_connection(self, connection_id, reader, writer).await;
+        metrics.client_connections.dec();
+        if let Err(reason) = outcome {
+            tracing::debug!(connection_id, reason, "dropped a client");
+            metrics.record_dropped_client(reason);
+        }
+    }
+}

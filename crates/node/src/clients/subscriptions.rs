@@ -1,0 +1,72 @@
+//! The subscriptions of one connection. Each is a task, which ends with the connection.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bexley_types::client_protocol::{CallError, Response, Subscription};
+use tokio::{sync::Mutex, task::AbortHandle};
+
+use super::{ClientService, Outbox};
+use crate::{NodeRole, context::NodeContext, feeds::Subscriber};
+
+#[derive(Default)]
+pub(super) struct Subscriptions {
+    tasks: HashMap<u64, AbortHandle>,
+    history_lock: Arc<Mutex<()>>,
+}
+
+impl Subscriptions {
+    /// Replaces any subscription with the same `call_id`.
+    pub fn start_subscription(
+        &mut self,
+        service: &ClientService,
+        outbox: &Arc<Outbox>,
+        call_id: u64,
+        subscription: Subscription,
+    ) -> Result<(), CallError> {
+        self.end_subscription(call_id);
+        let context = Arc::clone(&service.context);
+        check_availability(&context, &subscription)?;
+        self.check_capacity(context.config.limits.max_subscriptions_per_connection)?;
+        let permit = Arc::clone(&service.subscription_permits).try_acquire_owned();
+        let permit = permit.map_err(|_| CallError::Overloaded)?;
+        let (outbox, history_lock) = (Arc::clone(outbox), Arc::clone(&self.history_lock));
+        let task = tokio::spawn(async move {
+            let subscriber = Subscriber { call_id, outbox, history_lock };
+            let error = context.feeds.stream_items(subscription, &subscriber).await;
+            drop(permit);
+            subscriber.outbox.push_response(call_id, &Response::Error(error));
+        });
+        self.tasks.insert(call_id, task.abort_handle());
+        Ok(())
+    }
+
+    pub fn end_subscription(&mut self, call_id: u64) {
+        if let Some(task) = self.tasks.remove(&call_id) {
+            task.abort();
+        }
+    }
+
+    fn check_capacity(&mut self, limit: usize) -> Result<(), CallError> {
+        if self.tasks.len() >= limit {
+            self.tasks.retain(|_, task| !task.is_finished());
+        }
+        if self.tasks.len() < limit { Ok(()) } else { Err(CallError::Overloaded) }
+    }
+}
+
+impl Drop for Subscriptions {
+    fn drop(&mut self) {
+        self.tasks.values().for_each(AbortHandle::abort);
+    }
+}
+
+fn check_availability(context: &NodeContext, subscription: &Subscription) -> Result<(), CallError> {
+    let needs_order_log = matches!(
+        subscription,
+        Subscription::CertifiedReceipts { .. } | Subscription::OrderLog { .. }
+    );
+    if needs_order_log && context.config.role == NodeRole::Validator {
+        return Err(CallError::Unsupported);
+    }
+    if context.status.get_status().is_ready { Ok(()) } else { Err(CallError::Syncing) }
+}

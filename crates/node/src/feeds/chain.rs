@@ -1,0 +1,164 @@
+//! Streams one chain's blocks.
+//!
+//! Each subscriber owns its next height, and pulls that block from the recent blocks or else from
+//! the store. There is no switch from history to live blocks, so none can cause a gap or a
+//! duplicate. A block is in the store before it is published.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_types::{
+    BlockHeight, BookGeneration, MarketId, Store, Tier, client_protocol::CallError,
+};
+use tokio::{
+    runtime::Handle,
+    sync::{OnceCell, watch},
+};
+
+use super::{Subscriber, encoding::SharedBlock, update_feed};
+
+/// A subscriber that is further behind reads the store. Without subscribers, none is kept.
+const RECENT_BLOCK_COUNT: usize = 32;
+
+/// An order log event has no block, so its first subscriber loads it.
+type RecentBlock = (BlockHeight, Arc<OnceCell<Option<SharedBlock>>>);
+
+pub(super) struct ChainFeed {
+    tier: Tier,
+    store: Arc<dyn Store>,
+    recent_blocks: watch::Sender<VecDeque<RecentBlock>>,
+}
+
+enum BlockLocation {
+    Recent(Arc<OnceCell<Option<SharedBlock>>>),
+    Stored,
+    Future,
+    /// The chain continues at this height, in a new book generation.
+    Skipped(BlockHeight),
+    Pruned {
+        first_height: BlockHeight,
+    },
+}
+
+impl ChainFeed {
+    pub fn new(tier: Tier, store: Arc<dyn Store>) -> Self {
+        Self { tier, store, recent_blocks: watch::Sender::default() }
+    }
+
+    pub fn publish_block(&self, runtime: &Handle, height: BlockHeight, block: Option<SharedBlock>) {
+        let has_subscribers = self.recent_blocks.receiver_count() > 0;
+        update_feed(runtime, &self.recent_blocks, |blocks| {
+            if !has_subscribers {
+                return blocks.clear();
+            } else if blocks.len() == RECENT_BLOCK_COUNT {
+                blocks.pop_front();
+            }
+            blocks.push_back((height, Arc::new(OnceCell::new_with(block.map(Some)))));
+        });
+    }
+
+    /// Sends each block from `from_height`, until one is absent.
+    pub async fn stream_blocks(
+        &self,
+        subscriber: &Subscriber,
+        from_height: BlockHeight,
+        market: Option<MarketId>,
+    ) -> CallError {
+        let mut receiver = self.recent_blocks.subscribe();
+        let is_anchor = from_height == get_anchor_height(from_height);
+        let mut height = if is_anchor { from_height.next() } else { from_height };
+        loop {
+            subscriber.outbox.wait_for_capacity().await;
+            let recent_location = locate_recent_block(&receiver.borrow_and_update(), height);
+            let is_sent = match recent_location.unwrap_or_else(|| self.locate_stored_block(height))
+            {
+                BlockLocation::Recent(cell) => {
+                    let block = cell.get_or_init(|| self.load_block(height, |block| block)).await;
+                    let response = block.as_ref().map(|block| block.encode_response(market));
+                    response.map(|response| subscriber.send_item(response)).is_some()
+                }
+                BlockLocation::Stored => self.send_stored_block(subscriber, height, market).await,
+                BlockLocation::Future => {
+                    receiver.changed().await.expect("self holds the sender");
+                    continue;
+                }
+                BlockLocation::Skipped(next_height) => {
+                    height = next_height;
+                    continue;
+                }
+                BlockLocation::Pruned { first_height } => {
+                    return CallError::Pruned { first_height };
+                }
+            };
+            if !is_sent {
+                return self.describe_unreadable_block(height);
+            }
+            height = height.next();
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn send_stored_block(
+        &self,
+        subscriber: &Subscriber,
+        height: BlockHeight,
+        market: Option<MarketId>,
+    ) -> bool {
+        let _guard = subscriber.history_lock.lock().await;
+        subscriber.outbox.wait_for_capacity().await;
+        let response = self.load_block(height, move |block| block.encode_response(market)).await;
+        response.map(|response| subscriber.send_item(response)).is_some()
+    }
+
+    /// Reads, decodes and converts a block off the reactor.
+    async fn load_block<T: Send + 'static>(
+        &self,
+        height: BlockHeight,
+        convert_block: impl FnOnce(SharedBlock) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (tier, store) = (self.tier, Arc::clone(&self.store));
+        let load =
+            move || SharedBlock::decode(tier, &store.read_block(tier, height)?).map(convert_block);
+        tokio::task::spawn_blocking(load).await.ok()?
+    }
+
+    fn locate_stored_block(&self, height: BlockHeight) -> BlockLocation {
+        let ranges = self.store.list_block_ranges(self.tier);
+        let Some(range) = ranges.iter().find(|range| height < range.end) else {
+            return BlockLocation::Future;
+        };
+        let anchor_height = get_anchor_height(range.start);
+        let starts_generation = range.start == anchor_height.next() && height <= anchor_height;
+        if range.contains(&height) {
+            BlockLocation::Stored
+        } else if starts_generation && ranges.iter().any(|range| range.end == height) {
+            BlockLocation::Skipped(range.start)
+        } else {
+            BlockLocation::Pruned { first_height: range.start }
+        }
+    }
+
+    /// The block was pruned after it was located, or it fails its checksum.
+    fn describe_unreadable_block(&self, height: BlockHeight) -> CallError {
+        match self.locate_stored_block(height) {
+            BlockLocation::Pruned { first_height } => CallError::Pruned { first_height },
+            _ => CallError::Pruned { first_height: height.next() },
+        }
+    }
+}
+
+fn locate_recent_block(
+    blocks: &VecDeque<RecentBlock>,
+    height: BlockHeight,
+) -> Option<BlockLocation> {
+    if blocks.back()?.0.next() == height {
+        return Some(BlockLocation::Future);
+    }
+    let (_, cell) = blocks.iter().rfind(|(block_height, _)| *block_height == height)?;
+    Some(BlockLocation::Recent(Arc::clone(cell)))
+}
+
+/// Returns the height of the implicit block that starts the generation of `height`. No node stores
+/// that block. On the settlement chain it is the genesis block.
+fn get_anchor_height(height: BlockHeight) -> BlockHeight {
+    BlockHeight(height.0 - height.0 % BookGeneration(1).get_anchor_height().0)
+}

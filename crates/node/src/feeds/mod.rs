@@ -1,0 +1,121 @@
+//! Serves subscriptions from the store and the replica's events.
+//!
+//! Publishing takes constant time on the replica thread, whatever the number of subscribers.
+
+mod certified;
+mod chain;
+mod encoding;
+
+use std::sync::{Arc, OnceLock};
+
+use bexley_replica::Event;
+use bexley_types::{
+    Store, Tier,
+    client_protocol::{CallError, Subscription},
+};
+use bytes::Bytes;
+use tokio::{
+    runtime::Handle,
+    sync::{Mutex, broadcast, watch},
+};
+
+use self::{certified::CertifiedFeed, chain::ChainFeed, encoding::SharedBlock};
+use crate::clients::Outbox;
+
+/// About 30 s of events at the default block intervals.
+const LOCAL_EVENT_CAPACITY: usize = 16_384;
+
+/// The receiving end of one subscription.
+pub(crate) struct Subscriber {
+    pub call_id: u64,
+    pub outbox: Arc<Outbox>,
+    /// Shared by a connection's subscriptions, so that it loads one stored block at a time.
+    pub history_lock: Arc<Mutex<()>>,
+}
+
+impl Subscriber {
+    fn send_item(&self, encoded_response: Bytes) {
+        self.outbox.push_encoded(self.call_id, encoded_response);
+    }
+}
+
+pub(crate) struct Feeds {
+    runtime: Handle,
+    settlement: ChainFeed,
+    order_log: ChainFeed,
+    certified: CertifiedFeed,
+    /// Allocated by the first subscriber within the process.
+    local_events: OnceLock<broadcast::Sender<Event>>,
+}
+
+impl Feeds {
+    pub fn new(runtime: Handle, store: &Arc<dyn Store>) -> Self {
+        Self {
+            runtime,
+            settlement: ChainFeed::new(Tier::Settlement, Arc::clone(store)),
+            order_log: ChainFeed::new(Tier::OrderLog, Arc::clone(store)),
+            certified: CertifiedFeed::default(),
+            local_events: OnceLock::new(),
+        }
+    }
+
+    pub fn publish_event(&self, event: Event) {
+        match &event {
+            Event::SettlementFinalized(block) => {
+                self.certified.resolve_batches(block);
+                let shared_block = SharedBlock::from_settlement(Arc::clone(block));
+                let height = block.block.get_header().height;
+                self.settlement.publish_block(&self.runtime, height, Some(shared_block));
+            }
+            Event::BatchCertified(batch) => {
+                self.certified.publish_batch(&self.runtime, batch.clone())
+            }
+            Event::OrderLogExecuted { height, .. } => {
+                self.order_log.publish_block(&self.runtime, *height, None);
+            }
+        }
+        if let Some(sender) = self.local_events.get() {
+            // It fails only if every receiver has been dropped.
+            _ = sender.send(event);
+        }
+    }
+
+    pub fn subscribe_events(&self) -> broadcast::Receiver<Event> {
+        self.local_events.get_or_init(|| broadcast::Sender::new(LOCAL_EVENT_CAPACITY)).subscribe()
+    }
+
+    /// Sends items until the subscription fails.
+    pub async fn stream_items(
+        &self,
+        subscription: Subscription,
+        subscriber: &Subscriber,
+    ) -> CallError {
+        let (feed, from_height, market) = match subscription {
+            Subscription::Blocks { from_height } => (&self.settlement, from_height, None),
+            Subscription::MarketBlocks { market, from_height } => {
+                (&self.settlement, from_height, Some(market))
+            }
+            Subscription::OrderLog { from_height } => (&self.order_log, from_height, None),
+            Subscription::CertifiedReceipts { market } => {
+                self.certified.stream_receipts(subscriber, market).await
+            }
+        };
+        feed.stream_blocks(subscriber, from_height, market).await
+    }
+}
+
+/// Applies `update` now, and leaves the waking of subscribers to a client thread.
+fn update_feed<T: Send + Sync + 'static>(
+    runtime: &Handle,
+    feed: &watch::Sender<T>,
+    update: impl FnOnce(&mut T),
+) {
+    feed.send_if_modified(|state| {
+        update(state);
+        false
+    });
+    if feed.receiver_count() > 0 {
+        let feed = feed.clone();
+        runtime.spawn(async move { feed.send_modify(|_| ()) });
+    }
+}

@@ -1,0 +1,49 @@
+//! Records `Output::RecordMetric`. A name is registered when it first appears.
+
+use std::collections::HashMap;
+
+use bexley_replica::Metric;
+use prometheus::{Histogram, IntCounter, IntGauge};
+
+use super::{NodeMetrics, registry::MetricRegistry};
+
+const HELP: &str = "Reported by the replica; see docs/monitoring.md";
+
+/// These start at 0, because Prometheus sees no increase in a series' first sample.
+const ALERTING_COUNTERS: [&str; 4] = [
+    "receipts_rejected_total",
+    "receipts_expired_total",
+    "batches_refused_total",
+    "requests_refused_total",
+];
+
+pub(crate) struct ReplicaMetrics {
+    registry: MetricRegistry,
+    counters: HashMap<&'static str, IntCounter>,
+    gauges: HashMap<&'static str, IntGauge>,
+    histograms: HashMap<&'static str, Histogram>,
+}
+
+impl ReplicaMetrics {
+    pub fn new(node_metrics: &NodeMetrics) -> Self {
+        let registry = node_metrics.registry.clone();
+        let counters =
+            ALERTING_COUNTERS.map(|name| (name, registry.create_counter(name, HELP))).into();
+        Self { registry, counters, gauges: HashMap::new(), histograms: HashMap::new() }
+    }
+
+    pub fn record_metric(&mut self, metric: Metric) {
+        let registry = &self.registry;
+        match metric {
+            Metric::Counter { name, increment } => (self.counters.entry(name))
+                .or_insert_with(|| registry.create_counter(name, HELP))
+                .inc_by(increment),
+            Metric::Gauge { name, value } => (self.gauges.entry(name))
+                .or_insert_with(|| registry.create_gauge(name, HELP))
+                .set(value.try_into().unwrap_or(i64::MAX)),
+            Metric::Duration { name, duration_us } => (self.histograms.entry(name))
+                .or_insert_with(|| registry.create_histogram(name, HELP))
+                .observe(duration_us as f64 / 1e6),
+        }
+    }
+}

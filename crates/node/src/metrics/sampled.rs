@@ -1,0 +1,64 @@
+//! The metrics that are read at each scrape, so that they cost nothing between scrapes.
+
+use std::fs;
+
+use bexley_types::client_protocol::ChainStatus;
+use prometheus::{Counter, Gauge, IntGaugeVec, Opts};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::registry::{MetricRegistry, prefix_name};
+use crate::context::NodeContext;
+
+pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
+    let registry = MetricRegistry::default();
+    let (config, status) = (&context.config, context.status.get_status());
+    let info = Opts::new(prefix_name("node_info"), "Always 1; the labels identify the node");
+    let role = format!("{:?}", config.role).to_lowercase();
+    (registry.register(IntGaugeVec::new(info, &["name", "role", "version"])))
+        .with_label_values(&[config.name.as_str(), &role, env!("CARGO_PKG_VERSION")])
+        .set(1);
+    let add_gauge = |name: &str, help: &str, value: u64| {
+        registry.register(Gauge::new(prefix_name(name), help)).set(value as f64);
+    };
+    add_gauge("ready", "Whether the node has caught up", status.is_ready.into());
+    add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());
+    let pending_cost = context.router.get_pending_cost() as u64;
+    add_gauge("pending_queries", "Weighted queries that await the replica", pending_cost);
+    if let Ok(disk) = rustix::fs::statvfs(&config.data_directory) {
+        let byte_count = disk.f_bavail.saturating_mul(disk.f_frsize);
+        add_gauge("disk_available_bytes", "Free space under data_directory", byte_count);
+    }
+    sample_chain("settlement", &status.settlement, add_gauge);
+    if let Some(order_log) = &status.order_log {
+        sample_chain("order_log", order_log, add_gauge);
+    }
+    sample_process(&registry);
+    registry
+}
+
+fn sample_chain(chain: &str, status: &ChainStatus, add_gauge: impl Fn(&str, &str, u64)) {
+    for (name, help, value) in [
+        ("height", "The height of the last finalized block", status.height.0),
+        ("view", "The current consensus view", status.view.0),
+        ("voting", "Whether the node votes", status.is_voting.into()),
+        ("leader", "Whether the node leads the current view", status.is_leader.into()),
+    ] {
+        add_gauge(&format!("{chain}_{name}"), help, value);
+    }
+}
+
+fn sample_process(registry: &MetricRegistry) {
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    (registry.register(Counter::new("process_cpu_seconds_total", "User and system CPU time")))
+        .inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
+    if let Some(byte_count) = read_resident_bytes() {
+        (registry.register(Gauge::new("process_resident_memory_bytes", "Resident set size")))
+            .set(byte_count as f64);
+    }
+}
+
+fn read_resident_bytes() -> Option<usize> {
+    let statistics = fs::read_to_string("/proc/self/statm").ok()?;
+    let page_count: usize = statistics.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size())
+}

@@ -1,0 +1,51 @@
+//! Operating system resources: descriptors, listening sockets and signals.
+
+use std::net::{SocketAddr, TcpListener};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{NodeError, NodeHandle};
+
+/// Descriptors that clients cannot take, so that a flood never makes a peer link or a write fail.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 8_192;
+/// The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+
+/// Raises the soft limit to the hard limit, and returns the descriptor count left for clients.
+pub(crate) fn raise_descriptor_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the file descriptor limit");
+    }
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)).try_into().unwrap_or(usize::MAX)
+}
+
+/// Returns a nonblocking listener and its address. `field` names the setting in an error.
+pub(crate) fn bind_listener(
+    field: &'static str,
+    address: SocketAddr,
+) -> Result<(TcpListener, SocketAddr), NodeError> {
+    let bind = || {
+        let listener = TcpListener::bind(address)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        listener.set_nonblocking(true)?;
+        listener.local_addr().map(|local_address| (listener, local_address))
+    };
+    bind().map_err(|cause| NodeError::Listen { field, address, cause })
+}
+
+/// It must run within a Tokio runtime.
+pub(crate) fn stop_on_signals(node: &NodeHandle) -> Result<(), NodeError> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let mut signals = signal(kind).map_err(NodeError::for_system("handle signals"))?;
+        let node = node.clone();
+        tokio::spawn(async move {
+            signals.recv().await;
+            tracing::info!(signal = kind.as_raw_value(), "stopping");
+            node.stop();
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+use std::sync::Arc;
+
+use bexley_node::NodeRole;
+use bexley_replica::{Caller, Output};
+use bexley_types::{client_protocol::*, *};
+
+use crate::{fixtures::*, harness::*};
+
+const OVERLOADED: Response = Response::Request(Err(RequestError::Overloaded));
+
+fn create_ack(request_id: u64) -> Response {
+    Response::Request(Ok(RequestAck { log_height: BlockHeight(request_id), results: Vec::new() }))
+}
+
+/// Sends a request whose `call_id` is `request_id`, and asserts that it reaches the replica next.
+async fn admit_request(
+    node: &mut TestNode,
+    client: &mut TestClient,
+    request_id: u64,
+    is_cancel: bool,
+) -> Caller {
+    client.send_call(request_id, Call::Query(create_request(request_id, is_cancel))).await;
+    let (caller, query) = node.receive_query().await;
+    assert_eq!(query, create_request(request_id, is_cancel));
+    caller
+}
+
+#[tokio::test]
+async fn keeps_each_connections_order_and_routes_its_responses() {
+    const REQUEST_COUNT: u64 = 2_000;
+    let files = NodeFiles::create(NodeRole::Matcher);
+    let mut node = files.start().await;
+    let mut clients = [node.connect().await, node.connect().await];
+    for call_id in 0..REQUEST_COUNT {
+        for (client, parity) in clients.iter_mut().zip(0..) {
+            client
+                .send_call(call_id, Call::Query(create_request(2 * call_id + parity, false)))
+                .await;
+        }
+    }
+    let mut responses = Vec::new();
+    for _ in 0..2 * REQUEST_COUNT {
+        let (caller, Query::SubmitRequest(signed)) = node.receive_query().await else {
+            panic!("expected a request");
+        };
+        responses.push(Output::Respond { caller, response: create_ack(signed.request.request_id) });
+    }
+    node.emit(responses).await;
+    for (client, parity) in clients.iter_mut().zip(0..) {
+        for call_id in 0..REQUEST_COUNT {
+            assert_eq!(client.receive_response(call_id).await, create_ack(2 * call_id + parity));
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_over_each_limit_but_admits_cancels() {
+    let mut files = NodeFiles::create(NodeRole::Matcher);
+    files.config.limits.max_pending_queries = 4;
+    files.config.limits.max_pending_queries_per_connection = 2;
+    let mut node = files.start().await;
+    let mut client = node.connect().await;
+    let first_caller = admit_request(&mut node, &mut client, 1, false).await;
+    admit_request(&mut node, &mut client, 2, false).await;
+    client.send_call(3, Call::Query(create_request(3, false))).await;
+    assert_eq!(client.receive_response(3).await, OVERLOADED);
+    let cancel_caller = admit_request(&mut node, &mut client, 4, true).await;
+    client.send_call(5, Call::Query(create_request(5, true))).await;
+    assert_eq!(client.receive_response(5).await, OVERLOADED);
+    client.assert_idle().await;
+
+    // The closed connection's queries still count against the node's limit.
+    client = node.connect().await;
+    admit_request(&mut node, &mut client, 6, false).await;
+    client.send_call(7, Call::Query(Query::GetLedger { min_height: BlockHeight(0) })).await;
+    assert_eq!(client.receive_response(7).await, Response::Error(CallError::Overloaded));
+    let respond = |caller| Output::Respond { caller, response: create_ack(0) };
+    node.emit([first_caller, cancel_caller].map(respond)).await;
+    admit_request(&mut node, &mut client, 8, false).await;
+}
+
+#[tokio::test]
+async fn refuses_malformed_and_oversized_frames() {
+    let files = NodeFiles::create(NodeRole::Validator);
+    let node = files.start().await;
+    let mut client = node.connect().await;
+    for (frame, call_id) in [(&[9, 0, 0, 0, 0, 0, 0, 0, 200][..], 9), (&[1], 0)] {
+        client.send_frame(frame).await;
+        let response = client.receive_response(call_id).await;
+        assert!(matches!(response, Response::Error(CallError::Malformed { .. })), "{response:?}");
+    }
+    client.assert_idle().await;
+    let limit = MAX_CLIENT_FRAME_BYTES as u64;
+    client.send_frame(&vec![0; MAX_CLIENT_FRAME_BYTES + 1]).await;
+    let expected = CallError::FrameTooLarge { byte_count: limit + 1, limit };
+    assert_eq!(client.receive_response(0).await, Response::Error(expected));
+}
+
+#[tokio::test]
+async fn closes_connections_over_the_limit() {
+    let mut files = NodeFiles::create(NodeRole::Validator);
+    files.config.limits.max_client_connections = 1;
+    let node = files.start().await;
+    let client = node.connect().await;
+    assert!(node.try_connect().await.is_none());
+    drop(client);
+    wait_until(async || node.try_connect().await.is_some()).await;
+}
+
+#[tokio::test]
+async fn drops_a_client_that_does_not_read() {
+    let files = NodeFiles::create(NodeRole::Matcher);
+    let mut node = files.start().await;
+    let (mut slow_client, mut other_client) = (node.connect().await, node.connect().await);
+    // 100 responses of about 1 MiB exceed the outbox limit and the socket buffers.
+    let block = Arc::new(create_block(1, 0, vec![create_batch(0, 0, &[1; 25_000]); 4]));
+    let mut callers = Vec::new();
+    for request_id in 0..100 {
+        callers.push(admit_request(&mut node, &mut slow_client, request_id, false).await);
+    }
+    for caller in callers {
+        node.emit([Output::Respond { caller, response: Response::Block(Arc::clone(&block)) }])
+            .await;
+        other_client.assert_idle().await;
+    }
+    node.wait_for_metric("bexley_client_connections_dropped_total{reason=\"slow_reader\"} 1").await;
+}

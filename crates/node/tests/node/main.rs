@@ -1,0 +1,9 @@
+//! Runs real nodes on loopback around a scripted replica.
+
+mod clients;
+mod config;
+mod driver;
+mod fixtures;
+mod harness;
+mod startup;
+mod subscriptions;
