@@ -14,6 +14,8 @@ mod hello;
 mod peer;
 mod session;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use client::{ClientAcceptor, FrameReader, FrameWriter, connect_to_node};

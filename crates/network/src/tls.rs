@@ -40,7 +40,7 @@ pub(crate) fn parse_node_key(public_key_info: &[u8]) -> Result<NodeKey, Error> {
 
 pub(crate) struct Identity {
     pub node_key: NodeKey,
-    certified_key: Arc<CertifiedKey>,
+    pub certified_key: Arc<CertifiedKey>,
 }
 
 impl Identity {

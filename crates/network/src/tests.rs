@@ -1,0 +1,65 @@
+//! What the public API cannot produce: other protocol versions, and a key without its secret.
+
+use bexley_crypto::SecretSeed;
+use bexley_types::{ChainId, PROTOCOL_VERSION};
+
+use crate::{
+    NetworkError,
+    frame::{FrameDecoder, append_frame},
+    hello::{Hello, HelloId},
+    session::Session,
+    tls::{Identity, Service, TlsAcceptor, start_outbound_session},
+};
+
+#[test]
+fn names_another_version_whatever_its_hello_holds() {
+    let hello = Hello::new(ChainId::ZERO, HelloId::default());
+    let result = hello.check_remote_hello(&[9, 0, 0xff]);
+    assert!(matches!(
+        result,
+        Err(NetworkError::VersionMismatch { local: PROTOCOL_VERSION, remote: 9 })
+    ));
+    assert!(matches!(hello.check_remote_hello(&[1]), Err(NetworkError::MalformedHello(_))));
+}
+
+#[test]
+fn decodes_frames_split_at_any_offset() {
+    let expected: [&[u8]; 3] = [b"", b"first", b"second"];
+    let mut stream = Vec::new();
+    expected.iter().for_each(|frame| append_frame(&mut stream, frame));
+    for chunk_bytes in 1..=stream.len() {
+        let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+        for mut chunk in stream.chunks(chunk_bytes) {
+            while !chunk.is_empty() {
+                frames.extend(decoder.decode_frame(&mut chunk, 6).unwrap());
+            }
+        }
+        assert_eq!(frames, expected);
+    }
+}
+
+fn transfer_ciphertext(sender: &mut Session, receiver: &mut Session) -> Result<(), NetworkError> {
+    let mut ciphertext = Vec::new();
+    sender.write_ciphertext(&mut ciphertext)?;
+    receiver.decrypt_frame(&mut &ciphertext[..], 0).map(drop)
+}
+
+fn run_handshake(dialer: &Identity, listener: &Identity) -> Result<(), NetworkError> {
+    let mut outbound = start_outbound_session(Some(dialer), listener.node_key)?;
+    let mut inbound = TlsAcceptor::new(listener, Service::Peer).start_session()?;
+    transfer_ciphertext(&mut outbound, &mut inbound)?;
+    transfer_ciphertext(&mut inbound, &mut outbound)?;
+    transfer_ciphertext(&mut outbound, &mut inbound)?;
+    assert_eq!(inbound.get_remote_key()?, dialer.node_key);
+    Ok(())
+}
+
+#[test]
+fn refuses_a_public_key_without_its_secret() {
+    let [honest, victim, mut forged] = [1, 2, 3].map(|seed| Identity::new(&SecretSeed([seed; 32])));
+    forged.node_key = victim.node_key;
+    std::sync::Arc::make_mut(&mut forged.certified_key).cert = victim.certified_key.cert.clone();
+    run_handshake(&victim, &honest).unwrap();
+    assert!(matches!(run_handshake(&forged, &honest), Err(NetworkError::Tls(_))));
+    assert!(matches!(run_handshake(&honest, &forged), Err(NetworkError::Tls(_))));
+}

@@ -1,0 +1,7 @@
+//! Data directories in temporary directories, with injected damage.
+
+mod block_log;
+mod data_directory;
+mod fixtures;
+mod snapshot;
+mod vote_log;

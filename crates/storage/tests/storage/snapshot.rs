@@ -1,0 +1,81 @@
+use std::fs;
+
+use bexley_storage::{SnapshotFile, StorageError, write_snapshot_file};
+use bexley_types::{BlockHeight, MAX_SNAPSHOT_CHUNK_BYTES, SnapshotId, Tier, merkle::hash_leaf};
+use tempfile::tempdir;
+
+use crate::fixtures::*;
+
+const ID: SnapshotId = SnapshotId { tier: Tier::OrderLog, height: BlockHeight(10) };
+
+fn create_chunks(count: u64) -> impl Iterator<Item = Vec<u8>> {
+    (0..count).map(|index| create_payload(index, 32))
+}
+
+#[test]
+fn writes_replaces_lists_and_deletes_snapshots() {
+    let directory = tempdir().unwrap();
+    let store = TestNode::open(directory.path()).store;
+    store.write_snapshot(ID, &mut create_chunks(5));
+    assert_eq!(store.read_snapshot_chunk(ID, 4), create_chunks(5).last());
+    let chunks = [Vec::new(), create_payload(1, MAX_SNAPSHOT_CHUNK_BYTES)];
+    let manifest = store.write_snapshot(ID, &mut chunks.iter().cloned());
+    assert_eq!(manifest, [hash_leaf(&chunks[0]), hash_leaf(&chunks[1])]);
+    store.write_snapshot(SnapshotId { height: BlockHeight(9), ..ID }, &mut create_chunks(0));
+    let unfinished_path = directory.path().join("snapshots/order_log-11.snapshot.1.tmp");
+    fs::write(&unfinished_path, "unfinished").unwrap();
+
+    for store in [store, TestNode::open(directory.path()).store] {
+        assert_eq!(store.list_snapshots(Tier::OrderLog), [BlockHeight(9), BlockHeight(10)]);
+        assert_eq!(store.read_snapshot_manifest(ID).as_ref(), Some(&manifest));
+        assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks.clone()));
+    }
+    assert!(!unfinished_path.exists());
+    let store = TestNode::open(directory.path()).store;
+    store.delete_snapshot(ID);
+    assert_eq!(store.read_snapshot_manifest(ID), None);
+    assert_eq!(list_files(&directory.path().join("snapshots"), "snapshot").len(), 1);
+}
+
+#[test]
+fn serves_but_never_lists_or_deletes_the_genesis_snapshot() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("genesis.snapshot");
+    let manifest = write_snapshot_file(&path, &mut create_chunks(2)).unwrap();
+    let store = TestNode::open(directory.path()).store;
+    store.delete_snapshot(SnapshotId::GENESIS);
+    assert_eq!(store.read_snapshot_manifest(SnapshotId::GENESIS), Some(manifest));
+    assert!(store.list_snapshots(Tier::Settlement).is_empty());
+}
+
+#[test]
+fn never_returns_damaged_data() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("damaged.snapshot");
+    let manifest = write_snapshot_file(&path, &mut create_chunks(3)).unwrap();
+    let length = fs::metadata(&path).unwrap().len();
+    for offset in 0..length {
+        flip_bit(&path, offset);
+        if let Ok(snapshot) = SnapshotFile::open(&path) {
+            assert_eq!(snapshot.get_manifest(), manifest);
+            for (index, chunk) in (0..).zip(create_chunks(3)) {
+                let is_damaged = offset.wrapping_sub(32 + 64 * u64::from(index)) < 64;
+                assert_eq!(snapshot.read_chunk(index).ok(), (!is_damaged).then_some(chunk));
+            }
+        }
+        flip_bit(&path, offset);
+    }
+    for length in (0..length).rev() {
+        truncate_file(&path, length);
+        assert!(SnapshotFile::open(&path).is_err(), "length {length}");
+    }
+}
+
+#[test]
+fn refuses_an_oversized_chunk_and_leaves_no_file() {
+    let directory = tempdir().unwrap();
+    let mut chunks = [vec![0; MAX_SNAPSHOT_CHUNK_BYTES + 1]].into_iter();
+    let result = write_snapshot_file(&directory.path().join("large.snapshot"), &mut chunks);
+    assert!(matches!(result, Err(StorageError::ChunkTooLarge { .. })));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
