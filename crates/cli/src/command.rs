@@ -23,6 +23,13 @@ enum Command {
     /// Create traces of trader actions
     #[command(subcommand)]
     Workload(crate::workload::WorkloadCommand),
+    /// Replay a trace against a cluster, and measure latency and throughput
+    Bench(crate::bench::BenchArguments),
+    /// Check a cluster's stored chain against each promise, and its validators against each other
+    Audit(crate::audit::AuditArguments),
+    /// Write a cluster's actions or fills as CSV
+    #[command(subcommand)]
+    Export(crate::export::ExportCommand),
 }
 
 impl Arguments {
@@ -30,6 +37,9 @@ impl Arguments {
         let output = Output::new(self.json);
         match self.command {
             Command::Workload(command) => crate::workload::run_workload(command, output),
+            Command::Bench(arguments) => crate::bench::run_bench(arguments, output),
+            Command::Audit(arguments) => crate::audit::run_audit(arguments, output),
+            Command::Export(command) => crate::export::run_export(command, output),
         }
     }
 }

@@ -3,9 +3,13 @@
 //! A command prints its result on stdout, as one JSON object with `--json`. Progress and logs go
 //! to stderr. A failure exits with a non-zero code and a message that names the cause.
 
+pub mod audit;
+pub mod bench;
 pub mod cluster;
 mod command;
+pub mod export;
 pub mod files;
+pub mod history;
 pub mod output;
 pub mod progress;
 pub mod trace;

@@ -29,6 +29,14 @@ impl Output {
         self.print_result(report, report)
     }
 
+    /// With `--json`, it also prints the text on stderr.
+    pub fn print_and_log_report(self, report: &(impl Serialize + Display)) -> Result<()> {
+        if self.is_json {
+            eprint!("{report}");
+        }
+        self.print_report(report)
+    }
+
     /// Reports a CSV file that the command wrote.
     pub fn print_row_count(self, row_count: u64, path: &Path) -> Result<()> {
         let value = serde_json::json!({ "row_count": row_count, "output": path.to_string_lossy() });

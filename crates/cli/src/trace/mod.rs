@@ -11,7 +11,7 @@ mod writer;
 use bexley_types::{AccountId, Action};
 pub use funding::{TraceFunding, compute_trace_funding};
 pub use reader::TraceReader;
-pub use writer::TraceWriter;
+pub use writer::{TraceWriter, format_side};
 
 const COLUMN_NAMES: [&str; 9] = [
     "time_us",

@@ -48,7 +48,7 @@ impl TraceWriter {
         write!(output, "{time_us},{account},")?;
         match action {
             Action::Place(order) if order.self_trade_mode == SelfTradeMode::default() => {
-                let side = if order.side == Side::Buy { "buy" } else { "sell" };
+                let side = format_side(order.side);
                 let time_in_force = match order.time_in_force {
                     TimeInForce::Gtc => "gtc",
                     TimeInForce::Ioc => "ioc",
@@ -78,4 +78,8 @@ impl TraceWriter {
         }
         Ok(())
     }
+}
+
+pub fn format_side(side: Side) -> &'static str {
+    if side == Side::Buy { "buy" } else { "sell" }
 }

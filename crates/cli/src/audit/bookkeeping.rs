@@ -1,0 +1,308 @@
+//! Plain bookkeeping of every balance, from the genesis state and the outcomes in the headers.
+//!
+//! It checks that nothing overdraws, that a receipt settles only while its deadline and its
+//! accounts' locks hold (so no atom is both settled and refunded), and finally that the ledger has
+//! the same balances and that they sum to each asset's supply.
+
+use std::collections::BTreeMap;
+
+use bexley_ledger::Ledger;
+use bexley_types::{
+    AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
+    LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
+    SettlementContent, Side, Transaction, TransactionEffect,
+    client_protocol::{AccountSelector, AccountView},
+};
+
+use super::{Check, Violation, chain::BlockChecker, report::require};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Funds {
+    Available(AssetId),
+    Locked(AssetId),
+}
+
+#[derive(Clone, Default)]
+struct Account {
+    lock_deadline: LedgerTime,
+    /// Ascending, and without zero balances.
+    balances: Vec<(Funds, u64)>,
+}
+
+impl Account {
+    fn from_view(view: &AccountView) -> Self {
+        let available =
+            view.balances.iter().map(|row| (Funds::Available(row.asset), row.available.0));
+        let locked = view.balances.iter().map(|row| (Funds::Locked(row.asset), row.locked.0));
+        let balances = available.chain(locked).filter(|(_, atoms)| *atoms > 0).collect();
+        Self { lock_deadline: view.lock_deadline, balances }
+    }
+
+    /// Returns `false`, changing nothing, if the balance would leave the range of a `u64`.
+    fn try_add(&mut self, funds: Funds, change: i128) -> bool {
+        let position = self.balances.binary_search_by_key(&funds, |(funds, _)| *funds);
+        let balance = position.map_or(0, |index| self.balances[index].1);
+        let Ok(balance) = u64::try_from(change.saturating_add(balance.into())) else {
+            return false;
+        };
+        match (position, balance) {
+            (Ok(index), 0) => drop(self.balances.remove(index)),
+            (Ok(index), _) => self.balances[index].1 = balance,
+            (Err(_), 0) => {}
+            (Err(index), _) => self.balances.insert(index, (funds, balance)),
+        }
+        true
+    }
+
+    fn refund_if_expired(&mut self, clock: LedgerTime) {
+        while clock > self.lock_deadline
+            && let Some(&(Funds::Locked(asset), atoms)) = self.balances.last()
+            && self.try_add(Funds::Available(asset), atoms.into())
+        {
+            self.balances.pop();
+        }
+    }
+}
+
+pub struct Bookkeeper {
+    parameters: ChainParameters,
+    clock: LedgerTime,
+    markets: Vec<Market>,
+    /// Indexed by `AccountId`.
+    accounts: Vec<Account>,
+    /// The genesis supply, plus deposits, minus withdrawals.
+    supplies: BTreeMap<AssetId, i128>,
+}
+
+fn read_accounts(ledger: &Ledger) -> impl Iterator<Item = Account> {
+    (0..ledger.get_account_count())
+        .filter_map(|index| ledger.get_account_view(AccountSelector::Id(AccountId(index))))
+        .map(|view| Account::from_view(&view))
+}
+
+fn read_supplies(ledger: &Ledger) -> BTreeMap<AssetId, i128> {
+    let assets = ledger.get_view().assets.into_iter().zip(0..);
+    assets.map(|(view, index)| (AssetId(index), view.supply.0.into())).collect()
+}
+
+impl Bookkeeper {
+    pub fn new(genesis_ledger: &Ledger) -> Self {
+        Self {
+            parameters: *genesis_ledger.get_parameters(),
+            clock: LedgerTime(0),
+            markets: genesis_ledger.get_markets().to_vec(),
+            accounts: read_accounts(genesis_ledger).collect(),
+            supplies: read_supplies(genesis_ledger),
+        }
+    }
+
+    /// `ledger` has executed the same blocks.
+    pub fn compare_balances(mut self, ledger: &Ledger) -> Result<(), Violation> {
+        let mut totals = BTreeMap::new();
+        let mut ledger_accounts = read_accounts(ledger);
+        for (index, account) in self.accounts.iter_mut().enumerate() {
+            account.refund_if_expired(self.clock);
+            let (actual, expected) =
+                (ledger_accounts.next().unwrap_or_default().balances, &account.balances);
+            require!(
+                actual == *expected,
+                Balances,
+                "account {index} has {actual:?}, not {expected:?}"
+            );
+            for (Funds::Available(asset) | Funds::Locked(asset), atoms) in actual {
+                *totals.entry(asset).or_insert(0) += i128::from(atoms);
+            }
+        }
+        for (asset, supply) in read_supplies(ledger) {
+            let [total, expected] =
+                [&totals, &self.supplies].map(|map| *map.get(&asset).unwrap_or(&0));
+            require!(
+                total == expected && supply == expected,
+                Supply,
+                "asset {asset} has supply {supply} and balances of {total}; expected {expected}"
+            );
+        }
+        Ok(())
+    }
+
+    fn get_account(&mut self, id: AccountId) -> Result<&mut Account, Violation> {
+        let account = (self.accounts.get_mut(id.0 as usize)).ok_or_else(|| {
+            Violation::new(Check::Balances, format!("account {id} does not exist"))
+        })?;
+        account.refund_if_expired(self.clock);
+        Ok(account)
+    }
+
+    fn add_funds(&mut self, id: AccountId, funds: Funds, change: i128) -> Result<(), Violation> {
+        let is_in_range = self.get_account(id)?.try_add(funds, change);
+        require!(is_in_range, Balances, "account {id} cannot change {funds:?} by {change}");
+        Ok(())
+    }
+
+    fn move_funds(
+        &mut self,
+        source: (AccountId, Funds),
+        target: (AccountId, Funds),
+        atoms: i128,
+    ) -> Result<(), Violation> {
+        self.add_funds(source.0, source.1, -atoms)?;
+        self.add_funds(target.0, target.1, atoms)
+    }
+
+    fn change_supply(
+        &mut self,
+        id: AccountId,
+        asset: AssetId,
+        change: i128,
+    ) -> Result<(), Violation> {
+        *self.supplies.entry(asset).or_default() += change;
+        self.add_funds(id, Funds::Available(asset), change)
+    }
+
+    fn apply_transaction(&mut self, executed: &ExecutedTransaction) -> Result<(), Violation> {
+        match (&executed.transaction, &executed.outcome) {
+            (
+                Transaction::Deposit { deposit, .. },
+                Ok(TransactionEffect::Deposited { account }),
+            ) => {
+                if account.0 as usize == self.accounts.len() {
+                    self.accounts.push(Account::default());
+                }
+                self.change_supply(*account, deposit.asset, deposit.amount.0.into())
+            }
+            (Transaction::Owner { command, .. }, Ok(_)) => {
+                self.apply_operation(command.account, &command.operation)
+            }
+            (Transaction::Governance { proposal, .. }, Ok(_)) => {
+                if let GovernanceOperation::ListMarket(market) = proposal.operation {
+                    self.markets.push(market);
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn apply_operation(
+        &mut self,
+        id: AccountId,
+        operation: &OwnerOperation,
+    ) -> Result<(), Violation> {
+        let min_deadline = self.clock.add_us(self.parameters.receipt_ttl_us);
+        match *operation {
+            OwnerOperation::Withdraw { asset, amount, .. } => {
+                self.change_supply(id, asset, -i128::from(amount.0))
+            }
+            OwnerOperation::Transfer { recipient, asset, amount } => {
+                let funds = Funds::Available(asset);
+                self.move_funds((id, funds), (recipient, funds), amount.0.into())
+            }
+            OwnerOperation::Lock { asset, amount, lock_deadline } => {
+                let account = self.get_account(id)?;
+                account.lock_deadline = account.lock_deadline.max(lock_deadline).max(min_deadline);
+                self.move_funds(
+                    (id, Funds::Available(asset)),
+                    (id, Funds::Locked(asset)),
+                    amount.0.into(),
+                )
+            }
+            OwnerOperation::SetLockDeadline { lock_deadline } => {
+                self.get_account(id)?.lock_deadline = lock_deadline.max(min_deadline);
+                Ok(())
+            }
+            OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => Ok(()),
+        }
+    }
+
+    fn require_lock(&mut self, id: AccountId, deadline: LedgerTime) -> Result<(), Violation> {
+        let (clock, lock_deadline) = (self.clock, self.get_account(id)?.lock_deadline);
+        require!(
+            clock <= deadline && deadline <= lock_deadline,
+            Balances,
+            "account {id} settles at clock {clock}, with deadline {deadline} and lock_deadline {lock_deadline}"
+        );
+        Ok(())
+    }
+
+    fn settle_receipt(&mut self, receipt: &Receipt, deadline: LedgerTime) -> Result<(), Violation> {
+        match receipt.body {
+            ReceiptBody::Unlock { account, asset, atoms } => {
+                self.require_lock(account, deadline)?;
+                self.move_funds(
+                    (account, Funds::Locked(asset)),
+                    (account, Funds::Available(asset)),
+                    atoms.into(),
+                )
+            }
+            ReceiptBody::Fills { fee_rates, ref fills, .. } => {
+                let market = *self.markets.get(usize::from(receipt.market.0)).ok_or_else(|| {
+                    Violation::new(
+                        Check::Balances,
+                        format!("market {} is not listed", receipt.market),
+                    )
+                })?;
+                fills
+                    .iter()
+                    .try_for_each(|fill| self.settle_fill(&market, fee_rates, fill, deadline))
+            }
+        }
+    }
+
+    fn settle_fill(
+        &mut self,
+        market: &Market,
+        rates: FeeRates,
+        fill: &Fill,
+        deadline: LedgerTime,
+    ) -> Result<(), Violation> {
+        self.require_lock(fill.maker_account, deadline)?;
+        self.require_lock(fill.taker_account, deadline)?;
+        let maker = (fill.maker_account, rates.maker_ppm);
+        let taker = (fill.taker_account, rates.taker_ppm);
+        let (buyer, seller) =
+            if fill.taker_side == Side::Buy { (taker, maker) } else { (maker, taker) };
+        let lots = i128::from(fill.quantity_lots);
+        let base_atoms = lots.saturating_mul(market.base_atoms_per_lot.into());
+        let tick_lots = lots.saturating_mul(fill.price_ticks.into());
+        let quote_atoms = tick_lots.saturating_mul(market.quote_atoms_per_tick_lot.into());
+        let legs = [
+            (seller, buyer, market.base_asset, base_atoms),
+            (buyer, seller, market.quote_asset, quote_atoms),
+        ];
+        for ((payer, _), (payee, fee_rate_ppm), asset, atoms) in legs {
+            self.move_funds((payer, Funds::Locked(asset)), (payee, Funds::Locked(asset)), atoms)?;
+            let fee = (atoms * i128::from(fee_rate_ppm) + 999_999) / 1_000_000;
+            let fee_funds = (self.parameters.fee_account, Funds::Available(asset));
+            self.move_funds((payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
+        }
+        Ok(())
+    }
+}
+
+impl BlockChecker for Bookkeeper {
+    fn check_block(
+        &mut self,
+        block: &SettlementBlock,
+        content: &SettlementContent,
+    ) -> Result<(), Violation> {
+        self.clock = content.ledger_clock;
+        block
+            .block
+            .get_transactions()
+            .iter()
+            .try_for_each(|entry| self.apply_transaction(entry))?;
+        for (batch, receipt, outcome) in block.iter_receipts() {
+            let deadline = batch.get_header().deadline;
+            match outcome {
+                ReceiptOutcome::Settled => self.settle_receipt(&receipt, deadline)?,
+                ReceiptOutcome::Expired => require!(
+                    self.clock > deadline,
+                    Balances,
+                    "a receipt expires before its deadline {deadline}"
+                ),
+                ReceiptOutcome::Rejected(_) => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! `bexley audit`: checks the stored chain against each promise, and the validators against it.
+//!
+//! It trusts only the genesis header. The epoch rules, the sequences and the balances are
+//! recomputed without the ledger's code, so a ledger bug that every validator shares is found too.
+
+mod bookkeeping;
+mod chain;
+mod epochs;
+mod execution;
+mod rematch;
+mod report;
+mod sequences;
+#[cfg(test)]
+mod tests;
+mod validators;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use bexley_types::BlockHeight;
+use clap::Args;
+pub use report::{AuditReport, Check, Violation};
+
+use self::{chain::ChainAuditor, rematch::Rematcher, validators::collect_validator_states};
+use crate::{
+    cluster::Cluster,
+    history::{ChainReader, OrderLogReplay, load_genesis_ledger},
+    output::Output,
+};
+
+/// The blocks whose signatures are verified in parallel.
+const CHUNK_BLOCK_COUNT: usize = 256;
+
+#[derive(Debug, Args)]
+pub struct AuditArguments {
+    /// The directory of a generated cluster, running or stopped
+    #[arg(long)]
+    directory: PathBuf,
+    /// Also replay the order log through the matching engine, and confirm every receipt
+    #[arg(long)]
+    rematch: bool,
+}
+
+pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
+    let report = audit_cluster(&Cluster::open(&arguments.directory)?, arguments.rematch)?;
+    output.print_report(&report)?;
+    ensure!(report.passed, "the audit failed: {}", report.violations[0]);
+    Ok(())
+}
+
+/// Fails only if the audit cannot start. Call it outside an async runtime.
+pub fn audit_cluster(cluster: &Cluster, should_rematch: bool) -> Result<AuditReport> {
+    let ledger = load_genesis_ledger(cluster)?;
+    let states = collect_validator_states(cluster)?;
+    let min_height = states.iter().map(|state| state.height).max().unwrap_or_default();
+    let mut auditor = ChainAuditor::new(ledger.clone())?;
+    let blocks = ChainReader::open(cluster, min_height, "Auditing the settlement chain")?;
+    let read_result = process_chunks(blocks, |chunk| {
+        auditor.check_blocks(chunk);
+        true
+    });
+    let (mut report, summary) = auditor.finish();
+    report.add_violations(read_result.err());
+    validators::compare_validators(&states, &summary.state_digests, &mut report);
+    if should_rematch {
+        let mut rematcher = Rematcher::new(OrderLogReplay::new(cluster, ledger), &summary);
+        let blocks = ChainReader::open(cluster, BlockHeight(0), "Rematching the order log")?;
+        let read_result = process_chunks(blocks, |chunk| rematcher.check_blocks(chunk));
+        report.add_violations(read_result.err());
+        rematcher.finish(&mut report);
+    }
+    Ok(report)
+}
+
+/// Stops when `process_chunk` returns `false`. It gets the blocks before a read error, too.
+fn process_chunks<B>(
+    mut blocks: impl Iterator<Item = Result<B>>,
+    mut process_chunk: impl FnMut(&[B]) -> bool,
+) -> Result<(), Violation> {
+    loop {
+        let mut chunk = Vec::new();
+        let read_result = (blocks.by_ref().take(CHUNK_BLOCK_COUNT))
+            .try_for_each(|block| block.map(|block| chunk.push(block)));
+        let should_continue = !chunk.is_empty() && process_chunk(&chunk);
+        read_result.map_err(|error| Violation::new(Check::History, format!("{error:#}")))?;
+        if !should_continue {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! One archive's blocks: over the client protocol if the node answers, or else from its data
+//! directory.
+
+use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::{NodeConnection, NodeEndpoint};
+use bexley_storage::BlockLogReader;
+use bexley_types::{BlockHeight, ChainId, FinalizedBlock, Tier, decode_value};
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use super::ChainPayload;
+use crate::{
+    block_on,
+    cluster::{Cluster, NodeEntry},
+};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns whether to continue.
+type BlockHandler<'a, P> = dyn FnMut(Arc<FinalizedBlock<P>>) -> Result<bool> + 'a;
+
+pub struct Archive {
+    pub node: NodeEntry,
+    /// The height of its last block.
+    pub height: BlockHeight,
+    location: Location,
+}
+
+enum Location {
+    Network(ChainId),
+    Disk(PathBuf),
+}
+
+/// Returns at least one archive, the highest first.
+pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>> {
+    let chain_id = cluster.genesis.compute_chain_id();
+    let nodes: Vec<_> =
+        cluster.list_nodes(P::ARCHIVE_ROLE).filter(|node| node.is_archive).collect();
+    let queries = nodes.iter().map(|node| query_height(node, chain_id, P::TIER));
+    let heights = block_on(async { Ok(join_all(queries).await) })?;
+    let (mut archives, mut failures) = (Vec::new(), Vec::new());
+    for (node, height) in nodes.into_iter().zip(heights) {
+        let located = height.map(|height| (height, Location::Network(chain_id))).or_else(|error| {
+            let directory = cluster.load_node_config(node)?.data_directory;
+            let ranges = (BlockLogReader::open(&directory, P::TIER))
+                .with_context(|| format!("{error:#}"))?
+                .list_ranges();
+            let height = ranges.last().map_or(0, |range| range.end.0 - 1);
+            anyhow::Ok((BlockHeight(height), Location::Disk(directory)))
+        });
+        match located {
+            Ok((height, location)) => {
+                archives.push(Archive { node: node.clone(), height, location })
+            }
+            Err(error) => failures.push(format!("{}: {error:#}", node.name)),
+        }
+    }
+    ensure!(!archives.is_empty(), "no {:?} archive is readable: {}", P::TIER, failures.join("; "));
+    archives.sort_by_key(|archive| Reverse(archive.height));
+    Ok(archives)
+}
+
+pub fn open_connection(node: &NodeEntry, chain_id: ChainId) -> NodeConnection {
+    let endpoint = NodeEndpoint { address: node.client_address.clone(), node_key: node.node_key };
+    NodeConnection::open(endpoint, chain_id)
+}
+
+async fn query_height(node: &NodeEntry, chain_id: ChainId, tier: Tier) -> Result<BlockHeight> {
+    let status = timeout(STATUS_TIMEOUT, open_connection(node, chain_id).get_status()).await??;
+    let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
+    Ok(chain.context("the node has no order log")?.height)
+}
+
+/// Reads the last block in `node`'s data directory.
+pub fn find_last_stored_block<P: ChainPayload>(
+    cluster: &Cluster,
+    node: &NodeEntry,
+) -> Option<FinalizedBlock<P>> {
+    let directory = cluster.load_node_config(node).ok()?.data_directory;
+    let reader = BlockLogReader::open(&directory, P::TIER).ok()?;
+    let height = BlockHeight(reader.list_ranges().last()?.end.0 - 1);
+    read_stored_block(&reader, height).ok()
+}
+
+fn read_stored_block<P: ChainPayload>(
+    reader: &BlockLogReader,
+    height: BlockHeight,
+) -> Result<FinalizedBlock<P>> {
+    let bytes = reader.read_block(height).context("the block is absent or fails its checksum")?;
+    Ok(decode_value(&bytes)?)
+}
+
+impl Archive {
+    /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`.
+    pub fn read_blocks<P: ChainPayload>(
+        &self,
+        from_height: BlockHeight,
+        handle_block: &mut BlockHandler<'_, P>,
+    ) -> Result<()> {
+        ensure!(from_height <= self.height, "its last block is {}", self.height);
+        match &self.location {
+            Location::Network(chain_id) => block_on(async {
+                let connection = open_connection(&self.node, *chain_id);
+                let mut responses =
+                    connection.subscribe(P::create_subscription(from_height)).await?;
+                loop {
+                    let response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
+                    if !handle_block(P::extract_block(response).context("unexpected response")?)? {
+                        return Ok(());
+                    }
+                }
+            }),
+            Location::Disk(directory) => {
+                let reader = BlockLogReader::open(directory, P::TIER)?;
+                let ranges = reader.list_ranges().into_iter();
+                for height in ranges.flat_map(|range| range.start.max(from_height).0..range.end.0) {
+                    if !handle_block(Arc::new(read_stored_block(&reader, BlockHeight(height))?))? {
+                        break;
+                    }
+                }
+                Ok(())
+            }
+        }
+    }
+}
