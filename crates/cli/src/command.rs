@@ -5,7 +5,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 
-use crate::output::Output;
+use crate::{
+    cluster::{ClusterCommand, capacity::raise_descriptor_limit},
+    demo::DemoCommand,
+    governance::GovernanceCommand,
+    keys::KeyCommand,
+    operator::AdminCommand,
+    output::Output,
+    trader::{AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand},
+};
 
 /// An order-book exchange settled by certified execution receipts
 #[derive(Parser)]
@@ -20,6 +28,29 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one trade on a small temporary cluster, from deposit to verified proof
+    Demo(DemoCommand),
+    /// Create and show key files
+    #[command(subcommand)]
+    Key(KeyCommand),
+    /// Deposit, move and lock funds, and manage trading keys
+    Account(AccountCommand),
+    /// Place, amend, cancel and look up orders
+    Order(OrderCommand),
+    /// Show a book, or stream fills
+    Market(MarketCommand),
+    /// Show the assets, markets and matcher epochs
+    Ledger(LedgerCommand),
+    /// Fetch and verify proofs of fills and balances
+    Proof(ProofCommand),
+    /// Generate, start, inspect and stop a test cluster
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Set up nodes and genesis, and rotate matchers
+    #[command(subcommand)]
+    Admin(AdminCommand),
+    /// Propose, sign and submit governance operations
+    Governance(GovernanceCommand),
     /// Create traces of trader actions
     #[command(subcommand)]
     Workload(crate::workload::WorkloadCommand),
@@ -36,6 +67,16 @@ impl Arguments {
     pub fn run_command(self) -> Result<()> {
         let output = Output::new(self.json);
         match self.command {
+            Command::Demo(command) => block_on(command.run_command(output)),
+            Command::Key(command) => command.run_command(output),
+            Command::Account(command) => block_on(command.run_command(output)),
+            Command::Order(command) => block_on(command.run_command(output)),
+            Command::Market(command) => block_on(command.run_command(output)),
+            Command::Ledger(command) => block_on(command.run_command(output)),
+            Command::Proof(command) => block_on(command.run_command(output)),
+            Command::Cluster(command) => command.run_command(output),
+            Command::Admin(command) => command.run_command(output),
+            Command::Governance(command) => block_on(command.run_command(output)),
             Command::Workload(command) => crate::workload::run_workload(command, output),
             Command::Bench(arguments) => crate::bench::run_bench(arguments, output),
             Command::Audit(arguments) => crate::audit::run_audit(arguments, output),
@@ -46,6 +87,7 @@ impl Arguments {
 
 /// Parses the process's arguments, runs the command and prints its error.
 pub fn run_main() -> ExitCode {
+    raise_descriptor_limit();
     match Arguments::parse().run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -58,3 +58,9 @@ pub fn format_table<const N: usize>(
     };
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
+
+/// Returns a row for `format_table` from values of any `Display` types.
+macro_rules! list_cells {
+    ($($cell:expr),* $(,)?) => { [$($cell.to_string()),*] };
+}
+pub(crate) use list_cells;

@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bexley_client::NodeEndpoint;
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_types::{GenesisHeader, NodeKey};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub const MANIFEST_VERSION: u16 = 1;
 pub const MANIFEST_FILE: &str = "cluster.json";
 pub const GENESIS_FILE: &str = "genesis.json";
 pub const GENESIS_SNAPSHOT_FILE: &str = "genesis.snapshot";
+pub const CONFIG_FILE: &str = "config.toml";
+pub const LOG_FILE: &str = "node.log";
+pub const PID_FILE: &str = "node.pid";
 
 /// The content of `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +58,12 @@ pub struct NodeEntry {
     pub metrics_address: String,
     /// A validator archives the settlement chain, and a matcher the order log.
     pub is_archive: bool,
+}
+
+impl NodeEntry {
+    pub fn get_endpoint(&self) -> NodeEndpoint {
+        NodeEndpoint { address: self.client_address.clone(), node_key: self.node_key }
+    }
 }
 
 /// A generated cluster's directory.
@@ -100,7 +110,7 @@ impl Cluster {
     }
 
     pub fn get_config_path(&self, node: &NodeEntry) -> PathBuf {
-        self.get_node_directory(node).join("config.toml")
+        self.get_node_directory(node).join(CONFIG_FILE)
     }
 
     /// Returns the configuration with absolute paths, `data_directory` among them.

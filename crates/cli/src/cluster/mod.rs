@@ -1,5 +1,27 @@
 //! Generates, starts, inspects and stops a cluster of node processes.
+//!
+//! One directory holds every key of a generated cluster, so it is for tests and benchmarks.
 
+pub mod accounts;
+pub mod capacity;
+mod command;
+pub mod hosts;
+mod init;
+pub mod initial_data;
+mod layout;
+mod lifecycle;
 pub mod manifest;
+mod options;
+mod ports;
+mod process;
+mod readiness;
+mod status;
 
+pub use command::{ClusterCommand, ClusterDirectory};
+pub use init::init_cluster;
+pub use lifecycle::{NodeFilter, start_cluster, stop_cluster};
 pub use manifest::{Cluster, ClusterManifest, NodeEntry};
+pub use options::InitOptions;
+pub use ports::{PortReservation, reserve_ports};
+pub use process::{Launcher, NodeProcess, Signal};
+pub use status::{ClusterStatus, NodeReport, NodeState, get_cluster_status, query_statuses};

@@ -1,0 +1,134 @@
+//! The options that select a chain and an account.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use bexley_client::{Client, Trader};
+use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_node::read_genesis;
+use bexley_types::{
+    AccountId, Ed25519PublicKey, GenesisHeader,
+    client_protocol::{AccountSelector, AccountView},
+};
+use clap::Args;
+
+use crate::{
+    cluster::{
+        Cluster,
+        manifest::{GENESIS_FILE, get_issuer_key_path},
+    },
+    keys::load_signer,
+};
+
+#[derive(Args)]
+#[command(next_help_heading = "Chain")]
+pub struct ChainOptions {
+    /// The chain's genesis.json, which is the only input that is trusted
+    #[arg(
+        long,
+        global = true,
+        value_name = "FILE",
+        env = "BEXLEY_GENESIS",
+        hide_env_values = true
+    )]
+    genesis: Option<PathBuf>,
+    /// A generated cluster's directory, instead of --genesis
+    #[arg(
+        long,
+        global = true,
+        value_name = "DIR",
+        env = "BEXLEY_DIRECTORY",
+        hide_env_values = true
+    )]
+    directory: Option<PathBuf>,
+}
+
+impl ChainOptions {
+    pub fn read_genesis(&self) -> Result<GenesisHeader> {
+        match (&self.genesis, &self.directory) {
+            (Some(path), None) => Ok(read_genesis(path)?),
+            (None, Some(directory)) => Ok(read_genesis(directory.join(GENESIS_FILE))?),
+            _ => bail!(
+                "set exactly one of --genesis (BEXLEY_GENESIS) and --directory (BEXLEY_DIRECTORY)"
+            ),
+        }
+    }
+
+    pub async fn connect_client(&self) -> Result<Client> {
+        connect_client(self.read_genesis()?).await
+    }
+
+    pub fn get_generated_issuer_key_path(&self) -> Option<PathBuf> {
+        self.directory.as_deref().map(get_issuer_key_path)
+    }
+}
+
+pub async fn connect_client(genesis: GenesisHeader) -> Result<Client> {
+    Client::connect(genesis).await.context("cannot reach the chain")
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Account")]
+pub struct AccountOptions {
+    /// The account's owner key, or a trading key [default: the test key, with --directory]
+    #[arg(long, global = true, value_name = "FILE", env = "BEXLEY_KEY", hide_env_values = true)]
+    key: Option<PathBuf>,
+    /// The account's ID [default: the account that --key owns]
+    #[arg(long, global = true)]
+    account: Option<AccountId>,
+    #[command(flatten)]
+    pub chain: ChainOptions,
+}
+
+impl AccountOptions {
+    /// It needs no key if `--account` is set.
+    pub async fn read_account(&self, client: &Client) -> Result<AccountView> {
+        let (selector, description) = match (self.account, &self.key) {
+            (Some(account), _) => {
+                (AccountSelector::Id(account), format!("account {account} does not exist"))
+            }
+            (None, Some(path)) => {
+                let key = load_signer(path)?.get_public_key();
+                let description = format!(
+                    "{key} owns no account; deposit first, or set --account for a trading key"
+                );
+                (AccountSelector::OwnerKey(key), description)
+            }
+            (None, None) => bail!("set --key or --account"),
+        };
+        client.get_account(selector).await?.context(description)
+    }
+
+    /// The account need not exist unless `--account` names it.
+    pub async fn find_owner_key(&self, client: &Client) -> Result<Ed25519PublicKey> {
+        match (self.account, &self.key) {
+            (None, Some(path)) => Ok(load_signer(path)?.get_public_key()),
+            _ => Ok(self.read_account(client).await?.owner_key),
+        }
+    }
+
+    pub async fn find_account_id(&self, client: &Client) -> Result<AccountId> {
+        match self.account {
+            Some(account) => Ok(account),
+            None => Ok(self.read_account(client).await?.account),
+        }
+    }
+
+    pub async fn create_trader(&self, client: &Client) -> Result<Trader> {
+        let account = self.find_account_id(client).await?;
+        let signer = match (&self.key, &self.chain.directory) {
+            (Some(path), _) => load_signer(path)?,
+            (None, Some(directory)) => {
+                let manifest = Cluster::open(directory)?.manifest;
+                ensure!(
+                    account.0 < manifest.account_count,
+                    "account {account} is not a test account; set --key"
+                );
+                NativeCrypto
+                    .create_ed25519_signer(&derive_test_seed(manifest.account_seed, account))
+            }
+            (None, None) => bail!("set --key"),
+        };
+        Ok(Trader::new(client.clone(), account, signer))
+    }
+}

@@ -1,0 +1,172 @@
+//! Estimates what nodes need, refuses a set that cannot fit this machine, and slows the block
+//! intervals where nodes share cores.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bexley_node::{ChainSettings, NodeRole};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+
+const MIB: u64 = 1 << 20;
+const VALIDATOR_BASE_MEMORY_BYTES: u64 = 16 * MIB;
+const MATCHER_BASE_MEMORY_BYTES: u64 = 48 * MIB;
+const MEMORY_BYTES_PER_ACCOUNT: u64 = 160;
+const BASE_DISK_BYTES: u64 = 4 * MIB;
+const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 110;
+/// Two complete snapshots of each chain. A matcher has two chains.
+const SNAPSHOTS_PER_CHAIN: u64 = 2;
+/// Files and clients, beyond one connection to every other node.
+const BASE_DESCRIPTOR_COUNT: u64 = 256;
+
+/// One settlement block costs a node up to 8 ms of CPU, and consensus gets half of each core.
+/// So 1,000 validators on 32 cores make 2 blocks a second.
+const SETTLEMENT_INTERVAL_US_PER_NODE: u64 = 16_000;
+/// One order log block costs a matcher about 1.5 ms, and validators compete for its core.
+const ORDER_LOG_INTERVAL_US_PER_MATCHER: u64 = 3_000;
+const ORDER_LOG_INTERVAL_US_PER_VALIDATOR: u64 = 500;
+
+/// The nodes on one machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeCounts {
+    pub matcher_count: u64,
+    pub validator_count: u64,
+}
+
+/// What a machine offers.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    pub memory_bytes: u64,
+    pub descriptor_limit: u64,
+}
+
+impl Machine {
+    /// Reads this machine's limits, including that of its control group.
+    pub fn detect() -> Self {
+        let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
+        let system = System::new_with_specifics(memory);
+        Self {
+            memory_bytes: system
+                .cgroup_limits()
+                .map_or(system.total_memory(), |limits| limits.total_memory),
+            descriptor_limit: getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX),
+        }
+    }
+}
+
+/// Raises the soft limit to the hard one, because a command may hold a descriptor for each of 1,000
+/// nodes. After a failure the soft limit still applies.
+pub fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+impl NodeCounts {
+    pub fn count_roles(roles: impl IntoIterator<Item = NodeRole>) -> Self {
+        let mut counts = Self::default();
+        for role in roles {
+            match role {
+                NodeRole::Validator => counts.validator_count += 1,
+                NodeRole::Matcher | NodeRole::Gateway => counts.matcher_count += 1,
+            }
+        }
+        counts
+    }
+
+    fn get_node_count(self) -> u64 {
+        self.matcher_count + self.validator_count
+    }
+
+    /// `cluster_node_count` includes the nodes on other machines.
+    pub fn check_machine(
+        self,
+        machine: Machine,
+        account_count: u32,
+        cluster_node_count: usize,
+    ) -> Result<()> {
+        let node_count = self.get_node_count();
+        let memory_bytes = self.validator_count * VALIDATOR_BASE_MEMORY_BYTES
+            + self.matcher_count * MATCHER_BASE_MEMORY_BYTES
+            + node_count * u64::from(account_count) * MEMORY_BYTES_PER_ACCOUNT;
+        ensure!(
+            memory_bytes <= machine.memory_bytes,
+            "{node_count} nodes with {account_count} accounts need about {} MiB of memory, but \
+             this machine has {} MiB; use fewer nodes or accounts, or --hosts",
+            memory_bytes / MIB,
+            machine.memory_bytes / MIB
+        );
+        let descriptor_count = cluster_node_count as u64 + BASE_DESCRIPTOR_COUNT;
+        ensure!(
+            node_count == 0 || descriptor_count <= machine.descriptor_limit,
+            "a node of this cluster needs {descriptor_count} file descriptors, but the hard limit \
+             is {}; raise it (ulimit -Hn) or use fewer nodes",
+            machine.descriptor_limit
+        );
+        Ok(())
+    }
+
+    /// Checks the file system that holds `directory`, or its nearest existing ancestor, for the
+    /// nodes' snapshots and the genesis ledger. Block logs grow with the load, and are not counted.
+    pub fn check_disk(self, directory: &Path, account_count: u32) -> Result<()> {
+        let chain_count = self.validator_count + 2 * self.matcher_count;
+        let snapshot_bytes = u64::from(account_count) * SNAPSHOT_BYTES_PER_ACCOUNT;
+        let required_bytes = self.get_node_count() * BASE_DISK_BYTES
+            + (chain_count * SNAPSHOTS_PER_CHAIN + 1) * snapshot_bytes;
+        let statistics = (directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok()))
+            .with_context(|| format!("cannot read the free space of {}", directory.display()))?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        ensure!(
+            required_bytes <= free_bytes,
+            "{} nodes with {account_count} accounts need about {} MiB of disk, but {} has {} MiB \
+             free; use fewer nodes or accounts, or --hosts",
+            self.get_node_count(),
+            required_bytes / MIB,
+            directory.display(),
+            free_bytes / MIB
+        );
+        Ok(())
+    }
+
+    pub fn compute_block_intervals(self, core_count: usize) -> BlockIntervals {
+        let order_log_us = self.matcher_count * ORDER_LOG_INTERVAL_US_PER_MATCHER
+            + self.validator_count * ORDER_LOG_INTERVAL_US_PER_VALIDATOR;
+        BlockIntervals {
+            settlement_us: self.get_node_count() * SETTLEMENT_INTERVAL_US_PER_NODE
+                / core_count as u64,
+            order_log_us: order_log_us / core_count as u64,
+        }
+    }
+}
+
+/// The least time between two blocks of each chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockIntervals {
+    pub settlement_us: u64,
+    pub order_log_us: u64,
+}
+
+impl Default for BlockIntervals {
+    fn default() -> Self {
+        Self {
+            settlement_us: ChainSettings::for_settlement().min_block_interval_us,
+            order_log_us: ChainSettings::for_order_log().min_block_interval_us,
+        }
+    }
+}
+
+impl BlockIntervals {
+    #[must_use]
+    pub fn select_slower(self, other: Self) -> Self {
+        Self {
+            settlement_us: self.settlement_us.max(other.settlement_us),
+            order_log_us: self.order_log_us.max(other.order_log_us),
+        }
+    }
+}
+
+/// Sets the block interval, and keeps the idle interval and the view timeout in proportion.
+pub fn apply_block_interval(settings: &mut ChainSettings, interval_us: u64) {
+    settings.min_block_interval_us = interval_us;
+    settings.idle_block_interval_us = settings.idle_block_interval_us.max(2 * interval_us);
+    settings.min_view_timeout_us = settings.min_view_timeout_us.max(4 * interval_us);
+}

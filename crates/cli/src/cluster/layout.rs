@@ -1,0 +1,223 @@
+//! Decides each node's host, ports and data directory, and writes its keys and configuration.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{self, Path, PathBuf},
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use bexley_node::{ArchiveAddress, ChainSettings, NodeConfig, NodeRole, keys::KeyDirectory};
+use bexley_types::{ChainId, Epoch, Member};
+use rayon::prelude::*;
+
+use super::{
+    InitOptions, NodeEntry,
+    capacity::{BlockIntervals, Machine, NodeCounts, apply_block_interval},
+    hosts::{Host, HostAllocator, is_local_host, read_hosts},
+    initial_data::INITIAL_DATA_DIRECTORY,
+    manifest::{GENESIS_FILE, GENESIS_SNAPSHOT_FILE, get_node_directory},
+    ports::{PORTS_PER_NODE, reserve_ports},
+};
+use crate::operator::{NodeKeys, get_tier};
+
+pub struct NodeLayout {
+    name: String,
+    role: NodeRole,
+    is_standby: bool,
+    is_archive: bool,
+    host: Host,
+    is_local: bool,
+    first_port: u16,
+    /// The parent of a data directory that is outside the cluster's directory.
+    data_root: Option<PathBuf>,
+}
+
+pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
+    let hosts = options.hosts.as_deref().map_or(Ok(vec![Host::for_loopback()]), read_hosts)?;
+    let is_local: BTreeMap<_, _> =
+        hosts.par_iter().map(|host| (host.name.clone(), is_local_host(&host.name))).collect();
+    let archive_root = options.archive_directory.as_deref().map(path::absolute).transpose()?;
+    let base_port = select_base_port(options)?;
+    let mut allocator = HostAllocator::new(hosts);
+    let mut nodes = Vec::new();
+    let matcher_count = options.matchers + options.standby_matchers;
+    for (role, prefix, node_count, archive_count) in [
+        (NodeRole::Matcher, "matcher", matcher_count, options.archive_matchers),
+        (NodeRole::Validator, "validator", options.validators, options.archive_validators),
+    ] {
+        for index in 0..node_count {
+            let (name, is_archive) = (format!("{prefix}-{index}"), index < archive_count);
+            let host = (allocator.allocate_host(role, is_archive))
+                .with_context(|| format!("cannot assign a host to {name}"))?;
+            nodes.push(NodeLayout {
+                name,
+                role,
+                is_standby: role == NodeRole::Matcher && index >= options.matchers,
+                is_archive,
+                is_local: is_local[&host.name],
+                first_port: base_port + (nodes.len() * PORTS_PER_NODE) as u16,
+                data_root: archive_root
+                    .clone()
+                    .filter(|_| is_archive)
+                    .or(host.data_directory.clone()),
+                host,
+            });
+        }
+    }
+    Ok(nodes)
+}
+
+fn select_base_port(options: &InitOptions) -> Result<u16> {
+    let node_count = options.get_node_count();
+    let Some(base_port) = options.base_port else {
+        return Ok(reserve_ports(node_count)?.base_port);
+    };
+    let last_port = usize::from(base_port) + node_count * PORTS_PER_NODE - 1;
+    ensure!(
+        last_port <= usize::from(u16::MAX),
+        "{node_count} nodes need ports {base_port} to {last_port}; lower --base-port"
+    );
+    Ok(base_port)
+}
+
+/// Checks the nodes that run on this machine. `cluster start` checks each other host.
+pub fn check_capacity(nodes: &[NodeLayout], options: &InitOptions) -> Result<()> {
+    let local_nodes = || nodes.iter().filter(|node| node.is_local);
+    NodeCounts::count_roles(local_nodes().map(|node| node.role)).check_machine(
+        Machine::detect(),
+        options.accounts,
+        nodes.len(),
+    )?;
+    let directory = path::absolute(&options.directory)?;
+    let mut roles_by_root = BTreeMap::from([(&directory, Vec::new())]);
+    for node in local_nodes() {
+        let root = node.data_root.as_ref().unwrap_or(&directory);
+        roles_by_root.entry(root).or_default().push(node.role);
+    }
+    (roles_by_root.into_iter()).try_for_each(|(root, roles)| {
+        NodeCounts::count_roles(roles).check_disk(root, options.accounts)
+    })
+}
+
+/// The most loaded machine sets the intervals. A remote host without `cores=` is assumed to keep up.
+pub fn select_block_intervals(nodes: &[NodeLayout], options: &InitOptions) -> BlockIntervals {
+    let local_core_count = thread::available_parallelism().ok();
+    let mut roles_by_machine = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        let machine = match node.host.core_count {
+            None if node.is_local => ("", local_core_count),
+            core_count => (node.host.name.as_str(), core_count),
+        };
+        roles_by_machine.entry(machine).or_default().push(node.role);
+    }
+    let intervals = (roles_by_machine.into_iter())
+        .filter_map(|((_, core_count), roles)| {
+            Some(NodeCounts::count_roles(roles).compute_block_intervals(core_count?.get()))
+        })
+        .fold(BlockIntervals::default(), BlockIntervals::select_slower);
+    BlockIntervals {
+        settlement_us: options
+            .settlement_interval_ms
+            .map_or(intervals.settlement_us, |ms| ms * 1_000),
+        order_log_us: options.order_log_interval_ms.map_or(intervals.order_log_us, |ms| ms * 1_000),
+    }
+}
+
+/// The settings that all nodes share.
+pub struct SharedSettings {
+    /// Separates clusters under one external data directory.
+    chain_name: String,
+    settlement: ChainSettings,
+    order_log: ChainSettings,
+}
+
+impl SharedSettings {
+    pub fn new(chain_name: &str, nodes: &[NodeEntry], intervals: BlockIntervals) -> Self {
+        let create_settings = |mut settings: ChainSettings, role, interval_us| {
+            apply_block_interval(&mut settings, interval_us);
+            settings.archives = (nodes.iter().filter(|node| node.role == role && node.is_archive))
+                .map(|node| ArchiveAddress {
+                    node_key: node.node_key,
+                    address: node.peer_address.clone(),
+                })
+                .collect();
+            settings.required_archive_count =
+                settings.required_archive_count.min(settings.archives.len());
+            settings
+        };
+        Self {
+            chain_name: chain_name.into(),
+            settlement: create_settings(
+                ChainSettings::for_settlement(),
+                NodeRole::Validator,
+                intervals.settlement_us,
+            ),
+            order_log: create_settings(
+                ChainSettings::for_order_log(),
+                NodeRole::Matcher,
+                intervals.order_log_us,
+            ),
+        }
+    }
+}
+
+impl NodeLayout {
+    /// Returns the node's manifest entry, and its record in the genesis header unless it is a
+    /// standby.
+    pub fn create_keys(
+        &self,
+        options: &InitOptions,
+        registration_id: &ChainId,
+    ) -> Result<(NodeEntry, Option<Member>)> {
+        let directory = get_node_directory(&options.directory, &self.name);
+        // A directory for other hosts may be copied again, which must not replace a live vote log.
+        let is_moved = self.data_root.is_some() || options.hosts.is_some();
+        let keys = NodeKeys {
+            key_directory: KeyDirectory::new(directory.join("keys")),
+            data_directory: directory.join(if is_moved { INITIAL_DATA_DIRECTORY } else { "data" }),
+        };
+        let entry = NodeEntry {
+            name: self.name.clone(),
+            role: self.role,
+            host: self.host.name.clone(),
+            node_key: keys.ensure_node_key()?,
+            peer_address: self.host.format_address(self.first_port),
+            client_address: self.host.format_address(self.first_port + 1),
+            metrics_address: self.host.format_address(self.first_port + 2),
+            is_archive: self.is_archive,
+        };
+        if self.role == NodeRole::Matcher {
+            let epoch_count =
+                options.prepared_epochs.unwrap_or(if options.hosts.is_some() { 8 } else { 0 });
+            (1..=epoch_count)
+                .try_for_each(|epoch| keys.ensure_epoch_key(Epoch(epoch)).map(drop))?;
+        }
+        let create_member = || {
+            let addresses = (entry.peer_address.clone(), entry.client_address.clone());
+            keys.create_member(registration_id, get_tier(self.role), Epoch(0), addresses)
+        };
+        let member = (!self.is_standby).then(create_member).transpose()?;
+        Ok((entry, member))
+    }
+
+    pub fn create_config(&self, shared: &SharedSettings) -> NodeConfig {
+        let listen_address = self.host.get_listen_address();
+        let get_address = |offset| SocketAddr::new(listen_address, self.first_port + offset);
+        let mut config = NodeConfig::new(&self.name, self.role, get_address(0), get_address(1));
+        config.metrics_address = Some(get_address(2));
+        config.genesis_file = Path::new("../..").join(GENESIS_FILE);
+        config.genesis_snapshot_file = Path::new("../..").join(GENESIS_SNAPSHOT_FILE);
+        if let Some(root) = &self.data_root {
+            config.data_directory = root.join(&shared.chain_name).join(&self.name);
+        }
+        config.settlement = shared.settlement.clone();
+        config.order_log = shared.order_log.clone();
+        config.settlement.is_archive = self.is_archive && self.role == NodeRole::Validator;
+        config.order_log.is_archive = self.is_archive && self.role == NodeRole::Matcher;
+        config.clock_tolerance_us =
+            config.clock_tolerance_us.max(2 * config.settlement.min_view_timeout_us);
+        config
+    }
+}

@@ -1,0 +1,150 @@
+//! `bexley demo`: one trade on a temporary cluster, from deposit to verified proof.
+//!
+//! Every node reads a pipe whose only write end is in this process, so it exits when the demo
+//! does, even by SIGKILL.
+
+use std::{io, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::{Client, Trader};
+use bexley_crypto::{CryptoProvider, NativeCrypto};
+use bexley_node::keys::generate_seed;
+use bexley_types::{
+    Amount, AssetId, ClientOrderId, FillId, LedgerTime, MarketId, NewOrder, ReceiptOutcome,
+    SECOND_US, SelfTradeMode, Side, TimeInForce, TransactionEffect,
+};
+use clap::Args;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    chain::connect_client,
+    cluster::{
+        Cluster, InitOptions, Launcher, NodeFilter, Signal, accounts::QUOTE_ASSET, init_cluster,
+        manifest::get_issuer_key_path, reserve_ports, start_cluster, stop_cluster,
+    },
+    keys::load_signer,
+    output::Output,
+    trader::{VerifiedProof, deposit_funds},
+};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const MARKET: MarketId = MarketId(0);
+const BASE_ASSET: AssetId = AssetId(1);
+const DEPOSIT_AMOUNT: Amount = Amount(10_000_000);
+const LOCK_DEADLINE: LedgerTime = LedgerTime(86_400 * SECOND_US);
+const PRICE_TICKS: u64 = 100_000;
+
+#[derive(Args)]
+pub struct DemoCommand {
+    /// Stop after the proof, instead of at Ctrl-C
+    #[arg(long)]
+    exit: bool,
+}
+
+impl DemoCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        let mut stop_signal = Box::pin(listen_for_stop_signal()?);
+        let directory = (tempfile::Builder::new().prefix("bexley-demo-").tempdir())
+            .context("cannot create a temporary directory")?;
+        let mut options = InitOptions::new(directory.path());
+        let ports = reserve_ports(options.get_node_count())?;
+        options.base_port = Some(ports.base_port);
+        options.parameters.checkpoint_interval_ms = Some(15_000);
+        let cluster = init_cluster(&options)?;
+        let (pipe_reader, _pipe_writer) = io::pipe()?;
+        let launcher =
+            Launcher { parent_pipe: Some(pipe_reader), ..Launcher::for_current_executable()? };
+        let result = tokio::select! {
+            result = run_demo(&cluster, &launcher, output) => result,
+            () = &mut stop_signal => Err(anyhow::anyhow!("interrupted")),
+        };
+        if result.is_ok() && !self.exit {
+            print_next_steps(&cluster);
+            stop_signal.await;
+        }
+        // The directory is deleted next, so no node needs an orderly shutdown.
+        result.and(stop_cluster(&cluster, &NodeFilter::default(), Signal::KILL).map(drop))
+    }
+}
+
+/// Installs the handlers now, so that a signal during startup is not lost.
+fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => {}
+        }
+    })
+}
+
+async fn run_demo(cluster: &Cluster, launcher: &Launcher, output: Output) -> Result<()> {
+    start_cluster(cluster, &NodeFilter::default(), launcher, START_TIMEOUT).await?;
+    let genesis = &cluster.genesis;
+    let (matcher_count, validator_count) =
+        (genesis.matchers.members.len(), genesis.validators.len());
+    eprintln!("{matcher_count} matchers and {validator_count} validators are running");
+    let client = &connect_client((**genesis).clone()).await?;
+    let (seller, buyer) = tokio::try_join!(
+        fund_trader(cluster, client, BASE_ASSET),
+        fund_trader(cluster, client, QUOTE_ASSET)
+    )?;
+    place_order(&seller, Side::Sell, 25).await?;
+    let fill_sequence = place_order(&buyer, Side::Buy, 10).await?;
+    let fill_id =
+        FillId { book_generation: client.get_book_generation(), market: MARKET, fill_sequence };
+    let fill =
+        client.get_verifier().verify_fill_proof(&client.get_fill_proof(fill_id, None).await?)?;
+    ensure!(fill.outcome == ReceiptOutcome::Settled, "the fill's outcome is {:?}", fill.outcome);
+    output.print_report(&VerifiedProof::Fill(fill))
+}
+
+/// Opens an account for a new key, and locks a deposit of `asset`.
+async fn fund_trader(cluster: &Cluster, client: &Client, asset: AssetId) -> Result<Trader> {
+    let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
+    let owner = NativeCrypto.create_ed25519_signer(&generate_seed()?);
+    let deposit =
+        deposit_funds(client, &*issuer, owner.get_public_key(), (asset, DEPOSIT_AMOUNT), None)
+            .await?;
+    let TransactionEffect::Deposited { account } = deposit.effect else {
+        anyhow::bail!("the deposit's effect is {:?}", deposit.effect);
+    };
+    let trader = Trader::new(client.clone(), account, owner);
+    trader.lock_funds(asset, DEPOSIT_AMOUNT, LOCK_DEADLINE).await?;
+    eprintln!("Account {account} deposited and locked {DEPOSIT_AMOUNT} atoms of asset {asset}");
+    Ok(trader)
+}
+
+/// Returns the order's first `fill_sequence`, or 0 if it has no fill.
+async fn place_order(trader: &Trader, side: Side, quantity_lots: u64) -> Result<u64> {
+    let order = NewOrder {
+        client_order_id: ClientOrderId(1),
+        market: MARKET,
+        side,
+        time_in_force: TimeInForce::Gtc,
+        self_trade_mode: SelfTradeMode::default(),
+        price_ticks: PRICE_TICKS,
+        quantity_lots,
+    };
+    let (account, effect) = (trader.get_account_id(), trader.place_order(order).await?);
+    let verb = if side == Side::Buy { "bid for" } else { "offered" };
+    eprintln!(
+        "Account {account} {verb} {quantity_lots} lots at {PRICE_TICKS} ticks; {} filled",
+        effect.filled_lots
+    );
+    Ok(effect.first_fill_sequence)
+}
+
+fn print_next_steps(cluster: &Cluster) {
+    eprintln!(
+        "\nThe cluster runs until Ctrl-C. In another terminal, try:\n  \
+         export BEXLEY_DIRECTORY={}\n  \
+         bexley cluster status\n  \
+         bexley market book --market 0\n  \
+         bexley order place --account 0 --market 0 --side buy --price-ticks {PRICE_TICKS} --quantity-lots 5",
+        cluster.directory.display()
+    );
+}

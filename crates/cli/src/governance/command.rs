@@ -1,0 +1,106 @@
+//! The commands of `bexley governance`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use super::{ProposalFile, operation::OperationOptions};
+use crate::{
+    chain::{ChainOptions, connect_client},
+    files::{create_json_file, read_json_files},
+    keys::load_signer,
+    output::Output,
+    trader::format_transaction,
+};
+
+#[derive(Args)]
+pub struct GovernanceCommand {
+    #[command(subcommand)]
+    action: GovernanceAction,
+    #[command(flatten)]
+    chain: ChainOptions,
+}
+
+#[derive(Subcommand)]
+enum GovernanceAction {
+    /// Write a proposal file
+    Propose {
+        #[command(subcommand)]
+        operation: OperationOptions,
+        /// The file to create (required)
+        #[arg(long, global = true, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// Set it to work offline, or to queue proposals [default: the ledger's next]
+        #[arg(long, global = true)]
+        nonce: Option<u64>,
+    },
+    /// Offline: check a proposal, and print its content and digest
+    Show {
+        /// The proposal file
+        proposal: PathBuf,
+    },
+    /// Offline: check and print a proposal, and write an approval of it
+    Sign {
+        /// The proposal file
+        proposal: PathBuf,
+        /// The governor's key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Submit a proposal with its approvals, and wait until it is final
+    Submit {
+        /// The proposal file
+        proposal: PathBuf,
+        /// The files from `sign`
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        approvals: Vec<PathBuf>,
+    },
+}
+
+impl GovernanceCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        let genesis = self.chain.read_genesis()?;
+        let file = match self.action {
+            GovernanceAction::Propose { operation, output: path, nonce } => {
+                let (path, operation) =
+                    (path.context("set --output")?, operation.into_operation()?);
+                let nonce = match nonce {
+                    Some(nonce) => nonce,
+                    None => {
+                        self.chain.connect_client().await?.get_ledger().await?.next_governance_nonce
+                    }
+                };
+                let file = ProposalFile::new(&genesis, nonce, operation)?;
+                create_json_file(&path, &file)?;
+                file
+            }
+            GovernanceAction::Show { proposal } => ProposalFile::read(&proposal, &genesis)?,
+            GovernanceAction::Sign { proposal, key, output: path } => {
+                let file = ProposalFile::read(&proposal, &genesis)?;
+                create_json_file(&path, &file.create_approval(&genesis, &*load_signer(&key)?)?)?;
+                file
+            }
+            GovernanceAction::Submit { proposal, approvals } => {
+                let file = ProposalFile::read(&proposal, &genesis)?;
+                let transaction =
+                    file.create_transaction(&genesis, &read_json_files(&approvals)?)?;
+                let result = connect_client(genesis).await?.submit_transaction(transaction).await?;
+                return output.print_result(&result, format_transaction(&result));
+            }
+        };
+        let report = json!({ "chain_id": file.chain_id, "digest": file.compute_digest(), "proposal": file.proposal });
+        let text = format!(
+            "{}\nChain:  {:?} ({})\nDigest: {}",
+            serde_json::to_string_pretty(&file.proposal)?,
+            genesis.chain_name,
+            file.chain_id,
+            file.compute_digest()
+        );
+        output.print_result(&report, text)
+    }
+}

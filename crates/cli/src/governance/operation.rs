@@ -1,0 +1,171 @@
+//! The command-line form of each `GovernanceOperation`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bexley_types::{
+    Asset, AssetId, Ed25519PublicKey, Epoch, EpochStatus, FeeRates, GovernanceOperation,
+    MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
+};
+use clap::{Args, Subcommand, ValueEnum};
+
+use crate::{files::read_json_files, keys::parse_public_key};
+
+#[derive(Subcommand)]
+pub enum OperationOptions {
+    /// List an asset
+    ListAsset {
+        /// 1 to 16 ASCII capitals and digits
+        #[arg(long)]
+        symbol: String,
+        /// One unit is 10^decimals atoms
+        #[arg(long)]
+        decimals: u8,
+        /// The public key that signs deposits
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+        issuer_key: Ed25519PublicKey,
+    },
+    /// List a market. Only its fees and status can change later
+    ListMarket(MarketOptions),
+    /// Change a market's fees
+    SetFeeRates {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+        #[command(flatten)]
+        fees: FeeOptions,
+    },
+    /// Open or halt a market, or make it cancel-only
+    SetMarketStatus {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+        /// Halting empties the book
+        #[arg(long)]
+        status: StatusOption,
+    },
+    /// Set or replace the next matcher set
+    ScheduleMatchers {
+        /// The `next_epoch` that `bexley ledger` shows
+        #[arg(long)]
+        epoch: Epoch,
+        /// The records from `admin create-member --epoch`
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        members: Vec<PathBuf>,
+    },
+    /// Close an epoch by force. This discards the books, and voids later epochs and the schedule
+    CloseEpoch {
+        /// The epoch to close
+        #[arg(long)]
+        epoch: Epoch,
+        /// Expect the epoch to be sealed instead of active
+        #[arg(long)]
+        sealed: bool,
+        /// How long its receipts can still settle: 0 for compromised keys, at most the receipt TTL
+        #[arg(long)]
+        drain_period_ms: u32,
+    },
+}
+
+#[derive(Args)]
+pub struct MarketOptions {
+    /// The ID of the asset that is bought and sold
+    #[arg(long)]
+    base_asset: AssetId,
+    /// The ID of the asset that prices are in
+    #[arg(long)]
+    quote_asset: AssetId,
+    /// The base atoms in one lot
+    #[arg(long)]
+    base_atoms_per_lot: u64,
+    /// The quote atoms that one lot costs at a price of one tick
+    #[arg(long)]
+    quote_atoms_per_tick_lot: u64,
+    /// The highest price of an order
+    #[arg(long)]
+    max_price_ticks: u64,
+    /// The largest quantity of an order
+    #[arg(long)]
+    max_quantity_lots: u64,
+    #[command(flatten)]
+    fees: FeeOptions,
+}
+
+#[derive(Args)]
+pub struct FeeOptions {
+    /// The maker's fee, in parts per million
+    #[arg(long)]
+    maker_ppm: u32,
+    /// The taker's fee, in parts per million
+    #[arg(long)]
+    taker_ppm: u32,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum StatusOption {
+    Open,
+    #[value(alias = "cancel_only")]
+    CancelOnly,
+    Halted,
+}
+
+impl OperationOptions {
+    pub fn into_operation(self) -> Result<GovernanceOperation> {
+        Ok(match self {
+            Self::ListAsset { symbol, decimals, issuer_key } => {
+                GovernanceOperation::ListAsset(Asset { symbol, decimals, issuer_key })
+            }
+            Self::ListMarket(options) => GovernanceOperation::ListMarket(options.into()),
+            Self::SetFeeRates { market, fees } => {
+                GovernanceOperation::SetFeeRates { market, fee_rates: fees.into() }
+            }
+            Self::SetMarketStatus { market, status } => {
+                GovernanceOperation::SetMarketStatus { market, status: status.into() }
+            }
+            Self::ScheduleMatchers { epoch, members } => {
+                GovernanceOperation::ScheduleMatchers(MatcherSet {
+                    epoch,
+                    members: read_json_files(&members)?,
+                })
+            }
+            Self::CloseEpoch { epoch, sealed, drain_period_ms } => {
+                GovernanceOperation::CloseEpoch {
+                    epoch,
+                    expected_status: if sealed { EpochStatus::Sealed } else { EpochStatus::Active },
+                    drain_period_us: u64::from(drain_period_ms) * MILLISECOND_US,
+                }
+            }
+        })
+    }
+}
+
+impl From<MarketOptions> for Market {
+    fn from(options: MarketOptions) -> Self {
+        Self {
+            base_asset: options.base_asset,
+            quote_asset: options.quote_asset,
+            base_atoms_per_lot: options.base_atoms_per_lot,
+            quote_atoms_per_tick_lot: options.quote_atoms_per_tick_lot,
+            max_price_ticks: options.max_price_ticks,
+            max_quantity_lots: options.max_quantity_lots,
+            fee_rates: options.fees.into(),
+            status: MarketStatus::Open,
+        }
+    }
+}
+
+impl From<FeeOptions> for FeeRates {
+    fn from(FeeOptions { maker_ppm, taker_ppm }: FeeOptions) -> Self {
+        Self { maker_ppm, taker_ppm }
+    }
+}
+
+impl From<StatusOption> for MarketStatus {
+    fn from(status: StatusOption) -> Self {
+        match status {
+            StatusOption::Open => Self::Open,
+            StatusOption::CancelOnly => Self::CancelOnly,
+            StatusOption::Halted => Self::Halted,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! `bexley key`: the Ed25519 key files of traders, issuers and governors.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto};
+use bexley_node::keys::{create_seed_file, read_seed_file};
+use bexley_types::Ed25519PublicKey;
+use clap::Subcommand;
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Write a new key with mode 0600, and print its public key
+    Create {
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Print a key file's public key
+    Show {
+        /// The key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+}
+
+impl KeyCommand {
+    pub fn run_command(self, output: Output) -> Result<()> {
+        let public_key = match self {
+            Self::Create { output: path } => create_key_file(&path)?,
+            Self::Show { key } => load_signer(&key)?.get_public_key(),
+        };
+        output.print_result(&json!({ "public_key": public_key }), public_key)
+    }
+}
+
+pub fn create_key_file(path: &Path) -> Result<Ed25519PublicKey> {
+    Ok(NativeCrypto.create_ed25519_signer(&create_seed_file(path)?).get_public_key())
+}
+
+pub fn load_signer(path: &Path) -> Result<Arc<dyn Ed25519Signer>> {
+    Ok(NativeCrypto.create_ed25519_signer(&read_seed_file(path)?))
+}
+
+/// Refuses a key that is not on the curve, or that has small order so that anyone can sign for it.
+pub fn parse_public_key(text: &str) -> Result<Ed25519PublicKey> {
+    let public_key = text.parse().context("expected 64 hexadecimal digits")?;
+    ensure!(NativeCrypto.is_valid_ed25519_key(&public_key), "it is not a valid Ed25519 key");
+    Ok(public_key)
+}

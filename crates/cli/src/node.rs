@@ -1,0 +1,35 @@
+//! `bexley node`.
+
+use std::{io, path::PathBuf, process, thread};
+
+use anyhow::Result;
+use bexley_node::{NodeConfig, NodeOptions, init_logging, start_node};
+use clap::Args;
+
+use crate::cluster::initial_data::install_initial_data;
+
+#[derive(Args)]
+pub struct NodeCommand {
+    /// The node's TOML file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Exit at the end of standard input, so that the node cannot outlive its parent
+    #[arg(long)]
+    exit_on_stdin_close: bool,
+}
+
+impl NodeCommand {
+    /// Returns after SIGTERM or SIGINT. A test binary passes `options` that inject faults.
+    pub fn run_command(self, options: NodeOptions) -> Result<()> {
+        if self.exit_on_stdin_close {
+            thread::spawn(|| {
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                process::exit(0);
+            });
+        }
+        let config = NodeConfig::load(&self.config)?;
+        init_logging(&config.log);
+        install_initial_data(&self.config, &config.data_directory)?;
+        Ok(start_node(config, options)?.wait()?)
+    }
+}

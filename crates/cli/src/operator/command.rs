@@ -1,0 +1,196 @@
+//! The commands of `bexley admin`.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bexley_ledger::GenesisLedgerBuilder;
+use bexley_node::{NodeConfig, NodeRole, read_genesis};
+use bexley_types::{
+    ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MAX_ADDRESS_BYTES,
+    compute_genesis_registration_id,
+};
+use clap::{Args, Subcommand, ValueEnum, value_parser};
+use serde_json::json;
+
+use super::{GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier, rotate_matchers};
+use crate::{
+    block_on,
+    cluster::{ClusterDirectory, initial_data::install_initial_data, manifest::CONFIG_FILE},
+    files::{create_directory, create_file, create_json_file, read_json_files},
+    keys::parse_public_key,
+    output::Output,
+};
+
+#[derive(Subcommand)]
+pub enum AdminCommand {
+    /// On a node's machine: write its configuration and generate its node key
+    InitNode(InitNode),
+    /// On a node's machine: generate its key for one epoch, and print its public member record
+    CreateMember(CreateMember),
+    /// Write genesis.json and genesis.snapshot from public member records
+    AssembleGenesis(Box<AssembleGenesis>),
+    /// On a generated cluster: rotate onto the standby matchers, or onto fresh keys if there are
+    /// none. Return when the new epoch trades
+    RotateMatchers {
+        #[command(flatten)]
+        directory: ClusterDirectory,
+        #[command(flatten)]
+        options: RotationOptions,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum MemberRole {
+    Validator,
+    Matcher,
+}
+
+#[derive(Args)]
+pub struct InitNode {
+    /// The directory for config.toml, keys/ and data/
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// Labels the node in logs and metrics
+    #[arg(long)]
+    name: String,
+    /// The committee that the node joins
+    #[arg(long)]
+    role: MemberRole,
+    /// Accepts other nodes
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7400")]
+    peer_listen_address: SocketAddr,
+    /// Accepts SDK clients
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7401")]
+    client_listen_address: SocketAddr,
+}
+
+#[derive(Args)]
+pub struct CreateMember {
+    /// The node's TOML file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Join the genesis of the chain with this name
+    #[arg(long, required_unless_present = "epoch", conflicts_with = "epoch")]
+    chain_name: Option<String>,
+    /// Join this later matcher epoch of the configured chain
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    epoch: Option<u64>,
+    /// Where other nodes reach this one
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    peer_address: String,
+    /// Where clients reach this node
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    client_address: String,
+    /// Also write the record to this new file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct AssembleGenesis {
+    /// The directory for both files
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// The name that every member passed to `create-member`
+    #[arg(long)]
+    chain_name: String,
+    /// The validators' member records
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    validators: Vec<PathBuf>,
+    /// The member records of the matchers of epoch 0
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    matchers: Vec<PathBuf>,
+    /// The governors' public keys
+    #[arg(long, value_name = "HEX", num_args = 1.., required = true, value_parser = parse_public_key)]
+    governance_keys: Vec<Ed25519PublicKey>,
+    /// The approvals that a proposal needs
+    #[arg(long)]
+    governance_threshold: u16,
+    /// The public key that owns account 0, which receives the fees
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    fee_account_key: Ed25519PublicKey,
+    #[command(flatten)]
+    parameters: ParameterOptions,
+}
+
+impl AdminCommand {
+    pub fn run_command(self, output: Output) -> Result<()> {
+        match self {
+            Self::InitNode(command) => command.run_command(output),
+            Self::CreateMember(command) => command.run_command(output),
+            Self::AssembleGenesis(command) => command.run_command(output),
+            Self::RotateMatchers { directory, options } => output
+                .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
+        }
+    }
+}
+
+impl InitNode {
+    fn run_command(self, output: Output) -> Result<()> {
+        let role = match self.role {
+            MemberRole::Validator => NodeRole::Validator,
+            MemberRole::Matcher => NodeRole::Matcher,
+        };
+        let config =
+            NodeConfig::new(self.name, role, self.peer_listen_address, self.client_listen_address);
+        let path = self.directory.join(CONFIG_FILE);
+        create_directory(&self.directory)?;
+        create_file(&path, config.render_toml()?.as_bytes())?;
+        let node_key = NodeKeys::for_config(&NodeConfig::load(&path)?).ensure_node_key()?;
+        let text = format!("Wrote {}\nNode key: {node_key}", path.display());
+        output.print_result(&json!({ "config": path, "node_key": node_key }), text)
+    }
+}
+
+impl CreateMember {
+    fn run_command(self, output: Output) -> Result<()> {
+        let config = NodeConfig::load(&self.config)?;
+        let registration_id = match &self.chain_name {
+            Some(chain_name) => compute_genesis_registration_id(chain_name),
+            None => {
+                ensure!(config.role == NodeRole::Matcher, "--epoch needs role = \"matcher\"");
+                read_genesis(&config.genesis_file)?.compute_chain_id()
+            }
+        };
+        install_initial_data(&self.config, &config.data_directory)?;
+        let member = NodeKeys::for_config(&config).create_member(
+            &registration_id,
+            get_tier(config.role),
+            Epoch(self.epoch.unwrap_or(0)),
+            (self.peer_address, self.client_address),
+        )?;
+        self.output.map_or(Ok(()), |path| create_json_file(&path, &member))?;
+        output.print_result(&member, serde_json::to_string_pretty(&member)?)
+    }
+}
+
+impl AssembleGenesis {
+    fn run_command(self, output: Output) -> Result<()> {
+        let mut ledger = GenesisLedgerBuilder::new();
+        let fee_account = ledger.add_account(self.fee_account_key, LedgerTime(0), &[]);
+        let draft = GenesisDraft {
+            chain_name: self.chain_name,
+            parameters: self
+                .parameters
+                .apply_to(ChainParameters { fee_account, ..Default::default() }),
+            governance: GovernanceKeys {
+                keys: self.governance_keys,
+                threshold: self.governance_threshold,
+            },
+            validators: read_json_files(&self.validators)?,
+            matchers: read_json_files(&self.matchers)?,
+            ledger,
+        };
+        create_directory(&self.directory)?;
+        let chain_id = draft.write_genesis(&self.directory)?.compute_chain_id();
+        output.print_result(&json!({ "chain_id": chain_id }), format!("Chain ID: {chain_id}"))
+    }
+}
+
+fn parse_address(text: &str) -> Result<String> {
+    let (host, port) = text.rsplit_once(':').context("expected HOST:PORT")?;
+    let has_port = port.parse::<u16>().is_ok_and(|port| port > 0);
+    ensure!(!host.is_empty() && has_port, "expected HOST:PORT with a port from 1 to 65535");
+    ensure!(text.len() <= MAX_ADDRESS_BYTES, "the address exceeds {MAX_ADDRESS_BYTES} bytes");
+    Ok(text.into())
+}

@@ -1,0 +1,213 @@
+//! `bexley order`.
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::get_wall_time;
+use bexley_types::{
+    ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
+};
+use clap::{Args, Subcommand, ValueEnum};
+use serde::Serialize;
+use serde_json::json;
+
+use super::text::format_orders;
+use crate::{chain::AccountOptions, output::Output};
+
+#[derive(Args)]
+pub struct OrderCommand {
+    #[command(subcommand)]
+    action: OrderAction,
+    #[command(flatten)]
+    options: AccountOptions,
+}
+
+#[derive(Subcommand)]
+enum OrderAction {
+    /// Place an order. A market order is an ioc whose price is its cap
+    Place(PlaceOptions),
+    /// Change a resting order's price and remaining quantity
+    Amend {
+        #[command(flatten)]
+        order: OrderSelector,
+        #[command(flatten)]
+        size: OrderSize,
+    },
+    /// Cancel a resting order
+    Cancel(OrderSelector),
+    /// Cancel the account's resting orders
+    CancelAll {
+        /// The market's ID [default: every market]
+        #[arg(long)]
+        market: Option<MarketId>,
+    },
+    /// Look up a resting or recently closed order
+    Show {
+        /// The ID that the order was placed with
+        #[arg(long)]
+        client_order_id: ClientOrderId,
+    },
+}
+
+#[derive(Args)]
+struct OrderSelector {
+    /// The market's ID
+    #[arg(long)]
+    market: MarketId,
+    /// The ID that the order was placed with
+    #[arg(long)]
+    client_order_id: ClientOrderId,
+}
+
+#[derive(Args)]
+struct OrderSize {
+    /// The limit price
+    #[arg(long)]
+    price_ticks: u64,
+    /// The quantity
+    #[arg(long)]
+    quantity_lots: u64,
+}
+
+#[derive(Args)]
+struct PlaceOptions {
+    /// The market's ID
+    #[arg(long)]
+    market: MarketId,
+    /// Whether the order buys or sells the base asset
+    #[arg(long)]
+    side: SideOption,
+    #[command(flatten)]
+    size: OrderSize,
+    /// What happens to the part that does not fill at once
+    #[arg(long, default_value = "gtc")]
+    time_in_force: TimeInForceOption,
+    /// Cancel a gtc order after this time
+    #[arg(long)]
+    lifetime_s: Option<u32>,
+    /// What is cancelled when the order meets one of the same account
+    #[arg(long, default_value = "cancel_maker")]
+    self_trade_mode: SelfTradeOption,
+    /// An ID that the account is not using [default: random]
+    #[arg(long)]
+    client_order_id: Option<ClientOrderId>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum SideOption {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+#[value(rename_all = "snake_case")]
+enum TimeInForceOption {
+    Gtc,
+    Ioc,
+    Fok,
+    PostOnly,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum SelfTradeOption {
+    #[value(name = "cancel_maker")]
+    Maker,
+    #[value(name = "cancel_taker")]
+    Taker,
+    #[value(name = "cancel_both")]
+    Both,
+}
+
+#[derive(Serialize)]
+struct OrderReport {
+    client_order_id: ClientOrderId,
+    #[serde(flatten)]
+    effect: OrderEffect,
+}
+
+impl OrderCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        let client = &self.options.chain.connect_client().await?;
+        let trader = self.options.create_trader(client);
+        let order_count = match self.action {
+            OrderAction::Place(options) => {
+                let order = options.into_order()?;
+                let effect = trader.await?.place_order(order).await;
+                return print_effect(order.client_order_id, effect, output);
+            }
+            OrderAction::Amend { order: OrderSelector { market, client_order_id }, size } => {
+                let OrderSize { price_ticks, quantity_lots } = size;
+                let effect = trader
+                    .await?
+                    .amend_order(client_order_id, market, price_ticks, quantity_lots)
+                    .await;
+                return print_effect(client_order_id, effect, output);
+            }
+            OrderAction::Show { client_order_id } => {
+                let account = self.options.find_account_id(client).await?;
+                let order =
+                    (client.get_order(account, client_order_id).await?.1).with_context(|| {
+                        format!(
+                            "account {account} has no resting or recent order {client_order_id}"
+                        )
+                    })?;
+                return output.print_result(&order, format_orders(&[order]));
+            }
+            OrderAction::Cancel(order) => {
+                trader.await?.cancel_order(order.client_order_id, order.market).await.map(|()| 1)?
+            }
+            OrderAction::CancelAll { market } => trader.await?.cancel_all_orders(market).await?,
+        };
+        output.print_result(
+            &json!({ "order_count": order_count }),
+            format!("Orders cancelled: {order_count}"),
+        )
+    }
+}
+
+impl PlaceOptions {
+    fn into_order(self) -> Result<NewOrder> {
+        let is_gtc = self.time_in_force == TimeInForceOption::Gtc;
+        ensure!(is_gtc || self.lifetime_s.is_none(), "--lifetime-s needs --time-in-force gtc");
+        Ok(NewOrder {
+            // 53 bits, which every JSON parser reads exactly.
+            client_order_id: self
+                .client_order_id
+                .unwrap_or(ClientOrderId(rand::random::<u64>() >> 11)),
+            market: self.market,
+            side: match self.side {
+                SideOption::Buy => Side::Buy,
+                SideOption::Sell => Side::Sell,
+            },
+            time_in_force: match (self.time_in_force, self.lifetime_s) {
+                (TimeInForceOption::Gtc, None) => TimeInForce::Gtc,
+                (TimeInForceOption::Gtc, Some(lifetime_s)) => TimeInForce::GoodTillTime {
+                    expires_at: get_wall_time().add_us(u64::from(lifetime_s) * SECOND_US),
+                },
+                (TimeInForceOption::Ioc, _) => TimeInForce::Ioc,
+                (TimeInForceOption::Fok, _) => TimeInForce::Fok,
+                (TimeInForceOption::PostOnly, _) => TimeInForce::PostOnly,
+            },
+            self_trade_mode: match self.self_trade_mode {
+                SelfTradeOption::Maker => SelfTradeMode::CancelMaker,
+                SelfTradeOption::Taker => SelfTradeMode::CancelTaker,
+                SelfTradeOption::Both => SelfTradeMode::CancelBoth,
+            },
+            price_ticks: self.size.price_ticks,
+            quantity_lots: self.size.quantity_lots,
+        })
+    }
+}
+
+fn print_effect(
+    client_order_id: ClientOrderId,
+    effect: Result<OrderEffect, bexley_client::ClientError>,
+    output: Output,
+) -> Result<()> {
+    let effect = effect.with_context(|| format!("client_order_id {client_order_id}"))?;
+    let OrderEffect { filled_lots, resting_lots, first_fill_sequence, fill_count } = effect;
+    let mut text =
+        format!("Order {client_order_id}: {filled_lots} lots filled, {resting_lots} resting");
+    if fill_count > 0 {
+        text += &format!("\nFills: {fill_count}, from fill_sequence {first_fill_sequence}");
+    }
+    output.print_result(&OrderReport { client_order_id, effect }, text)
+}

@@ -1,0 +1,152 @@
+//! `bexley proof`: fetches a proof into a file, and verifies one offline.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::{Context, Result};
+use bexley_client::{VerifiedBalance, VerifiedFill, Verifier};
+use bexley_types::{BalanceProof, BookGeneration, FillProof, MarketId};
+use clap::{Args, Subcommand, value_parser};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    market::create_fill_id,
+    text::{format_account, format_fill, format_name},
+};
+use crate::{
+    chain::AccountOptions,
+    files::{create_json_file, read_json},
+    output::Output,
+    progress::create_spinner,
+};
+
+#[derive(Args)]
+pub struct ProofCommand {
+    #[command(subcommand)]
+    action: ProofAction,
+    #[command(flatten)]
+    options: AccountOptions,
+}
+
+#[derive(Subcommand)]
+enum ProofAction {
+    /// Wait until a fill is final, and write its proof
+    Fill {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+        /// The fill's number in its market
+        #[arg(long, value_parser = value_parser!(u64).range(1..))]
+        fill_sequence: u64,
+        /// The generation of --fill-sequence [default: the current]
+        #[arg(long)]
+        book_generation: Option<BookGeneration>,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Write a proof of an account's balances at the latest checkpoint
+    Balance {
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Verify a proof from the genesis header alone, without a network, and print what it proves
+    Verify {
+        /// The proof
+        file: PathBuf,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProofFile {
+    Fill(FillProof),
+    Balance(BalanceProof),
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum VerifiedProof {
+    Fill(VerifiedFill),
+    Balance(VerifiedBalance),
+}
+
+impl ProofCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        let chain = &self.options.chain;
+        let (client, proof, path) = match self.action {
+            ProofAction::Verify { file } => {
+                let verifier = Verifier::new(&chain.read_genesis()?)?;
+                return output
+                    .print_report(&read_json::<ProofFile>(&file)?.verify_proof(&verifier)?);
+            }
+            ProofAction::Fill { market, fill_sequence, book_generation, output: path } => {
+                let (_spinner, client) =
+                    (create_spinner("Waiting for the fill"), chain.connect_client().await?);
+                let fill_id =
+                    create_fill_id(&client, book_generation, market, fill_sequence).await?;
+                let proof = client.get_fill_proof(fill_id, None).await?;
+                (client, ProofFile::Fill(proof), path)
+            }
+            ProofAction::Balance { output: path } => {
+                let (_spinner, client) =
+                    (create_spinner("Waiting for a checkpoint"), chain.connect_client().await?);
+                let proof =
+                    client.get_balance_proof(self.options.find_account_id(&client).await?).await?;
+                (client, ProofFile::Balance(proof), path)
+            }
+        };
+        let verified_proof = proof.verify_proof(client.get_verifier())?;
+        create_json_file(&path, &proof)?;
+        output.print_report(&verified_proof)
+    }
+}
+
+impl ProofFile {
+    pub fn verify_proof(&self, verifier: &Verifier) -> Result<VerifiedProof> {
+        match self {
+            Self::Fill(proof) => verifier.verify_fill_proof(proof).map(VerifiedProof::Fill),
+            Self::Balance(proof) => {
+                verifier.verify_balance_proof(proof).map(VerifiedProof::Balance)
+            }
+        }
+        .context("the proof is invalid")
+    }
+}
+
+impl fmt::Display for VerifiedProof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Fill(proof) => {
+                let VerifiedFill {
+                    epoch,
+                    receipt_sequence,
+                    signer_count,
+                    height,
+                    block_digest,
+                    ..
+                } = proof;
+                let (market, validator_count) =
+                    (proof.fill_id.market, proof.validator_signer_count);
+                writeln!(formatter, "Proof verified: {}", format_name(&proof.outcome))?;
+                writeln!(formatter, "  Fill     {}", format_fill(&proof.fill_id, &proof.fill))?;
+                writeln!(
+                    formatter,
+                    "  Receipt  epoch {epoch}, market {market}, sequence {receipt_sequence}, certified by {signer_count} matchers"
+                )?;
+                writeln!(
+                    formatter,
+                    "  Block    height {height}, finalized by {validator_count} validators"
+                )?;
+                write!(formatter, "  Digest   {block_digest}")
+            }
+            Self::Balance(VerifiedBalance { height, account }) => {
+                write!(
+                    formatter,
+                    "Proof verified: balances at height {height}\n{}",
+                    format_account(account)
+                )
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The text form of views and results.
+
+use bexley_client::FinalTransaction;
+use bexley_types::{
+    Fill, FillId, TransactionEffect,
+    client_protocol::{AccountView, LedgerView, OrderBookView, OrderView, TradingAccountView},
+};
+use serde::Serialize;
+
+use crate::output::{format_table, list_cells};
+
+/// Returns an enum's name, and any fields, as its JSON spells them.
+pub fn format_name(value: &impl Serialize) -> String {
+    serde_json::to_string(value).unwrap_or_default().replace(['"', '{', '}'], "")
+}
+
+pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction) -> String {
+    let description = match effect {
+        TransactionEffect::Applied => "Applied".into(),
+        TransactionEffect::Deposited { account } => format!("Deposited to account {account}"),
+        TransactionEffect::AssetListed { asset } => format!("Listed asset {asset}"),
+        TransactionEffect::MarketListed { market } => format!("Listed market {market}"),
+    };
+    format!("{description} at height {height}")
+}
+
+pub fn format_fill(FillId { market, fill_sequence, .. }: &FillId, fill: &Fill) -> String {
+    format!(
+        "market {market} #{fill_sequence}: {} {} lots at {} ticks, taker account {}, maker account {}",
+        format_name(&fill.taker_side),
+        fill.quantity_lots,
+        fill.price_ticks,
+        fill.taker_account,
+        fill.maker_account
+    )
+}
+
+pub fn format_account(account: &AccountView) -> String {
+    let rows = (account.balances.iter())
+        .map(|balance| list_cells![balance.asset, balance.available, balance.locked]);
+    let mut lines = vec![format!("Account {}, owner key {}", account.account, account.owner_key)];
+    lines.extend(account.trading_keys.iter().map(|key| format!("Trading key {}", key.public_key)));
+    lines.push(format_table(["ASSET", "AVAILABLE", "LOCKED"], rows));
+    lines.join("\n")
+}
+
+pub fn format_trading_account(account: &TradingAccountView) -> String {
+    let rows =
+        account.funds.iter().map(|funds| list_cells![funds.asset, funds.reserved, funds.pending]);
+    let funds = format_table(["ASSET", "RESERVED", "PENDING"], rows);
+    format!("\n{funds}\n\n{}", format_orders(&account.open_orders))
+}
+
+pub fn format_orders(orders: &[OrderView]) -> String {
+    let rows = orders.iter().map(|OrderView { order, status, filled_lots, resting_lots }| {
+        let (side, status) = (format_name(&order.side), format_name(status));
+        list_cells![
+            order.client_order_id,
+            order.market,
+            side,
+            order.price_ticks,
+            filled_lots,
+            resting_lots,
+            status
+        ]
+    });
+    format_table(
+        ["ORDER", "MARKET", "SIDE", "PRICE_TICKS", "FILLED_LOTS", "RESTING_LOTS", "STATUS"],
+        rows,
+    )
+}
+
+pub fn format_book(book: &OrderBookView) -> String {
+    let asks = book.asks.iter().rev().map(|level| ("ask", level));
+    let levels = asks.chain(book.bids.iter().map(|level| ("bid", level)));
+    let rows =
+        levels.map(|(side, level)| list_cells![side, level.price_ticks, level.quantity_lots]);
+    format_table(["SIDE", "PRICE_TICKS", "QUANTITY_LOTS"], rows)
+}
+
+pub fn format_ledger(ledger: &LedgerView) -> String {
+    let LedgerView {
+        height,
+        account_count,
+        book_generation,
+        next_epoch,
+        next_governance_nonce,
+        ..
+    } = ledger;
+    let assets = (ledger.assets.iter().enumerate()).map(|(index, view)| {
+        list_cells![index, view.asset.symbol.escape_default(), view.asset.decimals, view.supply]
+    });
+    let markets = ledger.markets.iter().enumerate().map(|(index, market)| {
+        let units = format!("{}/{}", market.base_atoms_per_lot, market.quote_atoms_per_tick_lot);
+        let fees = format!("{}/{}", market.fee_rates.maker_ppm, market.fee_rates.taker_ppm);
+        list_cells![
+            index,
+            market.base_asset,
+            market.quote_asset,
+            units,
+            fees,
+            format_name(&market.status)
+        ]
+    });
+    let epochs = (ledger.epochs.iter().map(|view| (&view.matcher_set, format_name(&view.status))))
+        .chain(ledger.scheduled_set.iter().map(|set| (set, "scheduled".into())))
+        .map(|(set, status)| list_cells![set.epoch, set.members.len(), status]);
+    [
+        format!(
+            "height {height}, account_count {account_count}, book_generation {book_generation}, \
+             next_epoch {next_epoch}, next_governance_nonce {next_governance_nonce}"
+        ),
+        format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY"], assets),
+        format_table(
+            ["MARKET", "BASE", "QUOTE", "ATOMS_LOT/TICK", "PPM_MAKER/TAKER", "STATUS"],
+            markets,
+        ),
+        format_table(["EPOCH", "MATCHERS", "STATUS"], epochs),
+    ]
+    .join("\n\n")
+}

@@ -1,0 +1,12 @@
+//! Runs the real binary. Each cluster is small enough for two cores.
+
+mod bad_requests;
+mod demo;
+mod documentation;
+mod generation;
+mod hosts;
+mod operators;
+mod processes;
+mod rotation;
+mod support;
+mod trading;

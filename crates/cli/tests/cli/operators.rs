@@ -1,0 +1,159 @@
+//! A network set up from public records, and governed with 2 of 3 keys, as in `docs/governance.md`.
+
+use std::{
+    fs,
+    process::{Child, Stdio},
+};
+
+use bexley::cluster::{PortReservation, reserve_ports};
+use serde_json::{Value, json};
+
+use crate::support::{Workspace, wait_until};
+
+const NODE_NAMES: [&str; 8] = ["v0", "v1", "v2", "v3", "m0", "m1", "m2", "m3"];
+
+struct Network {
+    nodes: Vec<Child>,
+    workspace: Workspace,
+    ports: PortReservation,
+    assemble_command: String,
+}
+
+impl Network {
+    fn create_records() -> Self {
+        let (workspace, ports) = (Workspace::new(), reserve_ports(8).unwrap());
+        let [first, second, third, fee_key] =
+            ["g0.key", "g1.key", "g2.key", "fee.key"].map(|name| workspace.create_key(name));
+        let assemble_command = format!(
+            "admin assemble-genesis --directory . --chain-name test --fee-account-key {fee_key} \
+             --governance-keys {first} {second} {third} --governance-threshold 2 \
+             --validators v0.json v1.json v2.json v3.json --matchers m0.json m1.json m2.json m3.json"
+        );
+        let network = Self { nodes: Vec::new(), workspace, ports, assemble_command };
+        for (index, name) in NODE_NAMES.iter().enumerate() {
+            let role = if index < 4 { "validator" } else { "matcher" };
+            let [peer, client] = network.get_addresses(index);
+            network.workspace.run_json(&format!(
+                "admin init-node --directory {name} --name {name} --role {role} \
+                 --peer-listen-address {peer} --client-listen-address {client}"
+            ));
+            network.create_member(index, &format!("--chain-name test --output {name}.json"));
+        }
+        network
+    }
+
+    fn get_addresses(&self, index: usize) -> [String; 2] {
+        [0, 1].map(|offset| {
+            format!("127.0.0.1:{}", usize::from(self.ports.base_port) + 2 * index + offset)
+        })
+    }
+
+    fn create_member(&self, index: usize, options: &str) {
+        let (name, [peer, client]) = (NODE_NAMES[index], self.get_addresses(index));
+        self.workspace.run_json(&format!(
+            "admin create-member --config {name}/config.toml --peer-address {peer} --client-address {client} {options}"
+        ));
+    }
+
+    fn start_nodes(&mut self) {
+        self.workspace.run_json(&self.assemble_command);
+        for name in NODE_NAMES {
+            for file in ["genesis.json", "genesis.snapshot"] {
+                fs::copy(self.workspace.get_path(file), self.workspace.get_path(name).join(file))
+                    .unwrap();
+            }
+            let mut command = self
+                .workspace
+                .create_command(&format!("node --config {name}/config.toml --exit-on-stdin-close"));
+            self.nodes.push(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        }
+    }
+
+    fn call(&self, arguments: &str) -> Value {
+        self.workspace.run_json(&format!("{arguments} --genesis genesis.json"))
+    }
+
+    /// Returns the command that submits the signed proposal.
+    fn sign_proposal(&self, nonce: u64, operation: &str) -> String {
+        let digest = &self
+            .call(&format!("governance propose {operation} --nonce {nonce} --output p{nonce}"))["digest"];
+        for key in ["g0", "g2"] {
+            let report = self
+                .call(&format!("governance sign p{nonce} --key {key}.key --output p{nonce}.{key}"));
+            assert_eq!(&report["digest"], digest);
+        }
+        format!("governance submit p{nonce} --approvals p{nonce}.g0 p{nonce}.g2")
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        for node in &mut self.nodes {
+            let _ = node.kill().and_then(|()| node.wait());
+        }
+    }
+}
+
+#[test]
+fn executes_every_governance_operation() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let issuer_key = network.workspace.create_key("issuer.key");
+    (4..8)
+        .for_each(|index| network.create_member(index, &format!("--epoch 1 --output next{index}")));
+    let operations = [
+        &format!("list-asset --symbol USD --decimals 6 --issuer-key {issuer_key}"),
+        &format!("list-asset --symbol GOLD --decimals 3 --issuer-key {issuer_key}"),
+        "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 10 --quote-atoms-per-tick-lot 1 \
+         --max-price-ticks 1000 --max-quantity-lots 1000 --maker-ppm 1 --taker-ppm 2",
+        "set-fee-rates --market 0 --maker-ppm 3 --taker-ppm 4",
+        "set-market-status --market 0 --status cancel-only",
+        "schedule-matchers --epoch 1 --members next4 next5 next6 next7",
+    ];
+    for (nonce, operation) in (0..).zip(operations) {
+        network.call(&network.sign_proposal(nonce, operation));
+    }
+    wait_until("epoch 1 is active", || network.call("ledger")["epochs"][1]["status"] == "active");
+    network.call(&network.sign_proposal(6, "close-epoch --epoch 1 --drain-period-ms 0"));
+    wait_until("epoch 1 is closed", || network.call("ledger")["epochs"][1]["status"] == "closed");
+    let market = &network.call("ledger")["markets"][0];
+    assert_eq!(
+        (&market["status"], &market["fee_rates"]["taker_ppm"]),
+        (&json!("cancel_only"), &json!(4))
+    );
+    let replay = "governance submit p3 --approvals p3.g0 p3.g2 --genesis genesis.json";
+    network.workspace.assert_failure(replay, "already used");
+}
+
+#[test]
+fn refuses_bad_records_and_approvals_offline() {
+    let network = Network::create_records();
+    let workspace = &network.workspace;
+    for (old_text, new_text, expected_text) in [
+        ("--chain-name test", "--chain-name other", "proof_of_possession"),
+        ("v3.json", "m0.json", "member 3"),
+        ("v3.json", "v0.json", "repeats"),
+        ("threshold 2", "threshold 0", "threshold 0"),
+    ] {
+        workspace
+            .assert_failure(&network.assemble_command.replace(old_text, new_text), expected_text);
+    }
+    workspace.run_json(&network.assemble_command);
+    network.sign_proposal(0, "set-market-status --market 0 --status halted");
+    network.sign_proposal(1, "set-market-status --market 0 --status open");
+    for (command, expected_text) in [
+        ("submit p0 --approvals p0.g0 p0.g0", "from 2 different governors, but has 1"),
+        ("submit p0 --approvals p0.g0 p1.g2", "not a signature of this proposal"),
+        ("sign p0 --key fee.key --output p0.fee", "not a governance key"),
+        (
+            "propose schedule-matchers --epoch 1 --members m0.json m1.json m2.json m3.json --nonce 2 --output p2",
+            "invalid for epoch 1",
+        ),
+    ] {
+        workspace
+            .assert_failure(&format!("governance {command} --genesis genesis.json"), expected_text);
+    }
+    workspace.run_json("cluster init --directory other");
+    workspace.assert_failure("governance show p0 --directory other", "is for chain");
+    workspace.assert_failure("key create --output g0.key", "exists");
+}

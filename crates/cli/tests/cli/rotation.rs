@@ -1,0 +1,52 @@
+//! `admin rotate-matchers`.
+
+use serde_json::json;
+
+use crate::support::TestCluster;
+
+#[test]
+fn rotates_back_and_forth_with_the_same_book() {
+    let test = TestCluster::start("--standby-matchers 4");
+    test.place_order(0, "sell", 5);
+    test.assert_call_failure(
+        "admin rotate-matchers --members matcher-0,matcher-1",
+        "member_count 2",
+    );
+    for (epoch, options, first_member) in [
+        (1, "", "matcher-4"),
+        (2, "", "matcher-0"),
+        (3, "--members matcher-2,matcher-3,matcher-4,matcher-5,matcher-6", "matcher-2"),
+    ] {
+        let report = test.call(&format!("admin rotate-matchers {options}"));
+        assert_eq!(
+            (&report["matcher_epoch"], &report["members"][0]),
+            (&json!(epoch), &json!(first_member))
+        );
+        let proof = test.buy_and_prove();
+        assert_eq!(
+            (&proof["epoch"], &proof["fill_id"]["fill_sequence"]),
+            (&json!(epoch), &json!(epoch))
+        );
+    }
+    assert_eq!(test.call("cluster status")["matcher_epoch"], 3);
+}
+
+#[test]
+fn forces_a_rotation_after_the_quorum_is_lost() {
+    let test = TestCluster::start("--standby-matchers 4");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    test.call("cluster stop --kill --node matcher-0,matcher-1");
+    let dead_set = "--members matcher-0,matcher-1,matcher-4,matcher-5";
+    test.assert_call_failure(&format!("admin rotate-matchers --force {dead_set}"), "do not answer");
+    assert_eq!(test.call("ledger")["epochs"][0]["status"], "active");
+
+    assert_eq!(
+        test.call("admin rotate-matchers --force --drain-period-ms 500")["book_generation"],
+        1
+    );
+    assert_eq!(test.call("market book --market 0")["asks"], json!([]));
+    test.place_order(0, "sell", 5);
+    let expected_id = json!({ "book_generation": 1, "market": 0, "fill_sequence": 1 });
+    assert_eq!(test.buy_and_prove()["fill_id"], expected_id);
+}
