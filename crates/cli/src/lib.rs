@@ -3,25 +3,19 @@
 //! A command prints its result on stdout, as one JSON object with `--json`. Progress and logs go
 //! to stderr. A failure exits with a non-zero code and a message that names the cause.
 
-<<<<<<< HEAD
 pub mod audit;
 pub mod bench;
-pub mod cluster;
-mod command;
-pub mod export;
-pub mod files;
-pub mod history;
-=======
 pub mod chain;
 pub mod cluster;
 mod command;
 mod demo;
+pub mod export;
 pub mod files;
 pub mod governance;
+pub mod history;
 pub mod keys;
 pub mod node;
 pub mod operator;
->>>>>>> 766221f (Add the cluster, trader, operator and demo commands)
 pub mod output;
 pub mod progress;
 pub mod trace;
