@@ -90,7 +90,7 @@ pub fn read_hosts(path: &Path) -> Result<Vec<Host>> {
 
 pub fn parse_hosts(text: &str) -> Result<Vec<Host>> {
     let (mut hosts, mut names) = (Vec::new(), BTreeSet::new());
-    for (index, line) in text.lines().enumerate() {
+    for (index, line) in text.replace("\r\n", "\n").split(['\n', '\r']).enumerate() {
         let line_number = index + 1;
         for host in parse_line(line).with_context(|| format!("line {line_number}"))? {
             let is_new = names.insert(host.name.to_ascii_lowercase());

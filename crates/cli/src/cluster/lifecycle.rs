@@ -50,6 +50,24 @@ impl NodeFilter {
         ensure!(!nodes.is_empty(), "host {host:?} has no selected node");
         Ok(nodes)
     }
+
+    fn select_local_nodes<'a>(&self, cluster: &'a Cluster) -> Result<Vec<&'a NodeEntry>> {
+        let nodes = self.select_nodes(cluster)?;
+        // `--host` states which machine this is, even if its name resolves to a translated address.
+        if self.host.is_some() {
+            return Ok(nodes);
+        }
+        let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
+        let local_hosts: BTreeSet<_> =
+            hosts.into_par_iter().filter(|host| is_local_host(host)).collect();
+        let (local_nodes, remote_nodes): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| local_hosts.contains(&node.host));
+        if let Some(NodeEntry { name, host, .. }) = remote_nodes.first() {
+            ensure!(self.is_empty(), "{name} runs on {host}; start it there, with --host {host}");
+            eprintln!("Each other host starts its own nodes, as in `cluster start --host {host}`");
+        }
+        Ok(local_nodes)
+    }
 }
 
 /// With a filter, it returns when each selected node answers. Without one, it starts the nodes
@@ -61,35 +79,25 @@ pub async fn start_cluster(
     launcher: &Launcher,
     timeout: Duration,
 ) -> Result<Vec<String>> {
-    let mut nodes = filter.select_nodes(cluster)?;
-    // `--host` states which machine this is, even if its name resolves to a translated address.
-    if filter.host.is_none() {
-        let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
-        let local_hosts: BTreeSet<_> =
-            hosts.into_par_iter().filter(|host| is_local_host(host)).collect();
-        if let Some(node) = nodes.iter().find(|node| !local_hosts.contains(&node.host)) {
-            let (name, host) = (&node.name, &node.host);
-            ensure!(
-                filter.is_empty(),
-                "{name} runs on host {host}; start it there, with --host {host}"
-            );
-            eprintln!(
-                "Start the nodes of each other host there, as in `cluster start --host {host}`"
-            );
-        }
-        nodes.retain(|node| local_hosts.contains(&node.host));
-    }
-    let (account_count, node_count) =
-        (cluster.manifest.account_count, cluster.manifest.nodes.len());
+    let nodes = filter.select_local_nodes(cluster)?;
     let counts = NodeCounts::count_roles(nodes.iter().map(|node| node.role));
-    counts.check_machine(Machine::detect(), account_count, node_count)?;
-    let (processes, started_names) = spawn_nodes(cluster, &nodes, launcher)?;
-    let startup = Startup::new(cluster, nodes.into_iter().zip(processes).collect(), timeout);
-    startup.wait_for_answers().await?;
-    if filter.is_empty() {
-        startup.wait_for_trading().await?;
+    let manifest = &cluster.manifest;
+    counts.check_machine(Machine::detect(), manifest.account_count, manifest.nodes.len())?;
+    let mut started_names = Vec::new();
+    loop {
+        let (processes, names) = spawn_nodes(cluster, &nodes, launcher)?;
+        started_names.extend(names);
+        let startup =
+            Startup::new(cluster, nodes.iter().copied().zip(processes).collect(), timeout);
+        let mut result = startup.wait_for_answers().await;
+        if result.is_ok() && filter.is_empty() {
+            result = startup.wait_for_trading().await;
+        }
+        // A process that was killed just before this command may have still been exiting.
+        if startup.find_exited_node().is_none_or(|node| started_names.contains(&node.name)) {
+            return result.map(|()| started_names);
+        }
     }
-    Ok(started_names)
 }
 
 /// Returns each node's process, and the names of the nodes whose process is new.

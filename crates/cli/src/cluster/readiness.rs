@@ -118,8 +118,12 @@ impl<'a> Startup<'a> {
         Ok(())
     }
 
+    pub fn find_exited_node(&self) -> Option<&NodeEntry> {
+        self.processes.iter().find(|(_, process)| process.has_exited()).map(|(node, _)| *node)
+    }
+
     fn check_processes(&self) -> Result<()> {
-        if let Some((node, _)) = self.processes.iter().find(|(_, process)| process.has_exited()) {
+        if let Some(node) = self.find_exited_node() {
             let directory = self.cluster.get_node_directory(node);
             let log_path = directory.join(LOG_FILE);
             bail!(

@@ -39,7 +39,7 @@ fn assigns_the_reference_deployment() {
 
 #[test]
 fn hosts_without_counts_share_the_remaining_nodes() {
-    let mut allocator = HostAllocator::new(parse_hosts("a\nb matchers=1\n::1").unwrap());
+    let mut allocator = HostAllocator::new(parse_hosts("# hosts\ra\nb matchers=1\n::1").unwrap());
     assert_eq!(allocate_names(&mut allocator, Matcher, false, 2), ["b", "a"]);
     assert_eq!(allocate_names(&mut allocator, Validator, true, 2), ["::1", "a"]);
     assert_eq!(allocator.allocate_host(Validator, false).unwrap().format_address(7), "[::1]:7");

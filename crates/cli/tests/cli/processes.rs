@@ -2,6 +2,7 @@
 
 use std::{fs, net::TcpListener, process::Command};
 
+use bexley::cluster::{NodeProcess, Signal};
 use serde_json::json;
 
 use crate::support::{TestCluster, Workspace, wait_until};
@@ -69,6 +70,15 @@ fn reports_a_startup_error() {
     test.assert_call_failure("cluster start --node validator-0", address);
     fs::write(test.cluster.get_genesis_snapshot_path(), "truncated").unwrap();
     test.assert_call_failure("cluster start --node matcher-0", "matcher-0 exited");
+}
+
+#[test]
+fn restarts_a_node_that_is_still_exiting() {
+    let test = TestCluster::generate(Workspace::new(), "");
+    test.call("cluster start --node validator-0");
+    let process = NodeProcess::find(&test.get_path("net/nodes/validator-0")).unwrap();
+    process.send_signal(Signal::KILL).unwrap();
+    assert_eq!(test.call("cluster start --node validator-0")["started"], json!(["validator-0"]));
 }
 
 #[test]
