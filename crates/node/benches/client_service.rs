@@ -2,6 +2,8 @@
 //! answers at once. Latency runs from each request's actual send.
 //!
 //! `cargo bench -p bexley-node -- CONNECTION_COUNT REQUESTS_PER_SECOND`
+//!
+//! Both ends are in this process, so each connection takes two file descriptors.
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/node/fixtures.rs"]
@@ -67,6 +69,7 @@ async fn send_requests(
     writer
 }
 
+/// Omits refused requests.
 async fn collect_latencies(
     mut reader: FrameReader,
     start: Instant,
@@ -76,8 +79,9 @@ async fn collect_latencies(
     for _ in 0..request_count {
         let frame: ServerFrame =
             decode_value(&reader.read_frame().await.unwrap().unwrap()).unwrap();
-        assert_eq!(frame.response, Response::BatchAccepted);
-        latencies_us.push(start.elapsed().as_micros() as u64 - frame.call_id);
+        if frame.response == Response::BatchAccepted {
+            latencies_us.push(start.elapsed().as_micros() as u64 - frame.call_id);
+        }
     }
     latencies_us
 }
@@ -124,12 +128,13 @@ async fn main() {
     let (seconds, cpu_after) = (start.elapsed().as_secs_f64(), sample_cpu());
     let mut latencies_us = latencies_us.concat();
     latencies_us.sort_unstable();
+    let refused_count = (request_count * connection_count) as usize - latencies_us.len();
     let [p50_us, p99_us] = [50, 99].map(|rank| latencies_us[latencies_us.len() * rank / 100]);
     let [client_cores, replica_cores] =
         [0, 1].map(|index| (cpu_after[index] - cpu_before[index]) / seconds);
     println!(
         "connections={connection_count} requests_per_s={:.0} p50_us={p50_us} p99_us={p99_us} \
-         client_cores={client_cores:.2} replica_cores={replica_cores:.2}",
+         refused_count={refused_count} client_cores={client_cores:.2} replica_cores={replica_cores:.2}",
         latencies_us.len() as f64 / seconds
     );
     node.stop();

@@ -41,13 +41,8 @@ impl Effects {
         let storage = data_directory.start_writer(Box::new(move |record_count| {
             sync_context.inbox.push_completion(Input::VoteLogSynced { record_count });
         }));
-        let (response_sender, mut response_receiver) = mpsc::unbounded_channel();
-        let response_context = Arc::clone(context);
-        runtime.spawn(async move {
-            while let Some(responses) = response_receiver.recv().await {
-                response_context.router.route_responses(responses);
-            }
-        });
+        let (response_sender, response_receiver) = mpsc::unbounded_channel();
+        runtime.spawn(forward_responses(Arc::clone(context), response_receiver));
         Self {
             context: Arc::clone(context),
             transport,
@@ -132,5 +127,17 @@ impl Effects {
                     .observe(requested_at.elapsed().as_secs_f64());
             }
         }
+    }
+}
+
+/// Takes every waiting group at once. With one `recv` per group, Tokio's budget would end the
+/// task's turn after 128 groups, and its next turn follows those of all busy connections.
+async fn forward_responses(
+    context: Arc<NodeContext>,
+    mut receiver: mpsc::UnboundedReceiver<Vec<(Caller, Response)>>,
+) {
+    let mut groups = Vec::new();
+    while receiver.recv_many(&mut groups, usize::MAX).await > 0 {
+        groups.drain(..).for_each(|responses| context.router.route_responses(responses));
     }
 }

@@ -1,5 +1,5 @@
-use bexley_node::NodeRole;
-use bexley_replica::{Event, Input, Metric, Output};
+use bexley_node::{NodeError, NodeRole};
+use bexley_replica::{Event, Input, Job, JobPriority, Metric, Output};
 use bexley_storage::register_epoch_key;
 use bexley_types::*;
 use bytes::Bytes;
@@ -88,5 +88,26 @@ async fn exports_replica_and_process_metrics() {
         "\nprocess_resident_memory_bytes ",
     ] {
         assert!(page.contains(expected), "{expected} is not in {page}");
+    }
+}
+
+#[tokio::test]
+async fn runs_jobs_on_their_own_threads_and_stops_if_one_panics() {
+    let files = NodeFiles::create(NodeRole::Validator);
+    for (priority, expected) in [
+        (JobPriority::Critical, "critical"),
+        (JobPriority::Read, "read"),
+        (JobPriority::Background, "background"),
+    ] {
+        let node = files.start().await;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let job: Job = Box::new(move |store| {
+            let thread_name = std::thread::current().name().map(String::from);
+            sender.send((thread_name, store.read_snapshot_chunk(SnapshotId::GENESIS, 0))).unwrap();
+            panic!("an injected failure");
+        });
+        node.emit([Output::RunJob { priority, job }]).await;
+        assert_eq!(receiver.recv().unwrap(), (Some(expected.into()), Some(vec![1])));
+        assert!(matches!(*node.handle.wait().unwrap_err(), NodeError::Panicked { .. }));
     }
 }
