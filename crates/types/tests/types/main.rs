@@ -1,0 +1,7 @@
+mod amounts;
+mod decoders;
+mod merkle;
+mod paged_vector;
+mod receipts;
+mod samples;
+mod wire_fixtures;

@@ -1,0 +1,47 @@
+use std::collections::BTreeSet;
+
+use bexley_types::{Digest, merkle::*};
+
+fn build_tree(leaves: impl IntoIterator<Item = u32>) -> MerkleTree {
+    MerkleTree::new(leaves.into_iter().map(|leaf| hash_leaf(&leaf.to_le_bytes())).collect())
+}
+
+#[test]
+fn each_path_proves_only_its_own_leaf_index_and_count() {
+    for leaf_count in 1..=33 {
+        let tree = build_tree(0..leaf_count);
+        let root = Some(tree.get_root());
+        for leaf_index in 0..leaf_count {
+            let (path, leaf) = (tree.create_path(leaf_index), leaf_index.to_le_bytes());
+            assert_eq!(path.compute_root(&leaf), root);
+            assert_ne!(path.compute_root(&leaf_count.to_le_bytes()), root);
+            for other in (0..40).chain([u32::MAX]) {
+                let is_proven = |path: MerklePath| path.compute_root(&leaf) == root;
+                assert_eq!(
+                    is_proven(MerklePath { leaf_index: other, ..path.clone() }),
+                    other == leaf_index
+                );
+                assert_eq!(
+                    is_proven(MerklePath { leaf_count: other, ..path.clone() }),
+                    other == leaf_count
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_a_path_of_the_wrong_length() {
+    let (mut path, leaf) = (build_tree(0..5).create_path(2), 2u32.to_le_bytes());
+    path.siblings.push(Digest::ZERO);
+    assert_eq!(path.compute_root(&leaf), None);
+    path.siblings.truncate(2);
+    assert_eq!(path.compute_root(&leaf), None);
+}
+
+#[test]
+fn root_binds_order_and_length() {
+    let lists: [&[u32]; 6] = [&[], &[0], &[0, 1], &[1, 0], &[0, 1, 2], &[0, 1, 2, 2]];
+    let roots = BTreeSet::from(lists.map(|leaves| build_tree(leaves.iter().copied()).get_root()));
+    assert_eq!(roots.len(), lists.len());
+}
