@@ -62,7 +62,7 @@ impl Client {
 
     /// Queues `request` without waiting, from any thread. The same bytes are retried until
     /// `expires_at`. An account's requests execute in the order of these calls, except that later
-    /// ones overtake a request that a matcher refused as overloaded or backlogged.
+    /// ones may overtake a request that a matcher refused.
     ///
     /// `on_outcome` runs exactly once, normally on the submission task, so it must not block.
     pub fn enqueue_request(

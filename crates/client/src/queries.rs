@@ -103,6 +103,9 @@ impl Client {
 
     /// Returns a verified proof of `account` at a recent checkpoint, which lags the ledger.
     pub async fn get_balance_proof(&self, account: AccountId) -> Result<BalanceProof, ClientError> {
+        if self.get_account(AccountSelector::Id(account)).await?.is_none() {
+            return Err(ClientError::NotFound(format!("account {account}")));
+        }
         let timeout = self.directory.options.attempt_timeout;
         let attempt = |node: NodeConnection| async move {
             let query = node.query(Query::GetBalanceProof { account });

@@ -7,13 +7,29 @@ use crate::{Client, ClientError, verification::iter_final_receipts};
 
 impl Client {
     /// Waits until the fill's receipt is in a final block, and returns its verified proof, whatever
-    /// the outcome. `height_hint` is as in [`FillCursor`]. A void fill is `NotFound`.
+    /// the outcome. `height_hint` is a height at or before that block. A void fill is `NotFound`.
     pub async fn get_fill_proof(
         &self,
         fill_id: FillId,
         height_hint: Option<BlockHeight>,
     ) -> Result<FillProof, ClientError> {
-        let search = self.search_fill_proof(FillCursor { next_fill: fill_id, height_hint });
+        let search_from =
+            |height_hint| self.search_fill_proof(FillCursor { next_fill: fill_id, height_hint });
+        // The forward search is fast for a new fill, but may start too late. The backward search
+        // is complete, but reads back to the market's previous fill.
+        let forward = search_from(height_hint.or(Some(self.directory.settlement_height.get())));
+        let backward = async {
+            if height_hint.is_some() {
+                tokio::time::sleep(self.directory.options.attempt_timeout).await;
+            }
+            search_from(None).await
+        };
+        let search = async {
+            tokio::select! {
+                Some(proof) = forward => Some(proof),
+                proof = backward => proof,
+            }
+        };
         let proof = self.run_with_timeout(format!("{fill_id:?} to be final"), search).await?;
         proof.ok_or_else(|| ClientError::NotFound(format!("{fill_id:?}")))
     }

@@ -1,0 +1,58 @@
+//! Measures the client's CPU time per request, against mock matchers on other threads.
+//!
+//! The whole client, with its TLS and its sockets, runs on one thread. Linux only.
+
+#[expect(dead_code, reason = "the benchmark uses part of the tests' mock")]
+#[path = "../tests/client/mock/mod.rs"]
+mod mock;
+
+use std::time::{Duration, Instant};
+
+use bexley_client::Client;
+use tokio::{runtime::Builder, sync::mpsc};
+
+const DURATION: Duration = Duration::from_secs(3);
+const ACCOUNT_COUNT: u64 = 2_000_000;
+
+fn get_thread_cpu_time() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(statistics.split(' ').next().unwrap().parse().unwrap())
+}
+
+async fn measure_rate(client: &Client, rate_per_s: u64) {
+    let (sender, mut failures) = mpsc::unbounded_channel();
+    let (started_at, initial_cpu_time) = (Instant::now(), get_thread_cpu_time());
+    let mut request_count = 0;
+    while started_at.elapsed() < DURATION {
+        let due_count = started_at.elapsed().as_micros() as u64 * rate_per_s / 1_000_000;
+        for request_id in request_count..due_count {
+            let account = (request_id * 7_919 % ACCOUNT_COUNT) as u32;
+            let sender = sender.clone();
+            client.enqueue_request(mock::create_request(account, request_id), move |outcome| {
+                outcome.err().into_iter().for_each(|error| sender.send(error).unwrap());
+            });
+        }
+        request_count = due_count;
+        tokio::time::sleep(Duration::from_micros(1)).await;
+    }
+    drop(sender);
+    assert_eq!(failures.recv().await, None);
+    let cpu_s = (get_thread_cpu_time() - initial_cpu_time).as_secs_f64();
+    let (cost_us, elapsed_s) =
+        (cpu_s * 1e6 / request_count as f64, started_at.elapsed().as_secs_f64());
+    println!(
+        "{rate_per_s}/s: {cost_us:.2} us per request, {:.2} core, {elapsed_s:.2} s",
+        cpu_s / elapsed_s
+    );
+}
+
+fn main() {
+    let servers = Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let cluster = servers.block_on(mock::MockCluster::start());
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let client = cluster.connect().await;
+        for rate_per_s in [60_000, 400_000].repeat(3) {
+            measure_rate(&client, rate_per_s).await;
+        }
+    });
+}

@@ -1,0 +1,8 @@
+//! Tests the SDK against mock nodes on loopback, which serve a real ledger's signed blocks.
+
+mod connection;
+mod fill_stream;
+mod ledger;
+mod mock;
+mod submission;
+mod verification;

@@ -1,0 +1,271 @@
+//! The state that all mock nodes share, and their answers.
+
+use std::{ops::Range, sync::Arc};
+
+use bexley_ledger::fixtures::{TestChain, create_fill};
+use bexley_types::{
+    AccountId, Action, ActionEffect, ActionError, BatchExtract, Block, BlockExtract, BlockHeight,
+    CertifiedExtract, FeeRates, MarketId, OrderEffect, ProvenReceipt, Receipt, ReceiptBatch,
+    ReceiptBody, Request, RequestAck, RequestError, SettlementBlock, Transaction,
+    TransactionOutcome,
+    client_protocol::{
+        CallError, ChainStatus, LogPosition, NodeStatus, Query, Response, Subscription,
+    },
+};
+
+use super::{ALL_NODES, MATCHERS, STANDBY_MATCHERS};
+
+pub const ACK_LOG_HEIGHT: BlockHeight = BlockHeight(77);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    /// Closes every connection.
+    Down,
+    /// Keeps connections open, and reads and sends nothing.
+    Paused,
+    /// Answers only `GetStatus`.
+    IgnoresCalls,
+    RefusesRequests(RequestError),
+    ForgesAcks,
+    /// Executes a transaction and then goes down.
+    CrashesAfterTransaction,
+    /// Answers reads at height 0, ignoring their minimum height.
+    Stale,
+    PrunedBelow(u64),
+    OmitsReceiptsAt(u64),
+    ForgesBlocks,
+}
+
+pub struct ClusterState {
+    pub chain: TestChain,
+    pub faults: Vec<Fault>,
+    /// From height 1.
+    pub blocks: Vec<Arc<SettlementBlock>>,
+    /// The node, account and `request_id` of each acked attempt, in order.
+    pub acked_requests: Vec<(usize, AccountId, u64)>,
+    /// The node that last sent a block.
+    pub block_source: Option<usize>,
+    pub unsubscribe_count: usize,
+}
+
+pub fn extract_batch(batch: &ReceiptBatch, market: Option<MarketId>) -> BatchExtract {
+    let tree = batch.get_body().build_tree();
+    let receipts = (batch.get_body().iter().zip(0..))
+        .filter(|(bytes, _)| Receipt::decode_id(bytes).map(|id| id.0) == market)
+        .map(|(bytes, index)| ProvenReceipt {
+            receipt: bytes.into(),
+            path: tree.create_path(index),
+        });
+    BatchExtract { header: *batch.get_header(), receipts: receipts.collect() }
+}
+
+pub fn extract_block(block: &SettlementBlock, market: Option<MarketId>) -> BlockExtract {
+    let batches = block.payloads.iter().map(|batch| extract_batch(batch, market)).collect();
+    BlockExtract { header: block.block.get_header().clone(), proof: block.proof.clone(), batches }
+}
+
+/// Returns a receipt of market 0 in which each fill's quantity is its `fill_sequence`.
+pub fn create_receipt(sequence: u64, fill_sequences: Range<u64>) -> Receipt {
+    let body = ReceiptBody::Fills {
+        first_fill_sequence: fill_sequences.start,
+        fee_rates: FeeRates::default(),
+        fills: fill_sequences.map(|quantity_lots| create_fill(1, 2, 100, quantity_lots)).collect(),
+    };
+    Receipt { market: MarketId(0), sequence, body }
+}
+
+impl ClusterState {
+    pub fn new(chain: TestChain) -> Self {
+        Self {
+            chain,
+            faults: vec![Fault::None; ALL_NODES.len()],
+            blocks: Vec::new(),
+            acked_requests: Vec::new(),
+            block_source: None,
+            unsubscribe_count: 0,
+        }
+    }
+
+    pub fn commit_batches(&mut self, batches: &[ReceiptBatch]) {
+        self.blocks.push(self.chain.commit_block(1, &[], batches).unwrap().into());
+    }
+
+    pub fn commit_receipt(&mut self, receipt: Receipt) {
+        let batch = self.chain.create_batch(&[receipt]);
+        self.commit_batches(&[batch]);
+    }
+
+    pub fn commit_empty_blocks(&mut self, block_count: usize) {
+        (0..block_count).for_each(|_| self.commit_batches(&[]));
+    }
+
+    pub fn commit_transaction(&mut self, transaction: Transaction) -> TransactionOutcome {
+        let block = self.chain.commit_block(1, &[transaction], &[]).unwrap();
+        let outcome = block.block.get_transactions()[0].outcome.clone();
+        self.blocks.push(block.into());
+        outcome
+    }
+
+    fn is_active_matcher(&self, node: usize) -> bool {
+        let has_rotated = self.chain.ledger.get_epochs().len() > 1;
+        if has_rotated { STANDBY_MATCHERS } else { MATCHERS }.contains(&node)
+    }
+
+    fn get_position(&self, node: usize) -> LogPosition {
+        let is_current = u64::from(self.faults[node] != Fault::Stale);
+        LogPosition {
+            log_height: BlockHeight(ACK_LOG_HEIGHT.0 * is_current),
+            log_time: self.chain.header.timestamp,
+            settlement_height: BlockHeight(self.chain.header.height.0 * is_current),
+            book_generation: self.chain.ledger.get_book_generation(),
+        }
+    }
+
+    fn get_status(&self, node: usize) -> NodeStatus {
+        let (header, position) = (&self.chain.header, self.get_position(node));
+        NodeStatus {
+            is_ready: true,
+            matcher_epoch: header.as_settlement().unwrap().matcher_epoch,
+            book_generation: position.book_generation,
+            settlement: ChainStatus {
+                height: position.settlement_height,
+                block_digest: header.compute_digest(),
+                timestamp: header.timestamp,
+                view: header.view,
+                is_voting: true,
+                is_leader: false,
+                is_archive: true,
+            },
+            order_log: None,
+            log_position: Some(position),
+            accepts_requests: self.is_active_matcher(node),
+            unresolved_receipt_count: 0,
+        }
+    }
+
+    pub fn answer_query(&mut self, node: usize, query: Query) -> Option<Response> {
+        let ledger = &self.chain.ledger;
+        Some(match query {
+            Query::GetStatus => Response::Status(self.get_status(node).into()),
+            _ if self.faults[node] == Fault::IgnoresCalls => return None,
+            Query::SubmitRequest(signed) => {
+                Response::Request(self.execute_request(node, &signed.request))
+            }
+            Query::SubmitTransaction(transaction) => {
+                self.execute_transaction(node, *transaction)?
+            }
+            Query::GetLedger { .. } => Response::Ledger(ledger.get_view().into()),
+            Query::GetAccount { selector, .. } if self.faults[node] == Fault::Stale => {
+                let account = self.chain.genesis.create_ledger().get_account_view(selector);
+                Response::Account { height: BlockHeight(0), account: account.map(Box::new) }
+            }
+            Query::GetAccount { selector, .. } => {
+                let account = ledger.get_account_view(selector).map(Box::new);
+                Response::Account { height: ledger.get_height(), account }
+            }
+            Query::GetOrder { .. } => {
+                Response::Order { position: self.get_position(node), order: None }
+            }
+            _ => Response::Error(CallError::Unsupported),
+        })
+    }
+
+    fn execute_request(
+        &mut self,
+        node: usize,
+        request: &Request,
+    ) -> Result<RequestAck, RequestError> {
+        let log_height = match self.faults[node] {
+            _ if !self.is_active_matcher(node) => return Err(RequestError::NotActiveMatcher),
+            Fault::RefusesRequests(error) => return Err(error),
+            Fault::ForgesAcks => BlockHeight(1),
+            _ => ACK_LOG_HEIGHT,
+        };
+        self.acked_requests.push((node, request.account, request.request_id));
+        let results = request.actions.iter().map(|action| match action {
+            Action::Place(order) => Ok(ActionEffect::Order(OrderEffect {
+                resting_lots: order.quantity_lots,
+                ..OrderEffect::default()
+            })),
+            Action::Cancel { client_order_id, .. } => {
+                Err(ActionError::OrderNotResting { client_order_id: *client_order_id })
+            }
+            _ => Ok(ActionEffect::Cancelled { order_count: request.request_id as u32 }),
+        });
+        Ok(RequestAck { log_height, results: results.collect() })
+    }
+
+    fn execute_transaction(&mut self, node: usize, transaction: Transaction) -> Option<Response> {
+        let will_crash = self.faults[node] == Fault::CrashesAfterTransaction;
+        let (height, outcome) = match self.chain.ledger.check_transaction(&transaction) {
+            Err(error) => (None, Err(error)),
+            Ok(()) => (Some(self.chain.header.height.next()), self.commit_transaction(transaction)),
+        };
+        if will_crash && height.is_some() {
+            self.faults[node] = Fault::Down;
+            return None;
+        }
+        Some(Response::Transaction { height, outcome })
+    }
+
+    /// Returns the subscription's items after the first `item_count`, and advances that count.
+    pub fn list_items(
+        &mut self,
+        node: usize,
+        subscription: &Subscription,
+        item_count: &mut usize,
+    ) -> Vec<Response> {
+        let (market, from_height) = match *subscription {
+            _ if self.faults[node] == Fault::IgnoresCalls => return Vec::new(),
+            Subscription::Blocks { from_height } => (None, from_height),
+            Subscription::MarketBlocks { market, from_height } => (Some(market), from_height),
+            Subscription::CertifiedReceipts { market } => {
+                return self.list_certified_extracts(market, item_count);
+            }
+            Subscription::OrderLog { .. } => return vec![Response::Error(CallError::Unsupported)],
+        };
+        let blocks = self.blocks.iter().skip(from_height.0 as usize - 1 + *item_count);
+        let items: Vec<_> = blocks.map(|block| self.serve_block(node, block, market)).collect();
+        *item_count += items.len();
+        self.block_source = if items.is_empty() { self.block_source } else { Some(node) };
+        items
+    }
+
+    fn list_certified_extracts(&self, market: MarketId, batch_count: &mut usize) -> Vec<Response> {
+        let resolved_count = self.chain.ledger.get_replay_position().next_batch_sequence as usize;
+        let batches = self.chain.batches.iter().skip(resolved_count.max(*batch_count));
+        *batch_count = self.chain.batches.len();
+        let extracts = batches.map(|batch| CertifiedExtract {
+            batch: extract_batch(batch, Some(market)),
+            certificate: self.chain.matchers[&batch.get_header().epoch].certify_batch(batch),
+        });
+        extracts.map(|extract| Response::CertifiedExtract(extract.into())).collect()
+    }
+
+    fn serve_block(
+        &self,
+        node: usize,
+        block: &SettlementBlock,
+        market: Option<MarketId>,
+    ) -> Response {
+        let (mut block, height) = (block.clone(), block.block.get_header().height.0);
+        let mut selected_market = market;
+        match self.faults[node] {
+            Fault::PrunedBelow(first) if height < first => {
+                return Response::Error(CallError::Pruned { first_height: BlockHeight(first) });
+            }
+            Fault::OmitsReceiptsAt(omitted) if height == omitted => selected_market = None,
+            Fault::ForgesBlocks => {
+                let mut header = block.block.get_header().clone();
+                header.timestamp = header.timestamp.next();
+                block.block = Block::new(header, Vec::new());
+            }
+            _ => {}
+        }
+        match market {
+            Some(_) => Response::BlockExtract(extract_block(&block, selected_market).into()),
+            None => Response::Block(block.into()),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bexley_client::{
+    AttemptKind, Client, ClientError, ClientOptions, RefusalReason, SubmitError, Trader,
+    get_wall_time,
+};
+use bexley_types::{
+    AccountId, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError, Side,
+    SignedRequest, Timestamp,
+};
+use parking_lot::Mutex;
+
+use crate::mock::*;
+
+/// Submits `request_ids`, round-robin over `account_count` accounts, without waiting.
+fn submit_requests(
+    client: &Client,
+    account_count: u32,
+    request_ids: std::ops::Range<u64>,
+) -> impl Future<Output = ()> + use<> {
+    let requests = request_ids.map(|id| create_request(id as u32 % account_count, id));
+    let outcomes: Vec<_> = requests.map(|request| client.submit_request(request)).collect();
+    limit_time(async {
+        for outcome in outcomes {
+            assert_eq!(outcome.await.unwrap().log_height, ACK_LOG_HEIGHT);
+        }
+    })
+}
+
+/// Asserts that each account's requests first executed in order, and returns the nodes that acked.
+fn check_execution_order(cluster: &MockCluster) -> BTreeSet<usize> {
+    let acked_requests = cluster.read(|state| state.acked_requests.clone());
+    let mut executed = BTreeSet::new();
+    for (_, account, request_id) in &acked_requests {
+        let has_later = executed.range((*account, *request_id)..(account.next(), 0)).count() > 0;
+        let is_first_attempt = executed.insert((*account, *request_id));
+        assert!(!(is_first_attempt && has_later), "request {request_id} was overtaken");
+    }
+    acked_requests.iter().map(|(node, ..)| *node).collect()
+}
+
+/// Options under which a slow test machine causes no failover.
+fn create_long_timeout_options() -> ClientOptions {
+    let timeout = Duration::from_secs(600);
+    ClientOptions { silence_timeout: timeout, attempt_timeout: timeout, ..ClientOptions::default() }
+}
+
+fn create_expiring_request() -> SignedRequest {
+    let mut signed = create_request(0, 0);
+    signed.request.expires_at = get_wall_time().add_us(2_000_000);
+    signed
+}
+
+#[tokio::test]
+async fn spreads_accounts_and_keeps_each_on_one_matcher() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_with(create_long_timeout_options()).await;
+    submit_requests(&client, 8, 0..4_000).await;
+    assert_eq!(check_execution_order(&cluster), MATCHERS.collect());
+    let acked_requests = cluster.read(|state| state.acked_requests.clone());
+    let routes: BTreeSet<_> = acked_requests.iter().map(|(node, id, _)| (id, node)).collect();
+    assert_eq!((acked_requests.len(), routes.len()), (4_000, 8));
+}
+
+#[tokio::test]
+#[should_panic(expected = "request 1 was overtaken")]
+async fn order_checker_detects_reordering() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 2), (0, AccountId(0), 1)]);
+    check_execution_order(&cluster);
+}
+
+#[tokio::test]
+async fn fails_over_in_order_from_each_kind_of_failed_matcher() {
+    let refusals = [RequestError::Syncing, RequestError::NoQuorum].map(Fault::RefusesRequests);
+    for fault in [Fault::Down, Fault::Paused, Fault::IgnoresCalls].into_iter().chain(refusals) {
+        let cluster = MockCluster::start().await;
+        let client = cluster.connect().await;
+        submit_requests(&client, 8, 0..80).await;
+        cluster.set_fault([0, 1], fault);
+        cluster.update(|state| state.acked_requests.clear());
+        let earlier = submit_requests(&client, 8, 80..800);
+        tokio::task::yield_now().await;
+        tokio::join!(earlier, submit_requests(&client, 8, 800..1_600));
+        assert!(check_execution_order(&cluster).is_subset(&[2, 3].into()), "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn detects_a_paused_matcher_without_the_attempt_timeout() {
+    let cluster = MockCluster::start().await;
+    let silence_timeout = ClientOptions::default().silence_timeout;
+    let options = ClientOptions { silence_timeout, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault([0], Fault::Paused);
+    submit_requests(&client, 1, 0..10).await;
+    assert!(!check_execution_order(&cluster).contains(&0));
+}
+
+#[tokio::test]
+async fn returns_an_account_to_its_recovered_matcher() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault([0], Fault::Down);
+    let client = cluster.connect().await;
+    submit_requests(&client, 1, 0..1).await;
+    cluster.set_fault([0], Fault::None);
+    limit_time(async {
+        for request_id in (1..).take_while(|_| !check_execution_order(&cluster).contains(&0)) {
+            submit_requests(&client, 1, request_id..request_id + 1).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert!(check_execution_order(&cluster).len() > 1);
+}
+
+#[tokio::test]
+async fn follows_a_rotation_with_requests_in_flight() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::Paused);
+    let outcomes = submit_requests(&client, 8, 0..400);
+    cluster.rotate_matchers();
+    outcomes.await;
+    assert!(check_execution_order(&cluster).is_subset(&STANDBY_MATCHERS.collect()));
+    assert_eq!(client.get_matcher_set().epoch, Epoch(1));
+}
+
+#[tokio::test]
+async fn retries_past_one_overloaded_or_falsely_rejecting_matcher() {
+    for error in [RequestError::Overloaded, RequestError::InvalidSignature] {
+        let cluster = MockCluster::start().await;
+        cluster.set_fault([0], Fault::RefusesRequests(error));
+        submit_requests(&cluster.connect().await, 1, 0..1).await;
+        assert!(!check_execution_order(&cluster).contains(&0));
+    }
+}
+
+#[tokio::test]
+async fn distinguishes_rejection_refusal_and_timeout() {
+    use {RequestError::*, SubmitError::*};
+    let (expired, book_generation) = (Expired { log_time: Timestamp(1) }, BookGeneration(1));
+    let refuse = |error| (Fault::RefusesRequests(error), Refused(RefusalReason::Request(error)));
+    let cases = [
+        (Fault::RefusesRequests(InvalidSignature), Rejected(InvalidSignature)),
+        (Fault::RefusesRequests(expired), Rejected(expired)),
+        (
+            Fault::RefusesRequests(RequestError::OutcomeUnknown { book_generation }),
+            SubmitError::OutcomeUnknown { book_generation },
+        ),
+        refuse(SettlementBacklog),
+        (Fault::IgnoresCalls, Timeout),
+    ];
+    for (fault, expected) in cases {
+        let cluster = MockCluster::start().await;
+        let client = cluster.connect_with(create_long_timeout_options()).await;
+        cluster.set_fault(MATCHERS, fault);
+        let outcome = limit_time(client.submit_request(create_expiring_request())).await;
+        assert_eq!(outcome, Err(expected));
+    }
+}
+
+#[tokio::test]
+async fn reports_a_timeout_if_an_unanswered_attempt_precedes_refusals() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Overloaded));
+    cluster.set_fault([0], Fault::Paused);
+    assert_eq!(client.submit_request(create_expiring_request()).await, Err(SubmitError::Timeout));
+}
+
+#[tokio::test]
+async fn ack_quorum_outvotes_a_forged_ack() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault([0], Fault::ForgesAcks);
+    let trusting_client = cluster.connect_with(create_long_timeout_options()).await;
+    let ack = trusting_client.submit_request(create_request(0, 0)).await.unwrap();
+    assert_ne!(ack.log_height, ACK_LOG_HEIGHT);
+    let options = ClientOptions { requires_ack_quorum: true, ..ClientOptions::default() };
+    submit_requests(&cluster.connect_with(options).await, 1, 1..100).await;
+}
+
+#[tokio::test]
+async fn reports_each_attempt_to_the_observer() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault([0], Fault::RefusesRequests(RequestError::Overloaded));
+    let events = Arc::new(Mutex::new(Vec::new()));
+    let (sink, set) =
+        (events.clone(), cluster.read(|state| state.chain.genesis.matchers.set.clone()));
+    let mut options = create_long_timeout_options();
+    options.attempt_observer = Some(Arc::new(move |event| {
+        let is_sent = matches!(event.kind, AttemptKind::Sent);
+        sink.lock().push((set.find_member(event.matcher).unwrap().0, is_sent));
+    }));
+    submit_requests(&cluster.connect_with(options).await, 1, 0..1).await;
+    assert_eq!(*events.lock(), [(0, true), (0, false), (1, true), (1, false)]);
+}
+
+#[tokio::test]
+async fn bounds_pending_requests_and_finishes_them_after_drop() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions { max_pending_request_count: 2, ..ClientOptions::default() };
+    let client = cluster.connect_with(options).await;
+    submit_requests(&client, 1, 0..2).await;
+    let accepted = submit_requests(&client, 1, 2..4);
+    let refused = client.submit_request(create_request(0, 4));
+    drop(client);
+    assert_eq!(refused.await, Err(SubmitError::Refused(RefusalReason::QueueFull)));
+    accepted.await;
+}
+
+#[tokio::test]
+async fn trader_returns_effects_and_action_errors() {
+    let cluster = MockCluster::start().await;
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    let trader = Trader::new(cluster.connect().await, AccountId(1), signer);
+    let (client_order_id, market) = (ClientOrderId(9), MarketId(0));
+    let effect = trader.place_market_order(client_order_id, market, Side::Buy, 100, 5).await;
+    assert_eq!(effect.unwrap().resting_lots, 5);
+    let expected = ClientError::Action(ActionError::OrderNotResting { client_order_id });
+    assert_eq!(trader.cancel_order(client_order_id, market).await, Err(expected));
+    let expected = SubmitError::Rejected(RequestError::InvalidActionCount { action_count: 0 });
+    assert_eq!(trader.submit_actions(Vec::new()).await, Err(expected));
+}
