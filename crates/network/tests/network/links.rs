@@ -1,4 +1,4 @@
-use std::{thread, time::Duration};
+use std::{sync::OnceLock, thread, time::Duration};
 
 use bexley_crypto::{CryptoProvider, NativeCrypto, SecretSeed};
 use bexley_network::{PeerEvent, PeerLimits};
@@ -57,6 +57,31 @@ fn resolves_simultaneous_dials_without_loss_in_any_interleaving() {
             assert_eq!(peer.frames, expected, "seed {seed}");
         }
     }
+}
+
+#[test]
+fn ignores_the_delayed_hello_of_a_cancelled_dial() {
+    static HELLO_WITHHELD: OnceLock<()> = OnceLock::new();
+    static HELLO_RELEASED: OnceLock<()> = OnceLock::new();
+    // Offset 300 is in the dialer's second TLS flight, which its hello follows.
+    let delay_hello = |offset, byte| {
+        if offset == 300 {
+            HELLO_WITHHELD.set(()).unwrap();
+            HELLO_RELEASED.wait();
+        }
+        Some(byte)
+    };
+    let mut peers = [1, 2].map(TestPeer::new);
+    peers.sort_by_key(|peer| peer.key);
+    let [mut lower, mut higher] = peers;
+    higher.transport.add_peer(lower.key, start_proxy(lower.get_address(), delay_hello), true);
+    poll_until([&mut lower, &mut higher], |_| HELLO_WITHHELD.get().is_some());
+    connect_peers(&mut lower, &mut higher);
+    HELLO_RELEASED.set(()).unwrap();
+    poll_until([&mut lower], |[lower]| {
+        lower.transport.get_statistics().inbound_handshake_count == 0
+    });
+    assert_eq!(lower.link_changes, [(higher.key, true)]);
 }
 
 #[test]
