@@ -15,6 +15,8 @@ use crate::{MAX_CERTIFICATES_PER_MESSAGE, SyncRequest};
 
 #[derive(Default)]
 pub(crate) struct Chain {
+    /// The view of the last block that the caller has committed.
+    committed_view: View,
     /// May exceed the view of `finalization` after a start.
     finalized_view: View,
     finalization: Option<VoteCertificate>,
@@ -68,6 +70,11 @@ impl Chain {
         self.finalized_view
     }
 
+    /// Returns the number of views that are finalized and not yet committed.
+    pub fn get_commit_lag(&self) -> u64 {
+        self.finalized_view.0 - self.committed_view.0
+    }
+
     pub fn get_highest_certificate(&self) -> Option<&VoteCertificate> {
         self.nullifications.values().next_back().or(self.tip_certificate.as_ref())
     }
@@ -90,6 +97,7 @@ impl Chain {
     }
 
     pub fn record_committed(&mut self, header: BlockHeader) {
+        self.committed_view = self.committed_view.max(header.view);
         self.finalized_view = self.finalized_view.max(header.view);
         self.insert_header(get_block_reference(&header), header);
     }

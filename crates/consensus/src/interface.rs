@@ -32,6 +32,7 @@ pub struct ConsensusConfig {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "an input is passed once and not stored")]
 pub enum Input {
     /// `sender` is authenticated by the transport.
     MessageReceived { sender: MemberIndex, message: Message },

@@ -76,6 +76,7 @@ impl Consensus {
         }
         self.chain.record_committed(header);
         self.accept_certificate(proof.certificate);
+        self.recovery.request_review();
         self.update_term();
     }
 

@@ -65,7 +65,7 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the proposal is genuine, recent and fit to be relayed.
+    /// Returns whether the proposal is genuine and recent.
     pub(super) fn handle_proposal(&mut self, sender: MemberIndex, proposal: &Proposal) -> bool {
         let Proposal { block, signature } = proposal;
         let header = block.get_header();
@@ -90,8 +90,16 @@ impl Consensus {
             self.store_proposal(sender, block.clone(), is_announced);
             self.resolve_tip_header();
         }
+        true
+    }
+
+    /// A relay that lags cannot tell who leads. It still forwards small proposals, under one
+    /// request limit for all their senders together.
+    pub(super) fn admit_proposal_relay(&mut self, block: &Block) -> bool {
         self.proposals.find_proposal(&block.get_digest()).is_some_and(|stored| {
-            stored.is_announced || stored.byte_count <= MAX_SMALL_PROPOSAL_BYTES
+            stored.is_announced
+                || stored.byte_count <= MAX_SMALL_PROPOSAL_BYTES
+                    && self.peers.admit_request(self.config.member_index, self.now)
         })
     }
 

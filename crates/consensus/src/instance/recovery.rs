@@ -14,6 +14,8 @@ use crate::{
     create_vote_message, hash_nonces,
 };
 
+/// A node that lags by more views catches up before it votes, so it is not chosen to lead either.
+const MAX_COMMIT_LAG: u64 = 16;
 const PROXIES_PER_ATTEMPT: usize = 2;
 const GRID_ATTEMPT_COUNT: usize = 20;
 const DIALS_PER_LATE_ATTEMPT: usize = 8;
@@ -65,6 +67,7 @@ impl Consensus {
         match self.is_voting() {
             true => MonotonicTime::MAX,
             false if !self.recovery.responses.is_empty() => MonotonicTime(0),
+            false if self.is_catching_up() => MonotonicTime::MAX,
             false => self.recovery.retry_at.min(self.recovery.review_at),
         }
     }
@@ -74,7 +77,14 @@ impl Consensus {
         self.get_member_count().max(20) as u64 * MILLISECOND_US
     }
 
+    fn is_catching_up(&self) -> bool {
+        self.chain.get_commit_lag() > MAX_COMMIT_LAG
+    }
+
     pub(super) fn poll_recovery(&mut self) {
+        if self.is_catching_up() {
+            return;
+        }
         // A queued certificate may prove that the log is old.
         let has_evidence_queued = self.certificate_queue.get_deadline() == MonotonicTime(0);
         if !self.is_voting() && self.now >= self.recovery.review_at && !has_evidence_queued {
@@ -103,13 +113,7 @@ impl Consensus {
         let mut direct: Vec<_> =
             row.iter().copied().filter(|member| self.recovery.needs_answer(*member)).collect();
         if attempt >= GRID_ATTEMPT_COUNT {
-            let member_count = self.get_member_count();
-            let start = usize::from(own_index.0) + attempt * DIALS_PER_LATE_ATTEMPT;
-            let members = (start..start + DIALS_PER_LATE_ATTEMPT)
-                .map(|index| MemberIndex((index % member_count) as u16));
-            direct.extend(members.filter(|member| {
-                !self.is_in_own_row(*member) && self.recovery.needs_answer(*member)
-            }));
+            direct.extend(self.select_members_to_dial(attempt));
         }
         self.send_query(direct, QueryRoute::Direct);
         self.send_query(self.grid.list_column(own_index), QueryRoute::ToRelay);
@@ -120,6 +124,17 @@ impl Consensus {
             let proxies = row.iter().copied().cycle().skip((attempt - 1) * PROXIES_PER_ATTEMPT);
             self.send_query(proxies.take(PROXIES_PER_ATTEMPT.min(row.len())), QueryRoute::ToProxy);
         }
+    }
+
+    /// While views stall, a member that answered is not dialed: it is not expected to vote yet.
+    fn select_members_to_dial(&self, attempt: usize) -> impl Iterator<Item = MemberIndex> {
+        let start = usize::from(self.config.member_index.0) + attempt * DIALS_PER_LATE_ATTEMPT;
+        (start..start + DIALS_PER_LATE_ATTEMPT)
+            .map(|index| MemberIndex((index % self.get_member_count()) as u16))
+            .filter(|member| !self.is_in_own_row(*member) && self.recovery.needs_answer(*member))
+            .filter(|member| {
+                !self.view_state.has_timed_out || !self.recovery.answers.contains_key(member)
+            })
     }
 
     /// Asks a row member that has just connected or started, without waiting for the retry.

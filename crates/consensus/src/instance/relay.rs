@@ -44,6 +44,7 @@ impl Consensus {
             Broadcast::Proposal(proposal) => {
                 (hop == Hop::FromRelay || proposal.block.get_header().proposer == sender)
                     && self.handle_proposal(sender, proposal)
+                    && (hop != Hop::ToRelay || self.admit_proposal_relay(&proposal.block))
             }
             Broadcast::Certificate(certificate) => self.queue_certificate(sender, certificate),
             Broadcast::NullifyRequest { view, certificate } => {

@@ -89,7 +89,9 @@ impl Consensus {
     }
 
     pub(super) fn abandon_view(&mut self) {
-        if std::mem::replace(&mut self.view_state.is_abandoned, true) || self.grid.is_mesh() {
+        let was_abandoned = std::mem::replace(&mut self.view_state.is_abandoned, true);
+        // While a cluster starts nobody votes, so a root would dial every member for nothing.
+        if was_abandoned || self.grid.is_mesh() || !self.is_voting() {
             return;
         }
         let rank = self.compute_nullify_rank();

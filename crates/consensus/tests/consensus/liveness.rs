@@ -1,0 +1,251 @@
+//! Progress and its cost, without faults and with crash faults. All times are simulated.
+
+use bexley_crypto::NativeCrypto;
+use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, compute_fault_limit};
+
+use crate::harness::Cluster;
+
+pub const SHAPES: [(Tier, usize); 5] = [
+    (Tier::OrderLog, 4),
+    (Tier::OrderLog, 12),
+    (Tier::Settlement, 4),
+    (Tier::Settlement, 23),
+    (Tier::Settlement, 100),
+];
+
+#[test]
+fn finalizes_every_view_with_two_pairings_per_node_and_no_dial() {
+    for (tier, member_count) in SHAPES.into_iter().chain([(Tier::Settlement, 1_000)]) {
+        let mut cluster = Cluster::create_running(tier, member_count, 1);
+        let (height, pairing_count) = (cluster.get_height(), cluster.keys.get_pairing_count());
+        let message_count = cluster.message_count;
+        cluster.wait_for_blocks(100);
+        let node_view_count = (100 * member_count) as f64;
+        let pairings = (cluster.keys.get_pairing_count() - pairing_count) as f64 / node_view_count;
+        let messages = (cluster.message_count - message_count) as f64 / node_view_count;
+        let (latency_us, dial_count) =
+            (cluster.find_median_latency_us(height), cluster.dialed_links.len());
+        println!(
+            "{tier:?} {member_count}: {latency_us} us, {pairings:.2} pairings, {messages:.2} messages, {dial_count} dials"
+        );
+        assert_eq!(cluster.count_lost_views(0), 0);
+        assert!(pairings < 2.05);
+        assert!(messages < if cluster.grid.is_mesh() { 2.0 * member_count as f64 } else { 5.5 });
+        assert!(dial_count < member_count / 4 + 1);
+    }
+}
+
+#[test]
+fn finalizes_with_real_signatures() {
+    for (tier, member_count) in [(Tier::OrderLog, 4), (Tier::Settlement, 4), (Tier::Settlement, 21)]
+    {
+        let mut cluster = Cluster::new(NativeCrypto::new_shared(), tier, member_count, 2);
+        cluster.start_stopped_nodes();
+        cluster.wait_for_blocks(5);
+        assert_eq!(cluster.count_lost_views(0), 0);
+    }
+}
+
+#[test]
+fn new_matcher_epoch_finalizes_within_a_few_round_trips() {
+    for seed in 0..50 {
+        let mut cluster = Cluster::create_stopped(Tier::OrderLog, 12, seed);
+        for index in cluster.select_members(12) {
+            cluster.start_node(index);
+            cluster.run_for_us(seed * 100);
+        }
+        let started_at_us = cluster.now_us;
+        cluster.wait_for_blocks(1);
+        assert!(cluster.now_us - started_at_us <= 15 * MILLISECOND_US, "seed {seed}");
+    }
+}
+
+#[test]
+fn starts_with_f_members_absent() {
+    for (tier, member_count) in SHAPES.into_iter().chain([(Tier::Settlement, 1_000)]) {
+        let mut cluster = Cluster::create_stopped(tier, member_count, 3);
+        for index in cluster.select_members(member_count - compute_fault_limit(member_count)) {
+            cluster.start_node(index);
+            cluster.run_for_us(MILLISECOND_US);
+        }
+        cluster.wait_for_voters();
+        println!(
+            "{tier:?} {member_count}: voting at {} us, {} messages, {} dials",
+            cluster.now_us,
+            cluster.message_count,
+            cluster.dialed_links.len()
+        );
+        assert!(cluster.dialed_links.len() <= member_count);
+        cluster.wait_for_blocks(10);
+    }
+}
+
+#[test]
+fn failed_leader_costs_one_view_and_few_connections() {
+    for (tier, member_count) in SHAPES.into_iter().chain([(Tier::Settlement, 1_000)]) {
+        let mut cluster = Cluster::create_running(tier, member_count, 4);
+        for is_killed in [false, true] {
+            let (height, leader) = (cluster.get_height(), cluster.find_leader());
+            if is_killed {
+                cluster.kill_node(leader)
+            } else {
+                cluster.set_paused(leader, true)
+            }
+            cluster.wait_for_blocks(20);
+            let gap_us = cluster.find_longest_gap_us(height);
+            println!(
+                "{tier:?} {member_count}: is_killed {is_killed}, gap {gap_us} us, {} dials",
+                cluster.dialed_links.len()
+            );
+            assert!(gap_us < 600 * MILLISECOND_US);
+            assert_eq!(cluster.count_lost_views(height), 1);
+            assert!(cluster.dialed_links.len() < 100);
+            cluster.set_paused(leader, false);
+            cluster.start_stopped_nodes();
+            cluster.wait_for_blocks(10);
+        }
+    }
+}
+
+#[test]
+fn absent_members_stop_costing_views() {
+    for (tier, member_count, absent_count, block_count) in [
+        (Tier::OrderLog, 12, 3, 5_000),
+        (Tier::Settlement, 100, 30, 1_000),
+        (Tier::Settlement, 1_000, 300, 200),
+    ] {
+        let mut cluster = Cluster::create_running(tier, member_count, 5);
+        let first_height = cluster.get_height();
+        cluster.select_members(absent_count).into_iter().for_each(|index| cluster.cut_power(index));
+        cluster.wait_for_blocks(100);
+        let height = cluster.get_height();
+        cluster.wait_for_blocks(block_count);
+        let gaps_us = [first_height, height].map(|height| cluster.find_longest_gap_us(height));
+        println!(
+            "{tier:?} {member_count}: gaps {gaps_us:?} us, latency {} us, {} dials",
+            cluster.find_median_latency_us(height),
+            cluster.dialed_links.len()
+        );
+        assert_eq!(cluster.count_lost_views(height), 0);
+        assert!(gaps_us[1] < 200 * MILLISECOND_US);
+    }
+}
+
+#[test]
+fn survives_the_loss_of_the_leaders_column_and_of_whole_rows() {
+    for (member_count, is_silent) in [(100, false), (100, true), (1_000, true)] {
+        let mut cluster = Cluster::create_running(Tier::Settlement, member_count, 6);
+        let leader = MemberIndex(cluster.find_leader() as u16);
+        let mut members = cluster.grid.list_column(leader);
+        members.extend(cluster.grid.get_row(leader));
+        members.extend(cluster.grid.list_rows().iter().flatten());
+        let mut stopped_count = 0;
+        for index in members
+            .into_iter()
+            .filter(|member| *member != leader)
+            .map(|member| usize::from(member.0))
+        {
+            if stopped_count < compute_fault_limit(member_count)
+                && cluster.nodes[index].consensus.is_some()
+            {
+                stopped_count += 1;
+                if is_silent { cluster.cut_power(index) } else { cluster.kill_node(index) }
+            }
+        }
+        let height = cluster.get_height();
+        cluster.wait_for_blocks(10);
+        println!(
+            "{member_count}: is_silent {is_silent}, gap {} us",
+            cluster.find_longest_gap_us(height)
+        );
+        assert_eq!(cluster.count_lost_views(height), 0);
+        cluster.wait_for_blocks(70);
+    }
+}
+
+#[test]
+fn timeouts_adapt_to_a_slow_network_and_return() {
+    for (tier, member_count) in SHAPES {
+        for latency_ms in [50, 500] {
+            let mut cluster = Cluster::create_running(tier, member_count, 7);
+            let fast_latency_us = cluster.latency_us.clone();
+            cluster.latency_us = latency_ms * 900..latency_ms * 1_100;
+            cluster.wait_for_blocks(10);
+            let height = cluster.get_height();
+            cluster.wait_for_blocks(20);
+            assert_eq!(cluster.count_lost_views(height), 0, "{tier:?} {member_count} {latency_ms}");
+
+            cluster.latency_us = fast_latency_us;
+            cluster.wait_for_blocks(100);
+            let height = cluster.get_height();
+            cluster.set_paused(cluster.find_leader(), true);
+            cluster.wait_for_blocks(5);
+            assert!(cluster.find_longest_gap_us(height) < 600 * MILLISECOND_US);
+        }
+    }
+}
+
+#[test]
+fn idle_chain_changes_leader_every_few_seconds() {
+    for (tier, member_count, idle_ms) in [(Tier::OrderLog, 12, 100), (Tier::Settlement, 23, 200)] {
+        let mut cluster = Cluster::create_running(tier, member_count, 8);
+        cluster.build_delay_us = idle_ms * MILLISECOND_US;
+        cluster.run_for_us(30 * SECOND_US);
+        let terms =
+            cluster.checker.chain.chunk_by(|left, right| left.0.proposer == right.0.proposer);
+        let longest_term_us = terms.map(|term| term[term.len() - 1].1 - term[0].1).max();
+        assert!(longest_term_us.unwrap() < 3 * SECOND_US);
+        assert_eq!(cluster.count_lost_views(0), 0);
+    }
+}
+
+#[test]
+fn long_outage_dials_gradually_and_ends_by_itself() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 1_000, 9);
+    cluster.select_members(400).into_iter().for_each(|index| cluster.nodes[index].partition = 1);
+    cluster.run_for_us(10 * SECOND_US);
+    cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+    let healed_at_us = cluster.now_us;
+    cluster.wait_for_blocks(2);
+    println!(
+        "healed after {} us, {} dials",
+        cluster.now_us - healed_at_us,
+        cluster.dialed_links.len()
+    );
+    assert!(cluster.now_us - healed_at_us < 3 * SECOND_US);
+    assert!(cluster.dialed_links.len() < 20_000);
+}
+
+#[test]
+fn slow_start_of_a_large_cluster_stays_on_the_grid() {
+    let mut cluster = Cluster::create_stopped(Tier::Settlement, 1_000, 10);
+    for index in 0..1_000 {
+        cluster.start_node(index);
+        cluster.run_for_us(10 * MILLISECOND_US);
+    }
+    cluster.wait_for_voters();
+    println!(
+        "voting at {} us, {} messages, {} dials",
+        cluster.now_us,
+        cluster.message_count,
+        cluster.dialed_links.len()
+    );
+    assert!(cluster.dialed_links.len() < 2_000);
+    cluster.wait_for_blocks(2);
+}
+
+#[test]
+fn absent_members_cost_views_without_reputation() {
+    let mut cluster = Cluster::create_running(Tier::OrderLog, 12, 5);
+    cluster.forced_absent_mask = Some(0);
+    cluster.select_members(3).into_iter().for_each(|index| cluster.cut_power(index));
+    cluster.wait_for_blocks(100);
+    let height = cluster.get_height();
+    cluster.wait_for_blocks(5_000);
+    println!(
+        "{} lost views, gap {} us",
+        cluster.count_lost_views(height),
+        cluster.find_longest_gap_us(height)
+    );
+    assert!(cluster.count_lost_views(height) >= 6);
+}

@@ -1,0 +1,10 @@
+//! Tests of the consensus core: seeded clusters on simulated time, and a model of the rules.
+
+mod byzantine;
+mod checker;
+mod harness;
+mod liveness;
+mod model;
+mod random_faults;
+mod recovery;
+mod single_node;

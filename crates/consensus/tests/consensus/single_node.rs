@@ -1,0 +1,370 @@
+//! One matcher of twelve, driven by hand. The test signs for the other members.
+
+use bexley_consensus::*;
+use bexley_types::*;
+
+use crate::harness::Cluster;
+
+const QUORUM_SIZE: u16 = 9;
+
+struct Subject {
+    cluster: Cluster,
+    consensus: Consensus,
+    own_index: MemberIndex,
+    records: Vec<VoteRecord>,
+    synced_count: u64,
+    now: MonotonicTime,
+}
+
+impl Subject {
+    /// Returns a voting node in view 1. It leads none of the first three terms.
+    fn new() -> Self {
+        let mut cluster = Cluster::create_stopped(Tier::OrderLog, 12, 1);
+        let consensus = Consensus::new(cluster.create_config(0), Vec::new(), MonotonicTime(0));
+        let mut subject = Self {
+            cluster,
+            consensus,
+            own_index: MemberIndex(0),
+            records: Vec::new(),
+            synced_count: 0,
+            now: MonotonicTime(0),
+        };
+        let leaders: Vec<_> =
+            (1..=3).map(|view| subject.create_block(View(view)).get_header().proposer).collect();
+        subject.own_index =
+            (0..12).map(MemberIndex).find(|member| !leaders.contains(member)).unwrap();
+        subject.restart_node();
+        subject
+    }
+
+    fn list_peers(&self) -> Vec<MemberIndex> {
+        (0..12).map(MemberIndex).filter(|member| *member != self.own_index).collect()
+    }
+
+    /// Restarts from the records, and resumes as after a power loss everywhere.
+    fn restart_node(&mut self) {
+        let config = self.cluster.create_config(self.own_index.0.into());
+        self.consensus = Consensus::new(config, self.records.clone(), self.now);
+        self.synced_count = 0;
+        let nonce = self.poll_for_nonce();
+        for member in self.list_peers() {
+            self.answer_query(member, nonce, View(0), false);
+        }
+        while !self.consensus.is_voting() {
+            self.now = self.consensus.get_deadline();
+            self.poll_node();
+        }
+    }
+
+    fn poll_for_nonce(&mut self) -> Digest {
+        let get_nonce = |output| match output {
+            Output::Send { message: Message::RecoveryQuery { nonce, .. }, .. } => Some(nonce),
+            _ => None,
+        };
+        self.poll_node().into_iter().find_map(get_nonce).unwrap()
+    }
+
+    fn answer_query(
+        &mut self,
+        member: MemberIndex,
+        nonce: Digest,
+        certified_view: View,
+        is_voting: bool,
+    ) {
+        let mut answer =
+            RecoveryAnswer { member, certified_view, is_voting, signature: Ed25519Signature::ZERO };
+        let message =
+            answer.create_signing_message(&self.cluster.keys.committee, &hash_nonces(&[nonce]));
+        answer.signature = self.sign_message(member, &message);
+        let response = RecoveryResponse {
+            nonces: vec![nonce],
+            answers: vec![answer],
+            certificates: Vec::new(),
+            recipient_vote: None,
+        };
+        self.receive_message(member, Message::RecoveryResponse(response));
+    }
+
+    fn sign_message(&self, member: MemberIndex, message: &SigningMessage) -> Ed25519Signature {
+        self.cluster.keys.node_signers[usize::from(member.0)].sign_message(message)
+    }
+
+    fn poll_node(&mut self) -> Vec<Output> {
+        self.apply_input(Input::RecordsSynced { record_count: self.synced_count })
+    }
+
+    /// Polls until no work is queued. It syncs no record.
+    fn apply_input(&mut self, input: Input) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        self.consensus.handle_input(self.now, input, &mut outputs);
+        while self.consensus.get_deadline() <= self.now {
+            self.consensus.poll(self.now, &mut outputs);
+        }
+        for output in &outputs {
+            if let Output::Persist(record) = output {
+                self.records.push(record.clone());
+            }
+        }
+        outputs
+    }
+
+    fn receive_message(&mut self, sender: MemberIndex, message: Message) -> Vec<Output> {
+        self.apply_input(Input::MessageReceived { sender, message })
+    }
+
+    fn create_certificate(&self, vote: Vote, signer_count: u16) -> VoteCertificate {
+        let message = create_vote_message(&self.cluster.keys.committee, &vote);
+        let mut signers = SignerBitmap::new(12);
+        self.list_peers()
+            .into_iter()
+            .take(signer_count.into())
+            .for_each(|member| signers.insert(member));
+        let signatures = signers.iter().map(|member| self.sign_message(member, &message)).collect();
+        VoteCertificate {
+            epoch: Epoch(0),
+            vote,
+            signature: QuorumSignature::List { signers, signatures },
+        }
+    }
+
+    fn receive_certificate(
+        &mut self,
+        sender: MemberIndex,
+        certificate: VoteCertificate,
+    ) -> Vec<Output> {
+        self.receive_message(
+            sender,
+            Message::SyncResponse { certificates: vec![certificate], header: None },
+        )
+    }
+
+    fn receive_quorum(&mut self, vote: Vote) -> Vec<Output> {
+        self.receive_certificate(self.list_peers()[10], self.create_certificate(vote, QUORUM_SIZE))
+    }
+
+    /// Returns a block of the member that leads `view` on the anchor. The test encodes the first
+    /// block of a term itself: the order index, then zeros.
+    fn create_block(&mut self, view: View) -> Block {
+        let nullification = self.create_certificate(Vote::Nullify(View(view.0 - 1)), QUORUM_SIZE);
+        let records = vec![VoteRecord::Certificate(nullification)];
+        let leader = Consensus::new(self.cluster.create_config(0), records, self.now).get_leader();
+        let consensus_data = encode_value(&(view.0 as u16 - 1, [0u8; 15]));
+        self.cluster.build_block(leader.0.into(), view, None, consensus_data)
+    }
+
+    fn receive_proposal(&mut self, block: &Block) -> Vec<Output> {
+        let proposer = block.get_header().proposer;
+        let message = create_proposal_message(&self.cluster.keys.committee, &block.get_reference());
+        let proposal =
+            Proposal { block: block.clone(), signature: self.sign_message(proposer, &message) };
+        let content = Broadcast::Proposal(proposal);
+        self.receive_message(proposer, Message::Broadcast { hop: Hop::Direct, content })
+    }
+
+    fn approve_block(&mut self, block: &Block) -> Vec<Output> {
+        self.apply_input(Input::BlockVerified { block: block.get_reference(), is_valid: true })
+    }
+
+    fn list_votes(&self) -> Vec<Vote> {
+        let mut votes = crate::recovery::list_votes(&self.records);
+        votes.dedup();
+        votes
+    }
+}
+
+fn has_verify_request(outputs: &[Output]) -> bool {
+    outputs.iter().any(|output| matches!(output, Output::VerifyBlock(_)))
+}
+
+fn has_sent_vote(outputs: &[Output]) -> bool {
+    outputs.iter().any(|output| matches!(output, Output::Send { message: Message::Vote(_), .. }))
+}
+
+#[test]
+fn vote_leaves_only_after_its_last_record_is_synced() {
+    let mut subject = Subject::new();
+    let block = subject.create_block(View(1));
+    assert!(has_verify_request(&subject.receive_proposal(&block)));
+    assert!(!has_sent_vote(&subject.approve_block(&block)));
+    subject.synced_count = subject.records.len() as u64 - 1;
+    assert!(!has_sent_vote(&subject.poll_node()));
+    subject.synced_count += 1;
+    assert!(has_sent_vote(&subject.poll_node()));
+}
+
+#[test]
+fn second_proposal_gets_no_vote_before_or_after_a_restart() {
+    let mut subject = Subject::new();
+    let [first, second] = [(); 2].map(|()| subject.create_block(View(1)));
+    subject.receive_proposal(&first);
+    subject.approve_block(&first);
+    for _ in 0..2 {
+        assert!(!has_verify_request(&subject.receive_proposal(&second)));
+        subject.approve_block(&second);
+        assert_eq!(subject.list_votes(), [Vote::Notarize(first.get_reference())]);
+        subject.restart_node();
+    }
+}
+
+#[test]
+fn equivocating_leader_announces_at_most_two_blocks() {
+    let mut subject = Subject::new();
+    let mut outputs = Vec::new();
+    for _ in 0..500 {
+        let block = subject.create_block(View(1));
+        outputs.extend(subject.receive_proposal(&block));
+    }
+    assert_eq!(
+        outputs.iter().filter(|output| matches!(output, Output::BlockReceived(_))).count(),
+        2
+    );
+}
+
+#[test]
+fn proposal_waits_for_every_nullification_since_its_parent() {
+    let mut subject = Subject::new();
+    let block = subject.create_block(View(3));
+    subject.receive_quorum(Vote::Nullify(View(2)));
+    assert!(!has_verify_request(&subject.receive_proposal(&block)));
+    assert!(has_verify_request(&subject.receive_quorum(Vote::Nullify(View(1)))));
+}
+
+#[test]
+fn proposal_of_another_member_or_epoch_is_ignored() {
+    let mut subject = Subject::new();
+    let header = subject.create_block(View(1)).get_header().clone();
+    let proposer = subject.create_block(View(2)).get_header().proposer;
+    for header in
+        [BlockHeader { proposer, ..header.clone() }, BlockHeader { epoch: Epoch(1), ..header }]
+    {
+        assert!(subject.receive_proposal(&Block::new(header, Vec::new())).is_empty());
+    }
+}
+
+#[test]
+fn wrong_consensus_data_is_nullified_at_once() {
+    let mut subject = Subject::new();
+    let mut header = subject.create_block(View(1)).get_header().clone();
+    header.consensus_data[0] = 5;
+    subject.receive_proposal(&Block::new(header, Vec::new()));
+    assert_eq!(subject.list_votes(), [Vote::Nullify(View(1))]);
+}
+
+#[test]
+fn view_that_is_notarized_and_nullified_gets_no_finalize_vote_after_nullify() {
+    let mut subject = Subject::new();
+    let block = subject.create_block(View(1));
+    subject.receive_proposal(&block);
+    subject.apply_input(Input::BlockVerified { block: block.get_reference(), is_valid: false });
+    subject.receive_quorum(Vote::Nullify(View(1)));
+    subject.receive_quorum(Vote::Notarize(block.get_reference()));
+    assert_eq!(subject.list_votes(), [Vote::Nullify(View(1))]);
+    assert_eq!(subject.consensus.get_view(), View(2));
+    assert_eq!(subject.consensus.get_leader(), block.get_header().proposer);
+}
+
+#[test]
+fn defective_certificates_do_not_advance_the_view() {
+    let defects: [fn(&mut VoteCertificate, &mut SignerBitmap, &mut Vec<Ed25519Signature>); 6] = [
+        |_, signers, _| signers.0.push(0),
+        |_, signers, _| signers.0[1] |= 0x80,
+        |_, _, signatures| signatures.truncate(8),
+        |_, _, signatures| signatures[1] = signatures[0],
+        |certificate, _, _| certificate.epoch = Epoch(1),
+        |certificate, _, _| certificate.vote = Vote::Nullify(View(u64::MAX)),
+    ];
+    let mut subject = Subject::new();
+    let mut certificates =
+        [7, 8].map(|count| subject.create_certificate(Vote::Nullify(View(1)), count)).to_vec();
+    for add_defect in defects {
+        let mut certificate = subject.create_certificate(Vote::Nullify(View(1)), QUORUM_SIZE);
+        let QuorumSignature::List { mut signers, mut signatures } = certificate.signature.clone()
+        else {
+            unreachable!()
+        };
+        add_defect(&mut certificate, &mut signers, &mut signatures);
+        certificates.push(VoteCertificate {
+            signature: QuorumSignature::List { signers, signatures },
+            ..certificate
+        });
+    }
+    for (sender, certificate) in subject.list_peers().into_iter().zip(certificates) {
+        subject.receive_certificate(sender, certificate);
+        assert_eq!(subject.consensus.get_view(), View(1));
+    }
+    subject.receive_quorum(Vote::Nullify(View(1)));
+    assert_eq!(subject.consensus.get_view(), View(2));
+}
+
+#[test]
+fn repeated_votes_and_unknown_senders_do_not_form_a_quorum() {
+    let mut subject = Subject::new();
+    let vote = Vote::Nullify(View(1));
+    let message = create_vote_message(&subject.cluster.keys.committee, &vote);
+    let peers = subject.list_peers();
+    let send_vote = |subject: &mut Subject, sender, signer| {
+        let signature = VoteSignature::Ed25519(subject.sign_message(signer, &message));
+        subject.receive_message(sender, Message::Vote(SignedVote { vote, signature }));
+    };
+    for signer in peers[..8].repeat(2) {
+        send_vote(&mut subject, signer, signer);
+        send_vote(&mut subject, MemberIndex(12), signer);
+    }
+    send_vote(&mut subject, peers[8], peers[0]);
+    assert_eq!(subject.consensus.get_view(), View(1));
+    send_vote(&mut subject, peers[9], peers[9]);
+    assert_eq!(subject.consensus.get_view(), View(2));
+}
+
+#[test]
+fn certificate_and_committed_block_of_another_epoch_are_not_replayed() {
+    let mut subject = Subject::new();
+    let mut config = subject.cluster.create_config(0);
+    (config.committed.epoch, config.committed.view) = (Epoch(7), View(90));
+    let certificate = subject.create_certificate(Vote::Nullify(View(50)), QUORUM_SIZE);
+    let records = vec![VoteRecord::Certificate(VoteCertificate { epoch: Epoch(7), ..certificate })];
+    subject.consensus = Consensus::new(config, records, subject.now);
+    assert_eq!(subject.consensus.get_view(), View(1));
+    let block = subject.create_block(View(1)).get_reference();
+    let outputs = subject.receive_quorum(Vote::Finalize(block));
+    assert!(outputs.iter().any(|output| matches!(output, Output::Finalized(_))));
+}
+
+#[test]
+fn false_claim_of_a_high_view_does_not_raise_the_floor() {
+    let mut subject = Subject::new();
+    let mut config = subject.cluster.create_config(subject.own_index.0.into());
+    config.has_complete_vote_log = false;
+    subject.consensus = Consensus::new(config, Vec::new(), subject.now);
+    let nonce = subject.poll_for_nonce();
+    subject.receive_quorum(Vote::Nullify(View(10)));
+    for (index, member) in subject.list_peers().into_iter().enumerate() {
+        let claim = if index < 2 { View(u64::MAX) } else { View(10) };
+        assert!(subject.records.is_empty());
+        subject.answer_query(member, nonce, claim, true);
+    }
+    assert_eq!(subject.records, [VoteRecord::Floor(View(12))]);
+    for (view, is_voting) in [(11, false), (12, true)] {
+        subject.receive_quorum(Vote::Nullify(View(view)));
+        assert_eq!(subject.consensus.is_voting(), is_voting);
+    }
+}
+
+#[test]
+fn node_catches_up_before_it_votes() {
+    let mut subject = Subject::new();
+    let config = subject.cluster.create_config(subject.own_index.0.into());
+    subject.consensus = Consensus::new(config, Vec::new(), subject.now);
+    let nonce = subject.poll_for_nonce();
+    let block = subject.create_block(View(100));
+    let certificate =
+        subject.create_certificate(Vote::Finalize(block.get_reference()), QUORUM_SIZE);
+    subject.receive_quorum(certificate.vote);
+    for member in subject.list_peers() {
+        subject.answer_query(member, nonce, View(90), true);
+    }
+    assert!(!subject.consensus.is_voting());
+    let proof = FinalityProof { descendants: Vec::new(), certificate };
+    subject.apply_input(Input::BlockCommitted { header: block.get_header().clone(), proof });
+    assert!(subject.consensus.is_voting());
+}
