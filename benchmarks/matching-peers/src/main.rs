@@ -35,6 +35,10 @@ struct Arguments {
     /// Also time a snapshot in the middle of the engine's replay, and a restore at its end.
     #[arg(long)]
     snapshot: bool,
+    /// Touch this much heap before the replays, so that they take no page fault. It needs
+    /// `MIMALLOC_PURGE_DELAY=-1` in the environment.
+    #[arg(long, default_value_t = 0)]
+    prefault_mib: usize,
 }
 
 pub struct Replay {
@@ -44,13 +48,14 @@ pub struct Replay {
 }
 
 fn main() -> Result<()> {
-    let Arguments { trace, repeats, skip_peer, snapshot } = Arguments::parse();
+    let Arguments { trace, repeats, skip_peer, snapshot, prefault_mib } = Arguments::parse();
     generate_trace(&trace)?;
     let mut reader = TraceReader::open(&trace.output)?;
     let rows: Vec<TraceRow> =
         std::iter::from_fn(|| reader.read_row().transpose()).collect::<Result<_>>()?;
     let rows = bare_books::remove_self_trades(rows, &trace);
     let genesis = engine::create_genesis(&trace)?;
+    drop(std::hint::black_box(vec![vec![1u8; 4 << 20]; prefault_mib / 4]));
     for _ in 0..repeats {
         let mut replays = vec![
             ("bare books", bare_books::replay_trace(&rows, &trace)),

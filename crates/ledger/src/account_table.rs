@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bexley_types::{Amount, AssetId};
+use bexley_types::{Amount, AssetId, prefetch_address};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A longer page makes `Clone` cheaper and an insertion dearer; see `journal/lock-model.md`.
@@ -220,15 +220,5 @@ impl<R: Clone + Default> AccountTable<R> {
                 prefetch_address(candidates.start.wrapping_byte_add(offset));
             }
         }
-    }
-}
-
-#[inline]
-#[allow(unsafe_code, unused_variables)]
-fn prefetch_address<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is a hint that cannot fault at any address, and every x86-64 CPU has SSE.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
 }

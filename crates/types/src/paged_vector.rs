@@ -37,6 +37,16 @@ impl<T: Clone + Default, const PAGE_LENGTH: usize> PagedVector<T, PAGE_LENGTH> {
             .then(|| &mut Arc::make_mut(&mut self.pages[index / PAGE_LENGTH])[index % PAGE_LENGTH])
     }
 
+    /// Starts loading an element and its page's reference counts, which a write checks.
+    pub fn prefetch_element(&self, index: usize) {
+        if let Some(page) = self.pages.get(index / PAGE_LENGTH) {
+            let element = &raw const page[index % PAGE_LENGTH];
+            crate::prefetch_address(Arc::as_ptr(page).cast::<usize>().wrapping_sub(1));
+            crate::prefetch_address(element);
+            crate::prefetch_address(element.wrapping_add(1).wrapping_byte_sub(1));
+        }
+    }
+
     pub fn push(&mut self, value: T) {
         let index = self.length;
         if index == self.pages.len() * PAGE_LENGTH {

@@ -51,8 +51,28 @@ impl AccountIndex {
     }
 
     pub fn prefetch_list(&self, account: AccountId, market: MarketId) {
-        std::hint::black_box(self.count_orders(account));
+        self.summaries.prefetch_element(account.0);
         self.heads.prefetch_slot(self.heads.hash_key((account, market)));
+    }
+
+    /// Starts loading the link that the next insertion into the list writes.
+    pub fn prefetch_newest_link(&self, account: AccountId, market: MarketId) {
+        self.find_newest_slot((account, market)).inspect(|slot| self.prefetch_link(*slot));
+    }
+
+    pub fn prefetch_link(&self, slot: OrderSlot) {
+        self.links.prefetch_element(slot);
+    }
+
+    pub fn prefetch_neighbors(&self, slot: OrderSlot) {
+        let ListLink { newer, older } = self.links[slot];
+        self.prefetch_link(newer);
+        self.prefetch_link(older);
+    }
+
+    fn find_newest_slot(&self, key: (AccountId, MarketId)) -> Option<OrderSlot> {
+        let head = self.heads.find_value(self.heads.hash_key(key), |head| head.key == key);
+        head.map(|head| head.newest_slot)
     }
 
     pub fn iter_slots(
@@ -68,9 +88,8 @@ impl AccountIndex {
     }
 
     fn iter_list(&self, key: (AccountId, MarketId)) -> impl Iterator<Item = OrderSlot> {
-        let head = self.heads.find_value(self.heads.hash_key(key), |head| head.key == key);
         let get_older = |slot: &OrderSlot| self.links.get(*slot).map(|link| link.older);
-        std::iter::successors(head.map(|head| head.newest_slot), get_older)
+        std::iter::successors(self.find_newest_slot(key), get_older)
             .take_while(|slot| *slot != NO_SLOT)
     }
 

@@ -79,6 +79,17 @@ impl PriceLevels {
         Some(&self.levels[*index])
     }
 
+    pub fn prefetch_link(&self, slot: OrderSlot) {
+        self.links.prefetch_element(slot);
+    }
+
+    pub fn prefetch_neighbors(&self, slot: OrderSlot) {
+        let QueueLink { previous, next, level_index } = self.links[slot];
+        self.prefetch_link(previous);
+        self.prefetch_link(next);
+        self.levels.prefetch_element(level_index);
+    }
+
     pub fn append_slot(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
         let level_index = self.find_or_create_level(order);
         let level = &mut self.levels[level_index];

@@ -7,6 +7,7 @@ mod account_index;
 mod levels;
 mod matching;
 mod order;
+mod prefetch;
 
 use std::collections::BTreeMap;
 
@@ -112,11 +113,6 @@ impl OrderBooks {
 
     pub(crate) fn get_first_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
         self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
-    }
-
-    pub(crate) fn prefetch_order(&self, account: AccountId, id: ClientOrderId, market: MarketId) {
-        self.slots_by_id.prefetch_slot(self.slots_by_id.hash_key((account, id)));
-        self.accounts.prefetch_list(account, market);
     }
 
     /// Returns a job that lists the orders that rest now, by ascending priority.

@@ -18,6 +18,11 @@ impl<T: Copy + Default> SegmentedVector<T> {
         }
     }
 
+    /// Accepts any index.
+    pub fn prefetch_element(&self, index: u32) {
+        self.get(index).inspect(|element| bexley_types::prefetch_address(*element));
+    }
+
     pub fn get(&self, index: u32) -> Option<&T> {
         let segment = self.segments.get(index as usize / SEGMENT_LENGTH)?;
         Some(&segment[index as usize % SEGMENT_LENGTH])

@@ -8,6 +8,7 @@ mod batcher;
 mod clearing;
 mod expiry;
 mod funds;
+mod prefetch;
 mod queries;
 mod requests;
 mod restore;

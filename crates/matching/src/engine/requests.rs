@@ -11,10 +11,7 @@ use bexley_types::{
     RequestError, RequestResult, SignedRequest, Timestamp,
 };
 
-use super::{MatchingEngine, funds::get_paid_asset};
-
-/// The number of requests whose cache misses overlap.
-const PREFETCH_GROUP_LENGTH: usize = 16;
+use super::MatchingEngine;
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
@@ -32,12 +29,12 @@ impl MatchingEngine {
     }
 
     pub(super) fn execute_requests(&mut self, requests: &[SignedRequest]) -> Vec<RequestResult> {
-        let mut results = Vec::with_capacity(requests.len());
-        for group in requests.chunks(PREFETCH_GROUP_LENGTH) {
-            group.iter().for_each(|signed| self.prefetch_request(&signed.request));
-            results.extend(group.iter().map(|signed| self.execute_request(&signed.request)));
-        }
-        results
+        self.start_prefetch_pipeline(requests);
+        let execute_at_index = |index| {
+            self.advance_prefetch_pipeline(requests, index);
+            self.execute_request(&requests[index].request)
+        };
+        (0..requests.len()).map(execute_at_index).collect()
     }
 
     fn execute_request(&mut self, request: &Request) -> RequestResult {
@@ -118,29 +115,6 @@ impl MatchingEngine {
             || oldest_batch.is_some_and(|batch| {
                 batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
             })
-    }
-
-    /// Loads the memory that the request's first action will probably read.
-    fn prefetch_request(&self, request: &Request) {
-        let (account, clearing) = (request.account, &self.clearing);
-        clearing.ledger.prefetch_account(account);
-        std::hint::black_box(clearing.timers.get_account(account).lock.is_some());
-        self.retained_results.prefetch_key((account, request.request_id));
-        let (client_order_id, market) = match request.actions.first() {
-            Some(Action::Place(order)) => {
-                if let Ok(market) = self.find_market(order.market) {
-                    clearing.funds.prefetch_claims((account, get_paid_asset(market, order.side)));
-                }
-                (order.client_order_id, order.market)
-            }
-            Some(
-                Action::Amend { client_order_id, market, .. }
-                | Action::Cancel { client_order_id, market },
-            ) => (*client_order_id, *market),
-            _ => return,
-        };
-        self.books.prefetch_order(account, client_order_id, market);
-        clearing.closed_orders.prefetch_key((account, client_order_id.0));
     }
 }
 

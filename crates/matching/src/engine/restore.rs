@@ -133,11 +133,9 @@ impl MatchingEngine {
 
     fn restore_orders(&mut self, orders: &[Order]) -> io::Result<()> {
         for order in orders {
-            self.books.prefetch_order(
-                order.account,
-                order.terms.client_order_id,
-                order.terms.market,
-            );
+            self.books.prefetch_indexes(order.get_key(), order.terms.market);
+            self.prefetch_claims(order.account, &order.terms);
+            self.clearing.timers.prefetch_account(order.account);
         }
         for order in orders {
             let market = self.find_market(order.terms.market).map_err(create_error)?;

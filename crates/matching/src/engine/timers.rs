@@ -31,6 +31,10 @@ impl Timers {
         self.accounts.get(account.0 as usize).copied().unwrap_or_default()
     }
 
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.accounts.prefetch_element(account.0 as usize);
+    }
+
     pub fn get_first_lock_deadline(&self) -> Option<(LedgerTime, AccountId)> {
         self.lock_deadlines.first().copied()
     }
