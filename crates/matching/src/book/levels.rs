@@ -1,14 +1,22 @@
 //! Price levels, each a doubly linked FIFO queue of order slots. An indexed level is never empty.
+//!
+//! A book is never crossed, so a market and a price identify a level. A hash table finds it; the
+//! sorted tree is read only when a level is created or removed.
 
 use std::collections::BTreeMap;
 
-use bexley_types::{MarketId, Side, client_protocol::PriceLevelView};
+use bexley_types::{MarketId, NewOrder, Side, client_protocol::PriceLevelView};
 
 use super::{NO_SLOT, Order, OrderSlot};
-use crate::collections::SegmentedVector;
+use crate::collections::{SegmentedVector, ShardedTable};
+
+/// A market and a price.
+pub type LevelKey = (MarketId, u64);
 
 #[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 pub struct Level {
+    market: MarketId,
     pub price_ticks: u64,
     /// Orders that await expiry are not backed by funds, so the supply cap does not bound this.
     pub total_lots: u128,
@@ -31,9 +39,19 @@ struct QueueLink {
 }
 
 #[derive(Clone, Default)]
+struct BookSide {
+    /// By `compute_sort_key`.
+    level_indexes: BTreeMap<u64, u32>,
+    /// The first entry of `level_indexes`.
+    best: Option<(u64, u32)>,
+}
+
+#[derive(Clone, Default)]
 pub struct PriceLevels {
-    /// By market and side: level indexes by `compute_sort_key`.
-    sides: Vec<[BTreeMap<u64, u32>; 2]>,
+    /// By market and side.
+    sides: Vec<[BookSide; 2]>,
+    /// By market and price.
+    level_indexes: ShardedTable<u32, 64>,
     levels: SegmentedVector<Level>,
     allocated_level_count: u32,
     vacant_level_indexes: Vec<u32>,
@@ -42,10 +60,10 @@ pub struct PriceLevels {
 }
 
 /// The best price has the lowest key on both sides.
-fn compute_sort_key(order: &Order) -> u64 {
-    match order.terms.side {
-        Side::Buy => !order.terms.price_ticks,
-        Side::Sell => order.terms.price_ticks,
+fn compute_sort_key(terms: &NewOrder) -> u64 {
+    match terms.side {
+        Side::Buy => !terms.price_ticks,
+        Side::Sell => terms.price_ticks,
     }
 }
 
@@ -55,7 +73,7 @@ impl PriceLevels {
     }
 
     pub fn iter_levels(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Level> {
-        self.sides[usize::from(market.0)][side as usize].values().map(|index| &self.levels[*index])
+        self.get_side(market, side).level_indexes.values().map(|index| &self.levels[*index])
     }
 
     pub fn iter_queue(&self, level: &Level) -> impl Iterator<Item = OrderSlot> {
@@ -64,19 +82,37 @@ impl PriceLevels {
         std::iter::successors(Some(level.first_slot), get_next)
     }
 
+    fn get_side(&self, market: MarketId, side: Side) -> &BookSide {
+        &self.sides[usize::from(market.0)][side as usize]
+    }
+
     pub fn find_best_slot(&self, market: MarketId, side: Side) -> Option<OrderSlot> {
-        self.find_best_level(market, side).map(|level| level.first_slot)
+        self.get_side(market, side).best.map(|(_, index)| self.levels[index].first_slot)
     }
 
     /// Returns the resting order that `taker` would match first.
-    pub fn find_maker_slot(&self, taker: &Order) -> Option<OrderSlot> {
-        let level = self.find_best_level(taker.terms.market, taker.terms.side.get_opposite())?;
-        taker.accepts_price(level.price_ticks).then_some(level.first_slot)
+    pub fn find_maker_slot(&self, taker: &NewOrder) -> Option<OrderSlot> {
+        let (sort_key, index) = self.get_side(taker.market, taker.side.get_opposite()).best?;
+        // The two sides' sort keys are complements.
+        (sort_key <= !compute_sort_key(taker)).then(|| self.levels[index].first_slot)
     }
 
-    fn find_best_level(&self, market: MarketId, side: Side) -> Option<&Level> {
-        let (_, index) = self.sides[usize::from(market.0)][side as usize].first_key_value()?;
-        Some(&self.levels[*index])
+    pub fn prefetch_index(&self, key: LevelKey) {
+        self.level_indexes.prefetch_slot(self.level_indexes.hash_key(key));
+    }
+
+    pub fn prefetch_level(&self, key: LevelKey) {
+        self.find_probable_index(key).inspect(|index| self.levels.prefetch_element(*index));
+    }
+
+    pub fn prefetch_last_link(&self, key: LevelKey) {
+        self.find_probable_index(key)
+            .inspect(|index| self.prefetch_link(self.levels[*index].last_slot));
+    }
+
+    /// Compares only hashes, so it does not wait for the level.
+    fn find_probable_index(&self, key: LevelKey) -> Option<u32> {
+        self.level_indexes.find_value(self.level_indexes.hash_key(key), |_| true).copied()
     }
 
     pub fn prefetch_link(&self, slot: OrderSlot) {
@@ -91,7 +127,7 @@ impl PriceLevels {
     }
 
     pub fn append_slot(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
-        let level_index = self.find_or_create_level(order);
+        let level_index = self.find_or_create_level(&order.terms);
         let level = &mut self.levels[level_index];
         let previous = std::mem::replace(&mut level.last_slot, slot);
         match previous {
@@ -104,19 +140,40 @@ impl PriceLevels {
         level.to_view()
     }
 
-    fn find_or_create_level(&mut self, order: &Order) -> u32 {
-        let side = &mut self.sides[usize::from(order.terms.market.0)][order.terms.side as usize];
-        *side.entry(compute_sort_key(order)).or_insert_with(|| {
-            let index = self.vacant_level_indexes.pop().unwrap_or_else(|| {
-                self.allocated_level_count += 1;
-                self.levels.grow_to(self.allocated_level_count as usize);
-                self.allocated_level_count - 1
-            });
-            let price_ticks = order.terms.price_ticks;
-            self.levels[index] =
-                Level { price_ticks, total_lots: 0, first_slot: NO_SLOT, last_slot: NO_SLOT };
-            index
-        })
+    fn find_or_create_level(&mut self, terms: &NewOrder) -> u32 {
+        let NewOrder { market, price_ticks, .. } = *terms;
+        let hash = self.level_indexes.hash_key((market, price_ticks));
+        let is_match = |index: &u32| {
+            let level = &self.levels[*index];
+            (level.market, level.price_ticks) == (market, price_ticks)
+        };
+        if let Some(index) = self.level_indexes.find_value(hash, is_match) {
+            return *index;
+        }
+        let index = self.vacant_level_indexes.pop().unwrap_or_else(|| {
+            self.allocated_level_count += 1;
+            self.levels.grow_to(self.allocated_level_count as usize);
+            self.allocated_level_count - 1
+        });
+        self.levels[index] =
+            Level { market, price_ticks, total_lots: 0, first_slot: NO_SLOT, last_slot: NO_SLOT };
+        self.level_indexes.insert_value(hash, index, |_| true);
+        let side = &mut self.sides[usize::from(market.0)][terms.side as usize];
+        let entry = (compute_sort_key(terms), index);
+        side.level_indexes.insert(entry.0, index);
+        side.best = Some(side.best.map_or(entry, |best| best.min(entry)));
+        index
+    }
+
+    fn remove_level(&mut self, index: u32, terms: &NewOrder) {
+        let hash = self.level_indexes.hash_key((terms.market, terms.price_ticks));
+        self.level_indexes.remove_value(hash, |indexed| *indexed == index);
+        self.vacant_level_indexes.push(index);
+        let side = &mut self.sides[usize::from(terms.market.0)][terms.side as usize];
+        side.level_indexes.remove(&compute_sort_key(terms));
+        if side.best.is_some_and(|best| best.1 == index) {
+            side.best = side.level_indexes.first_key_value().map(|(key, index)| (*key, *index));
+        }
     }
 
     pub fn subtract_lots(&mut self, slot: OrderSlot, quantity_lots: u64) -> PriceLevelView {
@@ -137,9 +194,7 @@ impl PriceLevels {
             _ => self.links[next].previous = previous,
         }
         if level.first_slot == NO_SLOT {
-            let sides = &mut self.sides[usize::from(order.terms.market.0)];
-            sides[order.terms.side as usize].remove(&compute_sort_key(order));
-            self.vacant_level_indexes.push(level_index);
+            self.remove_level(level_index, &order.terms);
         }
         self.subtract_lots(slot, order.remaining_lots)
     }

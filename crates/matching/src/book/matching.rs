@@ -69,7 +69,7 @@ impl OrderBooks {
     }
 
     fn would_cross(&self, taker: &Order, listener: &impl BookListener) -> bool {
-        self.levels.find_maker_slot(taker).is_some()
+        self.levels.find_maker_slot(&taker.terms).is_some()
             && self.iter_makers(taker, listener).next().is_some()
     }
 
@@ -109,7 +109,7 @@ impl OrderBooks {
         listener: &mut impl BookListener,
     ) -> bool {
         while taker.remaining_lots > 0
-            && let Some(slot) = self.levels.find_maker_slot(taker)
+            && let Some(slot) = self.levels.find_maker_slot(&taker.terms)
         {
             let maker = self.get_order(slot);
             if let Some(status) = listener.find_closing_status(maker) {

@@ -13,11 +13,12 @@ use std::collections::BTreeMap;
 
 use account_index::AccountIndex;
 use bexley_types::{
-    AccountId, ClientOrderId, MarketId, PagedVector, Side, Timestamp,
+    AccountId, ClientOrderId, MarketId, NewOrder, PagedVector, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
 use levels::PriceLevels;
 pub use order::{BookListener, Order};
+pub(crate) use prefetch::OrderHint;
 
 use crate::collections::ShardedTable;
 
@@ -111,6 +112,11 @@ impl OrderBooks {
         find_best(Side::Buy).or_else(|| find_best(Side::Sell))
     }
 
+    /// Returns the resting order that an order with `terms` would match first.
+    pub(crate) fn find_maker_slot(&self, terms: &NewOrder) -> Option<OrderSlot> {
+        self.levels.find_maker_slot(terms)
+    }
+
     pub(crate) fn get_first_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
         self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
     }
@@ -126,7 +132,8 @@ impl OrderBooks {
         }
     }
 
-    /// Appends `order` to its price level without matching it. Its key must not be in use.
+    /// Appends `order` to its price level without matching it. It must not cross the book, and its
+    /// key must not be in use.
     pub(crate) fn insert_order(&mut self, mut order: Order, listener: &mut impl BookListener) {
         order.priority = self.next_priority;
         self.next_priority += 1;

@@ -1,37 +1,67 @@
 //! Cache hints for an upcoming action. Each stage reads only memory that the stage before it
 //! started to load. They accept any argument and affect no result.
 
-use bexley_types::{AccountId, ClientOrderId, MarketId};
+use bexley_types::{AccountId, Action, ClientOrderId, MarketId, NewOrder};
 
-use super::{Order, OrderBooks, OrderSlot};
+use super::{Order, OrderBooks, OrderSlot, levels::LevelKey};
+
+/// The keys that a place, an amend or a cancel looks up.
+#[derive(Clone, Copy)]
+pub struct OrderHint {
+    pub key: (AccountId, ClientOrderId),
+    market: MarketId,
+    /// Where the order may rest.
+    level: Option<LevelKey>,
+}
+
+impl OrderHint {
+    pub fn from_action(account: AccountId, action: &Action) -> Option<Self> {
+        let (id, market, level) = match *action {
+            Action::Place(NewOrder { client_order_id, market, price_ticks, .. })
+            | Action::Amend { client_order_id, market, price_ticks, .. } => {
+                (client_order_id, market, Some((market, price_ticks)))
+            }
+            Action::Cancel { client_order_id, market } => (client_order_id, market, None),
+            _ => return None,
+        };
+        Some(Self { key: (account, id), market, level })
+    }
+}
 
 impl OrderBooks {
     /// Stage 1.
-    pub(crate) fn prefetch_indexes(&self, key: (AccountId, ClientOrderId), market: MarketId) {
-        self.slots_by_id.prefetch_slot(self.slots_by_id.hash_key(key));
-        self.accounts.prefetch_list(key.0, market);
+    pub(crate) fn prefetch_indexes(&self, hint: OrderHint) {
+        self.slots_by_id.prefetch_slot(self.slots_by_id.hash_key(hint.key));
+        self.accounts.prefetch_list(hint.key.0, hint.market);
+        hint.level.inspect(|key| self.levels.prefetch_index(*key));
     }
 
     /// Stage 2.
-    pub(crate) fn prefetch_order(&self, key: (AccountId, ClientOrderId), market: MarketId) {
-        self.accounts.prefetch_newest_link(key.0, market);
-        if let Some(slot) = self.find_probable_slot(key) {
-            self.orders.prefetch_element(slot as usize);
-            self.levels.prefetch_link(slot);
-            self.accounts.prefetch_link(slot);
+    pub(crate) fn prefetch_order(&self, hint: OrderHint) {
+        if let Some(key) = hint.level {
+            self.levels.prefetch_level(key);
+            self.accounts.prefetch_newest_link(hint.key.0, hint.market);
         }
+        self.find_probable_slot(hint).inspect(|slot| self.prefetch_slot(*slot));
     }
 
-    /// Stage 3. Returns the order that probably has `key`.
-    pub(crate) fn prefetch_neighbors(&self, key: (AccountId, ClientOrderId)) -> Option<&Order> {
-        let slot = self.find_probable_slot(key)?;
+    /// Stage 3. Returns the resting order that the action probably names.
+    pub(crate) fn prefetch_neighbors(&self, hint: OrderHint) -> Option<&Order> {
+        hint.level.inspect(|key| self.levels.prefetch_last_link(*key));
+        let slot = self.find_probable_slot(hint)?;
         self.levels.prefetch_neighbors(slot);
         self.accounts.prefetch_neighbors(slot);
         Some(self.get_order(slot))
     }
 
+    pub(crate) fn prefetch_slot(&self, slot: OrderSlot) {
+        self.orders.prefetch_element(slot as usize);
+        self.levels.prefetch_link(slot);
+        self.accounts.prefetch_link(slot);
+    }
+
     /// Compares only hashes, so it does not wait for the order.
-    fn find_probable_slot(&self, key: (AccountId, ClientOrderId)) -> Option<OrderSlot> {
-        self.slots_by_id.find_value(self.slots_by_id.hash_key(key), |_| true).copied()
+    fn find_probable_slot(&self, hint: OrderHint) -> Option<OrderSlot> {
+        self.slots_by_id.find_value(self.slots_by_id.hash_key(hint.key), |_| true).copied()
     }
 }

@@ -3,9 +3,10 @@
 //! An action touches about 15 cache lines at random, in dependency chains of up to three. Each
 //! stage loads one link of every chain, for a request's first action. No result depends on it.
 
-use bexley_types::{AccountId, Action, ClientOrderId, MarketId, NewOrder, Request, SignedRequest};
+use bexley_types::{AccountId, Action, NewOrder, Request, SignedRequest};
 
 use super::{MatchingEngine, funds::get_paid_asset};
+use crate::book::{Order, OrderHint, OrderSlot};
 
 /// The number of requests between consecutive stages, which covers a DRAM access.
 const STAGE_DISTANCE: usize = 2;
@@ -32,48 +33,61 @@ impl MatchingEngine {
 
     #[inline(always)]
     fn run_prefetch_stage(&self, stage: usize, request: &Request) {
+        let account = request.account;
+        if stage == 0 {
+            bexley_types::prefetch_address(request.actions.as_ptr());
+            self.clearing.ledger.prefetch_account(account);
+            self.clearing.timers.prefetch_account(account);
+            return self.retained_results.prefetch_key((account, request.request_id));
+        }
+        let Some(action) = request.actions.first() else { return };
+        let Some(hint) = OrderHint::from_action(account, action) else { return };
         match stage {
-            0 => self.prefetch_account(request),
-            1 => self.prefetch_indexes(request),
-            2 => self.prefetch_order(request),
-            _ => self.prefetch_neighbors(request),
+            1 => self.prefetch_indexes(hint, action),
+            2 => self.prefetch_orders(hint, action),
+            _ => self.prefetch_neighbors(hint, action),
         }
     }
 
-    fn prefetch_account(&self, request: &Request) {
-        bexley_types::prefetch_address(request.actions.as_ptr());
-        self.clearing.ledger.prefetch_account(request.account);
-        self.clearing.timers.prefetch_account(request.account);
-        self.retained_results.prefetch_key((request.account, request.request_id));
-    }
-
-    fn prefetch_indexes(&self, request: &Request) {
-        let Some(((account, id), market)) = find_first_order(request) else { return };
-        self.books.prefetch_indexes((account, id), market);
+    pub(super) fn prefetch_indexes(&self, hint: OrderHint, action: &Action) {
+        let (account, id) = hint.key;
+        self.books.prefetch_indexes(hint);
         self.clearing.closed_orders.prefetch_key((account, id.0));
-        if !request.actions[0].is_cancel() {
+        if !action.is_cancel() {
             self.clearing.ledger.prefetch_locked_amounts(account);
         }
-        if let Action::Place(terms) = &request.actions[0] {
+        if let Action::Place(terms) = action {
             self.prefetch_claims(account, terms);
         }
     }
 
-    fn prefetch_order(&self, request: &Request) {
-        if let Some((key, market)) = find_first_order(request) {
-            self.books.prefetch_order(key, market);
-        }
+    fn prefetch_orders(&self, hint: OrderHint, action: &Action) {
+        self.books.prefetch_order(hint);
+        self.find_first_maker(action).inspect(|slot| self.books.prefetch_slot(*slot));
     }
 
-    fn prefetch_neighbors(&self, request: &Request) {
-        if let Some((key, _)) = find_first_order(request)
-            && let Some(order) = self.books.prefetch_neighbors(key)
-        {
+    fn prefetch_neighbors(&self, hint: OrderHint, action: &Action) {
+        if let Some(order) = self.books.prefetch_neighbors(hint) {
             self.prefetch_claims(order.account, &order.terms);
         }
+        if let Some(slot) = self.find_first_maker(action) {
+            let Order { account, terms, .. } = *self.books.get_order(slot);
+            let cancel =
+                Action::Cancel { client_order_id: terms.client_order_id, market: terms.market };
+            OrderHint::from_action(account, &cancel)
+                .inspect(|hint| self.prefetch_indexes(*hint, &cancel));
+            self.clearing.timers.prefetch_account(account);
+            self.prefetch_claims(account, &terms);
+        }
     }
 
-    pub(super) fn prefetch_claims(&self, account: AccountId, terms: &NewOrder) {
+    fn find_first_maker(&self, action: &Action) -> Option<OrderSlot> {
+        let Action::Place(terms) = action else { return None };
+        self.find_market(terms.market).ok()?;
+        self.books.find_maker_slot(terms)
+    }
+
+    fn prefetch_claims(&self, account: AccountId, terms: &NewOrder) {
         if let Ok(market) = self.find_market(terms.market) {
             self.clearing.funds.prefetch_claims((account, get_paid_asset(market, terms.side)));
         }
@@ -82,15 +96,4 @@ impl MatchingEngine {
 
 fn get_lookahead(stage: usize) -> usize {
     (STAGE_COUNT - stage) * STAGE_DISTANCE
-}
-
-fn find_first_order(request: &Request) -> Option<((AccountId, ClientOrderId), MarketId)> {
-    match *request.actions.first()? {
-        Action::Place(NewOrder { client_order_id, market, .. })
-        | Action::Amend { client_order_id, market, .. }
-        | Action::Cancel { client_order_id, market } => {
-            Some(((request.account, client_order_id), market))
-        }
-        _ => None,
-    }
 }

@@ -6,7 +6,7 @@ use std::{io, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_ledger::{LedgerRestorer, SnapshotError};
-use bexley_types::{AccountId, GenesisHeader, Receipt, ReceiptBatch};
+use bexley_types::{AccountId, Action, GenesisHeader, Receipt, ReceiptBatch};
 use borsh::BorshDeserialize;
 
 use super::{
@@ -17,7 +17,10 @@ use super::{
     snapshot::{ChunkKind, Summary},
     timers::AccountTimers,
 };
-use crate::{book::Order, collections::Record};
+use crate::{
+    book::{Order, OrderHint},
+    collections::Record,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -133,8 +136,9 @@ impl MatchingEngine {
 
     fn restore_orders(&mut self, orders: &[Order]) -> io::Result<()> {
         for order in orders {
-            self.books.prefetch_indexes(order.get_key(), order.terms.market);
-            self.prefetch_claims(order.account, &order.terms);
+            let action = Action::Place(order.terms);
+            OrderHint::from_action(order.account, &action)
+                .inspect(|hint| self.prefetch_indexes(*hint, &action));
             self.clearing.timers.prefetch_account(order.account);
         }
         for order in orders {
@@ -144,6 +148,7 @@ impl MatchingEngine {
             let (account, id) = order.get_key();
             if self.clearing.timers.get_account(account).lock.is_none()
                 || self.books.find_slot(account, id).is_some()
+                || self.books.find_maker_slot(&order.terms).is_some()
                 || order.remaining_lots > order.terms.quantity_lots
             {
                 return Err(create_error(format!("order {id} of account {account} is invalid")));
