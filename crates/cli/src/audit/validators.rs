@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bexley_client::NodeConnection;
 use bexley_node::NodeRole;
 use bexley_types::{
     BlockHeight, ChainId, Digest, ReceiptBatch,
@@ -20,7 +21,7 @@ use super::{AuditReport, Check, Violation};
 use crate::{
     block_on,
     cluster::{Cluster, NodeEntry},
-    history::{find_last_stored_block, open_connection},
+    history::find_last_stored_block,
     progress::create_spinner,
 };
 
@@ -78,7 +79,7 @@ async fn query_state(
     chain_id: ChainId,
     min_height: BlockHeight,
 ) -> Result<ValidatorState> {
-    let connection = open_connection(node, chain_id);
+    let connection = NodeConnection::open(node.get_endpoint(), chain_id);
     let deadline = Instant::now() + CATCH_UP_TIMEOUT;
     while Instant::now() < deadline && !connection.is_closed() {
         let result =

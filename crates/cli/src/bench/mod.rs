@@ -34,7 +34,8 @@ pub struct BenchArguments {
     /// The directory of a generated cluster
     #[arg(long, required_unless_present = "merge")]
     directory: Option<PathBuf>,
-    #[arg(long, required_unless_present = "merge")]
+    /// The CSV file to replay
+    #[arg(long, value_name = "FILE", required_unless_present = "merge")]
     trace: Option<PathBuf>,
     /// Combine the --json outputs of every --shard of one run, instead of running
     #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with_all = ["directory", "trace"])]

@@ -27,7 +27,8 @@ pub struct ExportArguments {
     /// The directory of a generated cluster, running or stopped
     #[arg(long)]
     directory: PathBuf,
-    #[arg(long)]
+    /// The CSV file to write
+    #[arg(long, value_name = "FILE")]
     output: PathBuf,
 }
 

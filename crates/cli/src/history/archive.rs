@@ -4,7 +4,7 @@
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{NodeConnection, NodeEndpoint};
+use bexley_client::NodeConnection;
 use bexley_storage::BlockLogReader;
 use bexley_types::{BlockHeight, ChainId, FinalizedBlock, Tier, decode_value};
 use futures_util::future::join_all;
@@ -63,13 +63,10 @@ pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>>
     Ok(archives)
 }
 
-pub fn open_connection(node: &NodeEntry, chain_id: ChainId) -> NodeConnection {
-    let endpoint = NodeEndpoint { address: node.client_address.clone(), node_key: node.node_key };
-    NodeConnection::open(endpoint, chain_id)
-}
-
 async fn query_height(node: &NodeEntry, chain_id: ChainId, tier: Tier) -> Result<BlockHeight> {
-    let status = timeout(STATUS_TIMEOUT, open_connection(node, chain_id).get_status()).await??;
+    let status =
+        timeout(STATUS_TIMEOUT, NodeConnection::open(node.get_endpoint(), chain_id).get_status())
+            .await??;
     let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
     Ok(chain.context("the node has no order log")?.height)
 }
@@ -103,7 +100,7 @@ impl Archive {
         ensure!(from_height <= self.height, "its last block is {}", self.height);
         match &self.location {
             Location::Network(chain_id) => block_on(async {
-                let connection = open_connection(&self.node, *chain_id);
+                let connection = NodeConnection::open(self.node.get_endpoint(), *chain_id);
                 let mut responses =
                     connection.subscribe(P::create_subscription(from_height)).await?;
                 loop {

@@ -26,8 +26,8 @@ use bexley_types::{
 use indicatif::ProgressBar;
 pub use replay::{OrderLogReplay, load_genesis_ledger};
 
+pub use self::archive::find_last_stored_block;
 use self::archive::{Archive, list_archives};
-pub use self::archive::{find_last_stored_block, open_connection};
 use crate::{cluster::Cluster, progress::create_progress_bar};
 
 const PREFETCH_BLOCK_COUNT: usize = 256;

@@ -189,6 +189,8 @@ impl TraceReader {
 
     fn parse_integer<T: TryFrom<u64>>(&self, column: Column) -> Result<T> {
         let field = self.get_field(column);
+        // pandas writes an integer column that has empty cells as `25.0`.
+        let field = field.strip_suffix(b".0").unwrap_or(field);
         let value = field.iter().try_fold(0u64, |value, byte| {
             value.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)?.into())
         });

@@ -47,6 +47,7 @@ fn reads_spreadsheet_variants_identically() {
         text.replace('\n', "\r\n"),
         format!("\u{feff}{text}"),
         text.to_uppercase(),
+        text.replace(",100,", ",100.0,"),
         text.replace('\n', "\n\n,,,,,,,,\n  \n"),
         text.replace(',', " , "),
         text.replace("gtc", "\"gtc\""),

@@ -27,7 +27,7 @@ const BURST_RATE_FACTOR: f64 = 5.0;
 
 #[derive(Debug, Subcommand)]
 pub enum WorkloadCommand {
-    /// Write a trace.
+    /// Write a trace
     Generate(GenerateArguments),
 }
 
@@ -41,28 +41,35 @@ pub enum Profile {
 
 #[derive(Clone, Debug, Args)]
 pub struct GenerateArguments {
+    /// The shape of the traffic
     #[arg(long)]
     pub profile: Profile,
+    /// The same seed and options give the same trace
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// Mean actions per second.
+    /// Mean actions per second
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// The length of the trace
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
-    #[arg(long, value_parser = value_parser!(u32).range(2..))]
+    /// The count of accounts
+    #[arg(long, value_parser = value_parser!(u32).range(2..=100_000_000))]
     pub accounts: u32,
+    /// The count of markets
     #[arg(long, value_parser = value_parser!(u16).range(1..65_535))]
     pub markets: u16,
-    /// Multiply the rate by 5 during the second that starts at this time.
+    /// Multiply the rate by 5 during the second that starts at this time
     #[arg(long)]
     pub burst_at_seconds: Option<u32>,
-    /// Send one order with --sweep-fills fills at this time. It has the last market to itself.
+    /// Send one order with --sweep-fills fills at this time. It has the last market to itself
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub sweep_at_seconds: Option<u32>,
+    /// The fill count of the order of --sweep-at-seconds
     #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub sweep_fills: u32,
-    #[arg(long)]
+    /// The CSV file to write
+    #[arg(long, value_name = "FILE")]
     pub output: PathBuf,
 }
 

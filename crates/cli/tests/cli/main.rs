@@ -1,6 +1,7 @@
 //! Runs the real binary. Each cluster is small enough for two cores.
 
 mod bad_requests;
+mod benchmark;
 mod demo;
 mod documentation;
 mod generation;

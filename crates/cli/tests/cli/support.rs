@@ -103,7 +103,11 @@ impl TestCluster {
 
     /// The nodes exit with the test process.
     pub fn start(options: &str) -> Self {
-        let test = Self::generate(Workspace::new(), options);
+        Self::start_in(Workspace::new(), options)
+    }
+
+    pub fn start_in(workspace: Workspace, options: &str) -> Self {
+        let test = Self::generate(workspace, options);
         let filter = NodeFilter::default();
         bexley::block_on(start_cluster(&test.cluster, &filter, &test.launcher, TIMEOUT)).unwrap();
         test

@@ -1,0 +1,94 @@
+//! `workload`, `bench`, `audit` and `export`.
+
+use std::{fs, thread};
+
+use bexley_client::get_wall_time;
+use bexley_types::SECOND_US;
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, Workspace};
+
+const BENCH: &str = "bench --trace trace.csv --timeout-seconds 50";
+
+/// Returns the cluster and the row count of its `trace.csv`.
+fn start_for_trace(profile: &str, init_options: &str) -> (TestCluster, Value) {
+    let workspace = Workspace::new();
+    let trace = workspace.run_json(&format!(
+        "workload generate --profile {profile} --rate 400 --seconds 3 --accounts 4 --markets 2 \
+         --output trace.csv"
+    ));
+    let test = TestCluster::start_in(workspace, &format!("--trace trace.csv {init_options}"));
+    (test, trace["row_count"].clone())
+}
+
+/// Returns each account's rows in order, without their times.
+fn read_actions(test: &TestCluster, name: &str) -> Vec<String> {
+    let text = fs::read_to_string(test.get_path(name)).unwrap();
+    let mut rows: Vec<_> = text.lines().map(|line| line.split_once(',').unwrap().1).collect();
+    rows.sort_by_key(|row| row.split_once(',').unwrap().0);
+    rows.into_iter().map(str::to_owned).collect()
+}
+
+#[test]
+fn replays_audits_and_exports_a_trace() {
+    let (test, row_count) = start_for_trace("quote-heavy", "");
+    let bench = test.call(&format!("{BENCH} --history history.jsonl"));
+    assert_eq!((&bench["action_count"], &bench["acked_count"]), (&row_count, &row_count));
+    for latency in ["ack_ms", "cancel_ack_ms", "final_ms"] {
+        assert!(bench[latency]["max"].is_number(), "{bench}");
+    }
+    let history = fs::read_to_string(test.get_path("history.jsonl")).unwrap();
+    let events: Vec<Value> = history.lines().map(|line| line.parse().unwrap()).collect();
+    for name in ["request", "outcome"] {
+        assert_eq!(events.iter().filter(|event| event["event"] == name).count(), row_count);
+    }
+
+    for state in ["running", "stopped"] {
+        let audit = test.call("audit --rematch");
+        assert_eq!((&audit["passed"], &audit["validator_count"]), (&json!(true), &json!(4)));
+        assert_eq!(audit["fill_count"], bench["fill_count"], "{state}");
+        assert_eq!(audit["rematched_receipt_count"], audit["settled_receipt_count"]);
+        assert_eq!(test.call("export fills --output fills.csv")["row_count"], bench["fill_count"]);
+        test.call("export actions --output actions.csv");
+        assert_eq!(read_actions(&test, "actions.csv"), read_actions(&test, "trace.csv"));
+        test.call("cluster stop");
+    }
+}
+
+#[test]
+fn merges_batched_shards() {
+    let (test, row_count) = start_for_trace("fill-heavy", "");
+    let start_at = get_wall_time().0 / SECOND_US + 10;
+    let run_shard = |index| {
+        let options = format!("--shard {index}/2 --start-at {start_at} --batch-window-us 50000");
+        let report = test.call(&format!("{BENCH} {options}"));
+        fs::write(test.get_path(&format!("{index}.json")), report.to_string()).unwrap();
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| run_shard(1));
+        run_shard(0);
+    });
+    test.assert_failure("bench --merge 1.json", "pass each shard once");
+    let bench = test.run_json("bench --merge 0.json 1.json");
+    assert_eq!((&bench["acked_count"], &bench["error_counts"]), (&row_count, &json!({})));
+    assert!(bench["request_count"].as_u64() < row_count.as_u64(), "{bench}");
+    assert_eq!(test.call("audit")["fill_count"], bench["fill_count"]);
+}
+
+#[test]
+fn rematches_across_a_rotation_and_a_forced_closure() {
+    let test = TestCluster::start("--standby-matchers 4");
+    for options in ["", "--force --drain-period-ms 0"] {
+        test.place_order(0, "sell", 1);
+        test.buy_and_prove();
+        test.call(&format!("admin rotate-matchers {options}"));
+    }
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    let audit = test.call("audit --rematch");
+    assert_eq!(
+        (&audit["matcher_epoch"], &audit["rematched_receipt_count"]),
+        (&json!(2), &json!(3))
+    );
+    assert_eq!(test.call("export actions --output actions.csv")["row_count"], 6);
+}
