@@ -1,27 +1,37 @@
 //! Measures the client's CPU time per request, against mock matchers on other threads.
 //!
-//! The whole client, with its TLS and its sockets, runs on one thread. Linux only.
+//! The figure covers the caller, the submission task, TLS and the sockets. Linux only.
 
 #[expect(dead_code, reason = "the benchmark uses part of the tests' mock")]
 #[path = "../tests/client/mock/mod.rs"]
 mod mock;
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use bexley_client::Client;
 use tokio::{runtime::Builder, sync::mpsc};
 
 const DURATION: Duration = Duration::from_secs(3);
+const SERVER_THREAD_NAME: &str = "server";
 const ACCOUNT_COUNT: u64 = 2_000_000;
 
-fn get_thread_cpu_time() -> Duration {
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-    Duration::from_nanos(statistics.split(' ').next().unwrap().parse().unwrap())
+/// Sums the CPU time of every thread except the servers'.
+fn get_client_cpu_time() -> Duration {
+    let threads = fs::read_dir("/proc/self/task").unwrap().map(|entry| entry.unwrap().path());
+    let client_threads = threads.filter(|path| {
+        fs::read_to_string(path.join("comm")).is_ok_and(|name| name.trim() != SERVER_THREAD_NAME)
+    });
+    let statistics = client_threads.flat_map(|path| fs::read_to_string(path.join("schedstat")));
+    let times_ns = statistics.map(|line| line.split(' ').next().unwrap().parse::<u64>().unwrap());
+    Duration::from_nanos(times_ns.sum())
 }
 
 async fn measure_rate(client: &Client, rate_per_s: u64) {
     let (sender, mut failures) = mpsc::unbounded_channel();
-    let (started_at, initial_cpu_time) = (Instant::now(), get_thread_cpu_time());
+    let (started_at, initial_cpu_time) = (Instant::now(), get_client_cpu_time());
     let mut request_count = 0;
     while started_at.elapsed() < DURATION {
         let due_count = started_at.elapsed().as_micros() as u64 * rate_per_s / 1_000_000;
@@ -37,7 +47,7 @@ async fn measure_rate(client: &Client, rate_per_s: u64) {
     }
     drop(sender);
     assert_eq!(failures.recv().await, None);
-    let cpu_s = (get_thread_cpu_time() - initial_cpu_time).as_secs_f64();
+    let cpu_s = (get_client_cpu_time() - initial_cpu_time).as_secs_f64();
     let (cost_us, elapsed_s) =
         (cpu_s * 1e6 / request_count as f64, started_at.elapsed().as_secs_f64());
     println!(
@@ -47,9 +57,17 @@ async fn measure_rate(client: &Client, rate_per_s: u64) {
 }
 
 fn main() {
-    let servers = Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let create_runtime = |name| {
+        Builder::new_multi_thread()
+            .worker_threads(4)
+            .thread_name(name)
+            .enable_all()
+            .build()
+            .unwrap()
+    };
+    let servers = create_runtime(SERVER_THREAD_NAME);
     let cluster = servers.block_on(mock::MockCluster::start());
-    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+    create_runtime("client").block_on(async {
         let client = cluster.connect().await;
         for rate_per_s in [60_000, 400_000].repeat(3) {
             measure_rate(&client, rate_per_s).await;

@@ -27,3 +27,8 @@ pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
 pub use transactions::FinalTransaction;
 pub use verification::*;
+
+/// Compiles the manual's examples.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sdk.md")]
+struct ManualExamples;

@@ -31,7 +31,7 @@ fn measure_ed25519() {
     let mut checks: Vec<_> = (0..1_024).map(sign).collect();
     let signer = NativeCrypto.create_ed25519_signer(&create_seed(0));
     measure_operation("ed25519 sign", 1, || signer.sign_message(&checks[0].message));
-    for size in [1, 2, 3, 4, 8, 32, 256, 1_024] {
+    for size in [1, 6, 8, 32, 256, 1_024] {
         measure_operation(&format!("ed25519 verify, batches of {size}"), 1_024, || {
             assert!(
                 checks

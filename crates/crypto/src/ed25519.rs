@@ -17,7 +17,7 @@ const NAMESPACE: &[u8] = b"";
 /// A failed batch is split into batches of the next size, and finally verified singly.
 const BATCH_SIZES: [usize; 2] = [1_024, 32];
 /// Smaller batches are slower than single verification.
-const MIN_BATCH_SIZE: usize = 3;
+const MIN_BATCH_SIZE: usize = 6;
 
 pub struct Signer(SigningKey);
 

@@ -96,7 +96,8 @@ fn rejects_each_altered_part_of_a_fill_proof() {
     let batches = create_batches(&mut chain);
     let block = chain.commit_block(1, &[], &batches).unwrap();
     let valid_proof = create_proof(&chain, &block, 0, 2);
-    let alterations: [(fn(&mut FillProof), &str); 9] = [
+    type Alteration = fn(&mut FillProof);
+    let alterations: [(Alteration, &str); 9] = [
         (|proof| proof.protocol_version += 1, "UnsupportedVersion"),
         (|proof| proof.fill_id.fill_sequence = 4, "MissingFill"),
         (|proof| proof.fill_id.market.0 += 1, "MissingFill"),

@@ -133,7 +133,7 @@ fn locates_invalid_signatures_at_batch_boundaries() {
         let mut checks: Vec<_> = (0..2_050).map(|index| create_check(&*crypto, index)).collect();
         assert_eq!(crypto.find_invalid_ed25519(&checks), []);
         invalid_indexes.iter().for_each(|index| checks[*index].message = create_message(u64::MAX));
-        for length in [0, 1, 2, 3, 32, 33, 1_024, 1_025, 2_050] {
+        for length in [0, 1, 2, 5, 6, 32, 33, 1_024, 1_025, 2_050] {
             let expected: Vec<_> = invalid_indexes.into_iter().filter(|i| *i < length).collect();
             assert_eq!(crypto.find_invalid_ed25519(&checks[..length]), expected);
         }

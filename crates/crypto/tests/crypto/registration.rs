@@ -34,7 +34,8 @@ fn separates_proofs_of_possession_from_signatures() {
 
 #[test]
 fn rejects_each_invalid_member() {
-    let cases: [(fn(&mut [Member]), _); 6] = [
+    type Alteration = fn(&mut [Member]);
+    let cases: [(Alteration, _); 6] = [
         (|members| members[2].node_key = members[0].node_key, DuplicateNodeKey(MemberIndex(2))),
         (|members| members[3].bls_key = members[1].bls_key, DuplicateBlsKey(MemberIndex(3))),
         (|members| members[1].peer_address = "a".repeat(256), AddressTooLong(MemberIndex(1))),
