@@ -2,9 +2,10 @@
 
 use std::{any::Any, sync::Arc};
 
+use bexley_matching::BookEvent;
 use bexley_types::{
     BlockHeight, CertifiedBatch, MonotonicTime, NodeKey, SettlementBlock, Store, Tier, Timestamp,
-    client_protocol::{NodeStatus, Query, Response},
+    client_protocol::{LogPosition, NodeStatus, Query, Response},
 };
 use bytes::Bytes;
 
@@ -124,7 +125,7 @@ pub enum Event {
     /// In `batch_sequence` order. It skips batches that are resolved before they are certified.
     BatchCertified(CertifiedBatch),
     /// Follows its `AppendBlock`.
-    OrderLogExecuted { height: BlockHeight },
+    OrderLogExecuted { height: BlockHeight, position: LogPosition, book_events: Arc<[BookEvent]> },
 }
 
 /// Names are Prometheus names without the `bexley_` prefix.

@@ -1,7 +1,19 @@
-//! Sans-I/O matcher and validator logic.
+//! Sans-I/O matcher and validator logic. The node process and the simulator drive the same code.
 
+mod budget;
+mod chain;
 mod config;
+mod context;
 mod interface;
+mod matcher;
+mod message;
+mod record;
+mod role;
+mod settlement;
+mod validator;
 
 pub use config::*;
 pub use interface::*;
+pub use message::*;
+pub use record::*;
+pub use role::{StartError, create_replica};

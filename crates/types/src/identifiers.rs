@@ -64,4 +64,8 @@ impl BookGeneration {
     pub const fn get_anchor_height(self) -> BlockHeight {
         BlockHeight((self.0 as u64) << 40)
     }
+
+    pub const fn from_log_height(height: BlockHeight) -> Self {
+        Self((height.0 >> 40) as u32)
+    }
 }

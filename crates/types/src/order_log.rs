@@ -62,6 +62,10 @@ impl RequestBatch {
         Self(Arc::new(RequestBatchParts { digest, requests, encoded }))
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.0.encoded.len()
+    }
+
     pub fn get_requests(&self) -> &[SignedRequest] {
         &self.0.requests
     }

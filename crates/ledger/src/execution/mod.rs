@@ -68,7 +68,8 @@ impl Ledger {
 
     /// Executes a block whose finality the caller has verified, without signature checks. There
     /// must be no speculative block. On `Err` nothing changed, but this node has diverged.
-    pub fn apply_finalized_block(&mut self, block: &SettlementBlock) -> Result<(), BlockError> {
+    /// Returns the number of fills that settled.
+    pub fn apply_finalized_block(&mut self, block: &SettlementBlock) -> Result<u64, BlockError> {
         assert!(self.undo_frames.is_empty(), "a speculative block precedes a finalized one");
         let (header, executed) = (block.block.get_header(), block.block.get_transactions());
         let height = self.globals.height.next();
@@ -90,7 +91,7 @@ impl Ledger {
             return Err(BlockError::ResultMismatch { height });
         }
         self.finalize_block();
-        Ok(())
+        Ok(result.fill_count)
     }
 
     #[must_use]

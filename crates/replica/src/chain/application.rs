@@ -1,0 +1,110 @@
+//! What differs between the settlement chain and the order log.
+
+use std::sync::Arc;
+
+use bexley_crypto::{Committee, SharedCrypto};
+use bexley_types::{
+    Block, BlockHeader, Digest, Epoch, FinalizedBlock, GenesisHeader, Payload, Tier,
+};
+
+use crate::{ChainMessage, ChainRecord, PeerMessage, Record, context::Context};
+
+pub(crate) type SnapshotChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
+/// A block with all its payloads.
+#[derive(Clone)]
+pub(crate) struct CompleteBlock<P> {
+    pub block: Block,
+    pub payloads: Vec<P>,
+}
+
+/// The chain that a proposal extends.
+pub(crate) struct Branch<P> {
+    /// The uncommitted ancestors, oldest first.
+    pub ancestors: Vec<CompleteBlock<P>>,
+    /// The last ancestor, or else the committed block.
+    pub parent: Block,
+}
+
+pub(crate) enum Verdict {
+    Valid,
+    Invalid(String),
+    /// The check is repeated at each poll.
+    Pending,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CommitSource {
+    Network,
+    /// This node's own block log.
+    Replay,
+}
+
+pub(crate) struct ChainMetricNames {
+    pub blocks: &'static str,
+    pub skipped_views: &'static str,
+    pub retained_blocks: &'static str,
+}
+
+pub(crate) trait Application: Sized + 'static {
+    type Payload: Payload;
+    /// The state that a snapshot holds.
+    type State: Send + 'static;
+
+    const TIER: Tier;
+    const METRIC_NAMES: ChainMetricNames;
+    /// Whether voters refuse a timestamp that lags their clock.
+    const REFUSES_LAGGING_TIMESTAMP: bool;
+
+    fn wrap_message(message: ChainMessage<Self::Payload>) -> PeerMessage;
+
+    fn wrap_record(record: ChainRecord<Self::Payload>) -> Record;
+
+    fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
+
+    /// Looks among the payloads that arrived ahead of their block.
+    fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
+
+    /// Completes `header`, whose payload digests and content are unset. Returns `None` if there is
+    /// nothing to propose and `allows_empty` is false.
+    fn build_block(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<Self::Payload>,
+        header: BlockHeader,
+        allows_empty: bool,
+    ) -> Option<CompleteBlock<Self::Payload>>;
+
+    /// Checks the payloads, transactions and content of a proposal.
+    fn verify_block(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<Self::Payload>,
+        proposal: &CompleteBlock<Self::Payload>,
+    ) -> Verdict;
+
+    /// Applies the next finalized block. An error means that the local state has diverged.
+    fn commit_block(
+        &mut self,
+        context: &mut Context<'_>,
+        block: &Arc<FinalizedBlock<Self::Payload>>,
+        source: CommitSource,
+    ) -> Result<(), String>;
+
+    /// Captures the committed state without copying it.
+    fn capture_snapshot(&self) -> SnapshotChunks;
+
+    fn restore_state(
+        genesis: Arc<GenesisHeader>,
+        crypto: SharedCrypto,
+        chunks: &mut dyn Iterator<Item = Option<Vec<u8>>>,
+    ) -> Option<Self::State>;
+
+    /// Replaces the state with the one after `header`.
+    fn install_state(
+        &mut self,
+        context: &mut Context<'_>,
+        header: &BlockHeader,
+        state: Self::State,
+    );
+}

@@ -1,0 +1,159 @@
+//! Checkpoints: when they start and are published, and the snapshots behind them.
+//!
+//! A block starts a checkpoint of the state after it. Each node writes that state in the
+//! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
+//! voters compare it with their own. A snapshot's chunk 0 is the block's header.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bexley_crypto::SharedCrypto;
+use bexley_types::{
+    BlockHeader, BlockHeight, ChainParameters, Checkpoint, CheckpointState, Digest, GenesisHeader,
+    SnapshotId, Store, Tier, Timestamp, decode_value, encode_value, merkle::MerkleTree,
+};
+
+use super::{Application, Chain, ChainCompletion, Completion, SnapshotChunks};
+use crate::{
+    JobPriority, Output,
+    context::{Context, Environment},
+};
+
+/// Returns the checkpoint state of `parent`'s child. `root` is that of the started checkpoint, if
+/// the child is to publish it as soon as it may.
+pub(super) fn advance_checkpoints(
+    parameters: &ChainParameters,
+    parent: &BlockHeader,
+    timestamp: Timestamp,
+    root: Option<Digest>,
+) -> CheckpointState {
+    let mut state = parent.checkpoints;
+    let elapsed_us = timestamp.get_us_since(state.started_at);
+    if state.published.is_none_or(|published| published.height != state.started_height) {
+        if let Some(root) = root.filter(|_| elapsed_us >= parameters.checkpoint_delay_us) {
+            state.published = Some(Checkpoint { height: state.started_height, root });
+        }
+    } else if elapsed_us >= parameters.checkpoint_interval_us {
+        (state.started_height, state.started_at) = (parent.height.next(), timestamp);
+    }
+    state
+}
+
+pub(super) struct SnapshotWritten(Checkpoint);
+
+pub(super) struct Checkpoints {
+    /// The roots of the snapshots in the store.
+    pub roots: BTreeMap<BlockHeight, Digest>,
+    is_writing: bool,
+    /// Only the newest waits, so a long replay holds at most two captured states.
+    queued: Option<(BlockHeight, SnapshotChunks)>,
+}
+
+impl Checkpoints {
+    pub fn load(context: &Context<'_>, tier: Tier) -> Self {
+        let store = &context.environment.store;
+        let roots = store.list_snapshots(tier).into_iter().filter_map(|height| {
+            let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
+            Some((height, MerkleTree::new(manifest).get_root()))
+        });
+        Self { roots: roots.collect(), is_writing: false, queued: None }
+    }
+
+    pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
+        self.roots.get(&height).copied()
+    }
+}
+
+impl<A: Application> Chain<A> {
+    /// Starts a snapshot if the committed block starts a checkpoint.
+    pub(super) fn start_due_checkpoint(&mut self, context: &mut Context<'_>) {
+        let header = self.committed.get_header();
+        let height = header.height;
+        if header.checkpoints.started_height != height
+            || (SnapshotId { tier: A::TIER, height }) == SnapshotId::GENESIS
+            || self.checkpoints.roots.contains_key(&height)
+        {
+            return;
+        }
+        let chunks =
+            std::iter::once(encode_value(header)).chain(self.application.capture_snapshot());
+        self.checkpoints.queued = Some((height, Box::new(chunks)));
+        context.outputs.push(Output::SyncBlocks);
+        self.write_queued_snapshot(context);
+    }
+
+    fn write_queued_snapshot(&mut self, context: &mut Context<'_>) {
+        let is_writing = self.checkpoints.is_writing;
+        let Some((height, mut chunks)) = self.checkpoints.queued.take_if(|_| !is_writing) else {
+            return;
+        };
+        self.checkpoints.is_writing = true;
+        context.run_job(JobPriority::Background, move |store| {
+            let manifest = store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks);
+            let checkpoint = Checkpoint { height, root: MerkleTree::new(manifest).get_root() };
+            ChainCompletion::<A>(Completion::SnapshotWritten(SnapshotWritten(checkpoint)))
+        });
+    }
+
+    pub(super) fn handle_written_snapshot(
+        &mut self,
+        context: &mut Context<'_>,
+        SnapshotWritten(checkpoint): SnapshotWritten,
+    ) {
+        tracing::debug!(tier = ?A::TIER, height = %checkpoint.height, "wrote a snapshot");
+        self.checkpoints.is_writing = false;
+        self.checkpoints.roots.insert(checkpoint.height, checkpoint.root);
+        self.check_published_checkpoint();
+        self.write_queued_snapshot(context);
+    }
+
+    pub(super) fn check_published_checkpoint(&mut self) {
+        if let Some(published) = self.committed.get_header().checkpoints.published
+            && self.checkpoints.get_root(published.height).is_some_and(|own| own != published.root)
+        {
+            self.mark_diverged("this node's snapshot differs from the published checkpoint");
+        }
+    }
+}
+
+fn iter_chunks(store: &dyn Store, id: SnapshotId) -> Option<impl Iterator<Item = Option<Vec<u8>>>> {
+    let chunk_count = store.read_snapshot_manifest(id)?.len() as u32;
+    Some((0..chunk_count).map(move |index| store.read_snapshot_chunk(id, index)))
+}
+
+pub(super) fn restore_snapshot<A: Application>(
+    store: &dyn Store,
+    genesis: Arc<GenesisHeader>,
+    crypto: SharedCrypto,
+    height: BlockHeight,
+) -> Option<(BlockHeader, A::State)> {
+    let mut chunks = iter_chunks(store, SnapshotId { tier: A::TIER, height })?;
+    let header = decode_value(&chunks.next()??).ok()?;
+    Some((header, A::restore_state(genesis, crypto, &mut chunks)?))
+}
+
+/// `A` is the settlement application.
+pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> Option<A::State> {
+    let mut chunks = iter_chunks(&*environment.store, SnapshotId::GENESIS)?;
+    A::restore_state(environment.genesis.clone(), environment.crypto.clone(), &mut chunks)
+}
+
+/// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
+/// a snapshot that follows a gap in its blocks, so that it fetches the missing blocks again.
+pub(crate) fn load_newest_snapshot<A: Application>(
+    environment: &Environment,
+    is_archive: bool,
+) -> Option<(BlockHeader, A::State)> {
+    let (store, tier) = (&*environment.store, A::TIER);
+    let mut heights = store.list_snapshots(tier);
+    heights
+        .retain(|height| !is_archive || super::pruning::has_history_through(store, tier, *height));
+    heights.into_iter().rev().find_map(|height| {
+        let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());
+        let restored = restore_snapshot::<A>(store, genesis, crypto, height);
+        if restored.is_none() {
+            tracing::warn!(?tier, %height, "deleting a damaged snapshot");
+            store.delete_snapshot(SnapshotId { tier, height });
+        }
+        restored
+    })
+}

@@ -1,0 +1,262 @@
+//! One replicated chain: voting, fetching, committing, catch-up, checkpoints and pruning.
+//!
+//! Invariants:
+//! - A block is committed only with a verified finality proof, on top of its parent.
+//! - A block and its payloads enter the vote log before this node's vote for it.
+//! - Nothing that a peer sends is trusted beyond what a certificate covers.
+
+mod application;
+mod catch_up;
+mod checkpoint;
+mod commit;
+mod fetch;
+mod pool;
+mod proposal;
+mod pruning;
+mod serving;
+mod state_sync;
+mod voter;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub(crate) use application::*;
+use bexley_types::{
+    Block, BlockHeader, BlockHeight, Digest, FinalityProof, FinalizedBlock, MonotonicTime, NodeKey,
+    client_protocol::{CallError, ChainStatus},
+};
+pub(crate) use checkpoint::{load_genesis_state, load_newest_snapshot};
+
+use self::{
+    catch_up::{CatchUp, VerifiedBlocks},
+    checkpoint::{Checkpoints, SnapshotWritten},
+    fetch::Fetcher,
+    pool::BlockPool,
+    pruning::Pruner,
+    serving::Server,
+    state_sync::StateSync,
+    voter::Voting,
+};
+use crate::{ChainConfig, ChainMessage, ChainRecord, ProvenBlock, context::Context};
+
+/// The result of a job that a chain started.
+pub(crate) struct ChainCompletion<A: Application>(Completion<A>);
+
+enum Completion<A: Application> {
+    BlocksVerified(VerifiedBlocks<A::Payload>),
+    ResponseRead { peer: NodeKey, response: ChainMessage<A::Payload> },
+    SnapshotWritten(SnapshotWritten),
+    SnapshotRestored(Option<(BlockHeader, A::State)>),
+    SnapshotsDeleted,
+}
+
+pub(crate) struct Chain<A: Application> {
+    pub application: A,
+    /// The nodes to ask for blocks and snapshots, besides the archives.
+    pub sync_peers: Vec<NodeKey>,
+    /// The nodes that get an announcement of each block that this node proposed.
+    pub proposal_subscribers: Vec<NodeKey>,
+    /// Whether this node, while it follows without voting, needs payloads with announcements.
+    pub subscribes_to_payloads: bool,
+    /// Verified blocks at or below the committed height, which `request_history` asked for.
+    pub fetched_history: Vec<Arc<FinalizedBlock<A::Payload>>>,
+    config: ChainConfig,
+    /// Without its transactions after a snapshot is loaded; only `tip` is served.
+    committed: Block,
+    committed_at: MonotonicTime,
+    tip: Option<ProvenBlock>,
+    /// The blocks above `committed` that are known to be final.
+    proofs: BTreeMap<BlockHeight, (Digest, FinalityProof)>,
+    has_caught_up: bool,
+    /// The local state contradicts a finalized header, and must be replaced by a snapshot.
+    is_diverged: bool,
+    pool: BlockPool<A::Payload>,
+    voting: Voting,
+    fetcher: Fetcher,
+    catch_up: CatchUp,
+    server: Server,
+    checkpoints: Checkpoints,
+    pruner: Pruner,
+    state_sync: Option<StateSync>,
+}
+
+impl<A: Application> Chain<A> {
+    /// `application` holds the state after `committed`. Replays the stored blocks after it.
+    pub fn new(
+        context: &mut Context<'_>,
+        config: ChainConfig,
+        application: A,
+        committed: BlockHeader,
+        records: Vec<ChainRecord<A::Payload>>,
+    ) -> Self {
+        for archive in &config.archives {
+            context.register_peer(archive.node_key, &archive.address, false);
+        }
+        let mut chain = Self {
+            application,
+            sync_peers: Vec::new(),
+            proposal_subscribers: Vec::new(),
+            subscribes_to_payloads: true,
+            fetched_history: Vec::new(),
+            config,
+            committed: Block::from_header(committed),
+            committed_at: context.now,
+            tip: None,
+            proofs: BTreeMap::new(),
+            has_caught_up: false,
+            is_diverged: false,
+            pool: BlockPool::new(),
+            voting: Voting::default(),
+            fetcher: Fetcher::default(),
+            catch_up: CatchUp::new(),
+            server: Server::new(),
+            checkpoints: Checkpoints::load(context, A::TIER),
+            pruner: Pruner::default(),
+            state_sync: None,
+        };
+        chain.start_due_checkpoint(context);
+        chain.replay_stored_blocks(context);
+        chain.restore_records(records);
+        chain
+    }
+
+    pub fn get_committed(&self) -> &Block {
+        &self.committed
+    }
+
+    pub fn get_height(&self) -> BlockHeight {
+        self.committed.get_header().height
+    }
+
+    pub fn get_committed_at(&self) -> MonotonicTime {
+        self.committed_at
+    }
+
+    pub fn get_tip(&self) -> Option<&ProvenBlock> {
+        self.tip.as_ref()
+    }
+
+    /// Returns whether the node may answer clients from this chain's state.
+    pub fn is_ready(&self) -> bool {
+        self.has_caught_up && !self.is_diverged
+    }
+
+    pub fn check_readable(&self, min_height: BlockHeight) -> Result<(), CallError> {
+        let height = self.get_height();
+        match (self.is_ready(), height >= min_height) {
+            (false, _) => Err(CallError::Syncing),
+            (true, false) => Err(CallError::Behind { height }),
+            (true, true) => Ok(()),
+        }
+    }
+
+    pub fn get_status(&self) -> ChainStatus {
+        let header = self.committed.get_header();
+        ChainStatus {
+            height: header.height,
+            block_digest: self.committed.get_digest(),
+            timestamp: header.timestamp,
+            view: self.voting.get_view().unwrap_or(header.view),
+            is_voting: self.voting.is_voting(),
+            is_leader: self.is_leader(),
+            is_archive: self.config.is_archive,
+        }
+    }
+
+    /// Fills the slots of blocks that wait for `payload`.
+    pub fn offer_payload(&mut self, payload: &A::Payload) {
+        self.pool.offer_payload(payload);
+    }
+
+    /// Replaces the state, and replays whatever stored blocks follow `header`.
+    pub fn install_state(
+        &mut self,
+        context: &mut Context<'_>,
+        header: BlockHeader,
+        state: A::State,
+    ) {
+        tracing::info!(tier = ?A::TIER, height = %header.height, "installing a state");
+        self.application.install_state(context, &header, state);
+        self.pool.discard_stale_blocks(&header);
+        self.committed = Block::from_header(header);
+        (self.tip, self.state_sync) = (None, None);
+        (self.has_caught_up, self.is_diverged) = (false, false);
+        self.committed_at = context.now;
+        self.discard_stale_proofs();
+        self.start_due_checkpoint(context);
+        self.replay_stored_blocks(context);
+        self.catch_up.request_promptly();
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        sender: NodeKey,
+        message: ChainMessage<A::Payload>,
+    ) {
+        match message {
+            ChainMessage::Consensus { epoch, message } => {
+                self.handle_consensus_message(context, sender, epoch, message);
+            }
+            ChainMessage::Block(block) => self.handle_fetched_block(sender, block),
+            ChainMessage::Payloads(payloads) => self.handle_fetched_payloads(&payloads),
+            ChainMessage::Announcement { block, payloads, sent_at } => {
+                self.handle_announcement(context, sender, block, payloads, sent_at);
+            }
+            ChainMessage::History { from_height, encoded_blocks, tip } => {
+                self.handle_history(context, sender, from_height, encoded_blocks, tip);
+            }
+            ChainMessage::Manifest { height, chunk_digests } => {
+                self.handle_manifest(sender, height, chunk_digests);
+            }
+            ChainMessage::Chunks { height, first_index, chunks } => {
+                self.handle_chunks(sender, height, first_index, chunks);
+            }
+            ChainMessage::DurableEnd(height) => self.handle_durable_end(context, sender, height),
+            request => self.serve_request(context, sender, request),
+        }
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context<'_>, completion: ChainCompletion<A>) {
+        match completion.0 {
+            Completion::BlocksVerified(verified) => self.handle_verified_blocks(context, verified),
+            Completion::ResponseRead { peer, response } => {
+                self.send_read_response(context, peer, response);
+            }
+            Completion::SnapshotWritten(written) => self.handle_written_snapshot(context, written),
+            Completion::SnapshotRestored(restored) => self.finish_state_sync(context, restored),
+            Completion::SnapshotsDeleted => {}
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context<'_>) {
+        if self.poll_consensus(context) {
+            return;
+        }
+        self.fetcher.begin_round();
+        let has_backlog = self.commit_next_block(context);
+        if has_backlog {
+            // Voting waits for execution, which bounds the number of unexecuted blocks.
+            context.schedule_poll(context.now);
+        } else {
+            self.poll_verification(context);
+            self.poll_proposal(context);
+            self.poll_fetches(context);
+            self.poll_catch_up(context);
+        }
+        self.poll_subscription(context);
+        self.poll_state_sync(context);
+        self.poll_pruning(context);
+    }
+
+    fn send_to(
+        context: &mut Context<'_>,
+        recipients: impl IntoIterator<Item = NodeKey>,
+        message: ChainMessage<A::Payload>,
+    ) {
+        context.send_message(recipients, &A::wrap_message(message));
+    }
+
+    fn list_archive_keys(&self) -> Vec<NodeKey> {
+        self.config.archives.iter().map(|archive| archive.node_key).collect()
+    }
+}

@@ -1,0 +1,173 @@
+//! The blocks that are not committed yet, and the most recent ones that are.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bexley_types::{Block, BlockHeader, Digest, FinalizedBlock, NodeKey, Payload};
+
+use super::application::{Branch, CompleteBlock};
+
+/// The limit on proposals that are neither in the vote log nor known to be final.
+const MAX_EVICTABLE_BLOCK_COUNT: usize = 32;
+/// Committed blocks stay in memory, up to these limits, for peers that lack one payload.
+const MAX_RECENT_BLOCK_COUNT: usize = 64;
+const MAX_RECENT_PAYLOAD_BYTES: usize = 8 << 20;
+
+pub(super) struct PooledBlock<P> {
+    pub block: Block,
+    /// One slot per payload digest.
+    payloads: Vec<Option<P>>,
+    /// A node that claimed to hold the block.
+    pub holder: Option<NodeKey>,
+    pub is_in_vote_log: bool,
+    pub is_final: bool,
+}
+
+impl<P: Payload> PooledBlock<P> {
+    pub fn get_complete_block(&self) -> Option<CompleteBlock<P>> {
+        let payloads = self.payloads.iter().cloned().collect::<Option<_>>()?;
+        Some(CompleteBlock { block: self.block.clone(), payloads })
+    }
+
+    pub fn list_missing_payloads(&self) -> Vec<Digest> {
+        let slots = self.block.get_header().payload_digests.iter().zip(&self.payloads);
+        slots.filter(|(_, slot)| slot.is_none()).map(|(digest, _)| *digest).collect()
+    }
+
+    pub fn fill_payloads(&mut self, mut find_payload: impl FnMut(&Digest) -> Option<P>) {
+        for (digest, slot) in self.block.get_header().payload_digests.iter().zip(&mut self.payloads)
+        {
+            if slot.is_none() {
+                *slot = find_payload(digest);
+            }
+        }
+    }
+}
+
+pub(super) enum BranchError {
+    /// This block, or one of its payloads, must be fetched.
+    Incomplete(Digest),
+    /// The branch does not descend from the committed block.
+    Stale,
+}
+
+pub(super) struct BlockPool<P> {
+    blocks: BTreeMap<Digest, PooledBlock<P>>,
+    recent: VecDeque<(Arc<FinalizedBlock<P>>, usize)>,
+}
+
+impl<P: Payload> BlockPool<P> {
+    pub fn new() -> Self {
+        Self { blocks: BTreeMap::new(), recent: VecDeque::new() }
+    }
+
+    pub fn get_block(&self, digest: &Digest) -> Option<&PooledBlock<P>> {
+        self.blocks.get(digest)
+    }
+
+    pub fn get_block_mut(&mut self, digest: &Digest) -> Option<&mut PooledBlock<P>> {
+        self.blocks.get_mut(digest)
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &PooledBlock<P>> {
+        self.blocks.values()
+    }
+
+    /// Adds `block` unless it is present, and fills its slots from `payloads`.
+    pub fn insert_block(&mut self, block: Block, payloads: &[P]) -> &mut PooledBlock<P> {
+        self.evict_oldest_proposal();
+        let pooled = self.blocks.entry(block.get_digest()).or_insert_with(|| PooledBlock {
+            payloads: vec![None; block.get_header().payload_digests.len()],
+            block,
+            holder: None,
+            is_in_vote_log: false,
+            is_final: false,
+        });
+        let payloads: BTreeMap<_, _> =
+            payloads.iter().map(|payload| (payload.get_digest(), payload)).collect();
+        pooled.fill_payloads(|digest| payloads.get(digest).copied().cloned());
+        pooled
+    }
+
+    fn evict_oldest_proposal(&mut self) {
+        let evictable =
+            self.blocks.values().filter(|pooled| !pooled.is_in_vote_log && !pooled.is_final);
+        if evictable.clone().count() >= MAX_EVICTABLE_BLOCK_COUNT {
+            let oldest = evictable
+                .map(|pooled| &pooled.block)
+                .min_by_key(|block| (block.get_header().epoch, block.get_header().view));
+            if let Some(digest) = oldest.map(Block::get_digest) {
+                self.blocks.remove(&digest);
+            }
+        }
+    }
+
+    pub fn offer_payload(&mut self, payload: &P) {
+        let offered_digest = payload.get_digest();
+        for pooled in self.blocks.values_mut() {
+            pooled.fill_payloads(|digest| (*digest == offered_digest).then(|| payload.clone()));
+        }
+    }
+
+    pub fn find_block(&self, digest: &Digest) -> Option<&Block> {
+        let mut recent_blocks = self.recent.iter().map(|(finalized, _)| &finalized.block);
+        (self.blocks.get(digest).map(|pooled| &pooled.block))
+            .or_else(|| recent_blocks.rfind(|block| block.get_digest() == *digest))
+    }
+
+    pub fn find_payload(&self, digest: &Digest) -> Option<P> {
+        let pooled = self.blocks.values().flat_map(|pooled| pooled.payloads.iter().flatten());
+        let recent = self.recent.iter().rev().flat_map(|(finalized, _)| &finalized.payloads);
+        pooled.chain(recent).find(|payload| payload.get_digest() == *digest).cloned()
+    }
+
+    /// Returns the blocks after `committed`, up to `parent_digest`.
+    pub fn collect_branch(
+        &self,
+        committed: &Block,
+        parent_digest: Digest,
+    ) -> Result<Branch<P>, BranchError> {
+        let mut ancestors = Vec::new();
+        let mut digest = parent_digest;
+        while digest != committed.get_digest() {
+            let Some(pooled) = self.blocks.get(&digest) else {
+                let is_committed = self.find_block(&digest).is_some();
+                return Err(if is_committed {
+                    BranchError::Stale
+                } else {
+                    BranchError::Incomplete(digest)
+                });
+            };
+            if pooled.block.get_header().height <= committed.get_header().height {
+                return Err(BranchError::Stale);
+            }
+            ancestors.push(pooled.get_complete_block().ok_or(BranchError::Incomplete(digest))?);
+            digest = pooled.block.get_header().parent_digest;
+        }
+        ancestors.reverse();
+        let parent = ancestors.last().map_or(committed, |ancestor| &ancestor.block).clone();
+        Ok(Branch { ancestors, parent })
+    }
+
+    /// Drops the blocks that cannot descend from `committed`.
+    pub fn discard_stale_blocks(&mut self, committed: &BlockHeader) {
+        self.blocks.retain(|_, pooled| {
+            let header = pooled.block.get_header();
+            header.height > committed.height
+                && (header.epoch, header.view) > (committed.epoch, committed.view)
+        });
+    }
+
+    pub fn record_commit(&mut self, finalized: Arc<FinalizedBlock<P>>) {
+        self.discard_stale_blocks(finalized.block.get_header());
+        let byte_count = finalized.payloads.iter().map(Payload::count_bytes).sum();
+        self.recent.push_back((finalized, byte_count));
+        while self.recent.len() > MAX_RECENT_BLOCK_COUNT
+            || self.recent.iter().map(|(_, bytes)| bytes).sum::<usize>() > MAX_RECENT_PAYLOAD_BYTES
+        {
+            self.recent.pop_front();
+        }
+    }
+}

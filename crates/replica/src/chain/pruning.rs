@@ -1,0 +1,111 @@
+//! Deletes snapshots and blocks that are no longer needed.
+//!
+//! A block is pruned only below a published snapshot that this node holds, and below what
+//! `required_archive_count` archives report as durable.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    BlockHeight, BookGeneration, MonotonicTime, NodeKey, SECOND_US, SnapshotId, Store, Tier,
+};
+
+use super::{Application, Chain, ChainCompletion, Completion};
+use crate::{ChainMessage, JobPriority, Output, context::Context};
+
+const MAX_PRUNING_INTERVAL_US: u64 = 5 * SECOND_US;
+/// Pruning counts as blocked after this many rounds without enough confirmations.
+const BLOCKED_ROUND_COUNT: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Pruner {
+    next_round_at: MonotonicTime,
+    /// Blocks below this height are covered by a published local snapshot.
+    snapshot_end: BlockHeight,
+    pruned_end: BlockHeight,
+    /// The reports since `snapshot_end` last changed.
+    archived_ends: BTreeMap<NodeKey, BlockHeight>,
+    unconfirmed_round_count: u32,
+}
+
+/// Returns whether the store has every block from the anchor of `height`'s generation to `height`.
+pub(super) fn has_history_through(store: &dyn Store, tier: Tier, height: BlockHeight) -> bool {
+    let anchor_height = BookGeneration::from_log_height(height).get_anchor_height();
+    let ranges = store.list_block_ranges(tier);
+    height == anchor_height
+        || ranges.iter().any(|range| range.start <= anchor_height.next() && range.end > height)
+}
+
+impl<A: Application> Chain<A> {
+    pub fn is_pruning_blocked(&self) -> bool {
+        self.pruner.unconfirmed_round_count >= BLOCKED_ROUND_COUNT
+    }
+
+    /// Returns `None` unless this node is an archive with a complete history.
+    pub(super) fn get_archived_end(&self, store: &dyn Store) -> Option<BlockHeight> {
+        let is_complete =
+            self.config.is_archive && has_history_through(store, A::TIER, self.get_height());
+        is_complete.then(|| store.get_durable_end(A::TIER).min(self.get_height().next()))
+    }
+
+    pub(super) fn poll_pruning(&mut self, context: &mut Context<'_>) {
+        if !context.is_due(self.pruner.next_round_at) {
+            return;
+        }
+        let checkpoint_interval_us = context.environment.genesis.parameters.checkpoint_interval_us;
+        let interval_us = context.add_jitter(checkpoint_interval_us.min(MAX_PRUNING_INTERVAL_US));
+        context.take_interval(&mut self.pruner.next_round_at, interval_us.max(1));
+        let ranges = context.environment.store.list_block_ranges(A::TIER);
+        let block_count = ranges.iter().map(|range| range.end.0 - range.start.0).sum();
+        context.set_gauge(A::METRIC_NAMES.retained_blocks, block_count);
+        if let Some(published) = self.committed.get_header().checkpoints.published
+            && self.checkpoints.get_root(published.height) == Some(published.root)
+        {
+            self.delete_snapshots_below(context, published.height);
+            if self.pruner.snapshot_end != published.height {
+                self.pruner.snapshot_end = published.height;
+                self.pruner.archived_ends.clear();
+            }
+        }
+        if !self.config.is_archive && self.pruner.pruned_end < self.pruner.snapshot_end {
+            self.pruner.unconfirmed_round_count =
+                self.pruner.unconfirmed_round_count.saturating_add(1);
+            Self::send_to(context, self.list_archive_keys(), ChainMessage::GetDurableEnd);
+        }
+    }
+
+    fn delete_snapshots_below(&mut self, context: &mut Context<'_>, end_height: BlockHeight) {
+        let retained = self.checkpoints.roots.split_off(&end_height);
+        let deleted = std::mem::replace(&mut self.checkpoints.roots, retained);
+        if !deleted.is_empty() {
+            context.run_job(JobPriority::Background, move |store| {
+                for height in deleted.into_keys() {
+                    store.delete_snapshot(SnapshotId { tier: A::TIER, height });
+                }
+                ChainCompletion::<A>(Completion::SnapshotsDeleted)
+            });
+        }
+    }
+
+    pub(super) fn handle_durable_end(
+        &mut self,
+        context: &mut Context<'_>,
+        archive: NodeKey,
+        archived_end: BlockHeight,
+    ) {
+        if self.config.is_archive || !self.list_archive_keys().contains(&archive) {
+            return;
+        }
+        self.pruner.archived_ends.insert(archive, archived_end);
+        let mut ends: Vec<_> = self.pruner.archived_ends.values().copied().collect();
+        ends.sort_unstable_by(|left, right| right.cmp(left));
+        let required_count =
+            self.config.required_archive_count.clamp(1, self.config.archives.len());
+        let Some(confirmed_end) = ends.get(required_count - 1) else { return };
+        let end_height = self.pruner.snapshot_end.min(*confirmed_end);
+        if end_height > self.pruner.pruned_end {
+            self.pruner.pruned_end = end_height;
+            self.pruner.unconfirmed_round_count = 0;
+            context.outputs.push(Output::PruneBlocks { tier: A::TIER, end_height });
+        }
+    }
+}

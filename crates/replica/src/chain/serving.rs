@@ -1,0 +1,216 @@
+//! Answers peers' requests for blocks, payloads and snapshots, within a budget per peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bexley_types::{
+    BlockHeight, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, NodeKey, Payload, SECOND_US, SnapshotId,
+    Store,
+};
+
+use super::{Application, Chain, ChainCompletion, Completion};
+use crate::{ChainMessage, JobPriority, ProvenBlock, budget::Budget, context::Context};
+
+pub(super) const MAX_HISTORY_BLOCK_COUNT: usize = 256;
+/// A response ends with the item that takes it past this size.
+const RESPONSE_BYTE_TARGET: usize = 2 << 20;
+const RESPONSE_BYTES_PER_SECOND: u64 = 128 << 20;
+/// Each request also costs this much, which limits a peer to 2,048 requests per second.
+const REQUEST_COST_BYTES: usize = 64 << 10;
+const MAX_READ_JOB_COUNT: usize = 16;
+const SUBSCRIPTION_LEASE_US: u64 = 3 * SECOND_US;
+/// Registered peers and others each have this many subscriptions, and half of the read jobs.
+const MAX_SUBSCRIBER_COUNT: usize = 32;
+
+struct Subscriber {
+    with_payloads: bool,
+    is_registered: bool,
+    expires_at: MonotonicTime,
+}
+
+pub(super) struct Server {
+    response_bytes: Budget<NodeKey>,
+    /// The peers with a read job in progress.
+    readers: BTreeSet<NodeKey>,
+    subscribers: BTreeMap<NodeKey, Subscriber>,
+}
+
+impl Server {
+    pub fn new() -> Self {
+        Self {
+            response_bytes: Budget::new(RESPONSE_BYTES_PER_SECOND),
+            readers: BTreeSet::new(),
+            subscribers: BTreeMap::new(),
+        }
+    }
+}
+
+/// Collects items until their sizes reach `RESPONSE_BYTE_TARGET`.
+fn collect_response<T>(
+    mut items: impl Iterator<Item = T>,
+    count_bytes: impl Fn(&T) -> usize,
+) -> Vec<T> {
+    let (mut response, mut byte_count) = (Vec::new(), 0);
+    while byte_count < RESPONSE_BYTE_TARGET
+        && let Some(item) = items.next()
+    {
+        byte_count += count_bytes(&item);
+        response.push(item);
+    }
+    response
+}
+
+impl<A: Application> Chain<A> {
+    pub fn list_subscribers(&self) -> Vec<NodeKey> {
+        self.server.subscribers.keys().copied().collect()
+    }
+
+    pub(super) fn serve_request(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: NodeKey,
+        request: ChainMessage<A::Payload>,
+    ) {
+        if !self.server.response_bytes.has_allowance(context.now, &peer) {
+            return;
+        }
+        self.server.response_bytes.charge_sender(context.now, peer, REQUEST_COST_BYTES);
+        let response = match request {
+            ChainMessage::GetBlock { digest } => {
+                self.pool.find_block(&digest).cloned().map(ChainMessage::Block)
+            }
+            ChainMessage::GetPayloads { digests } => {
+                let digests = digests.iter().take(MAX_PAYLOADS_PER_BLOCK);
+                let found = digests.filter_map(|digest| self.find_payload(digest));
+                let payloads = collect_response(found, Payload::count_bytes);
+                (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
+            }
+            ChainMessage::GetDurableEnd => {
+                self.get_archived_end(&*context.environment.store).map(ChainMessage::DurableEnd)
+            }
+            ChainMessage::Subscribe { with_payloads } => {
+                return self.add_subscriber(context, peer, with_payloads);
+            }
+            request => return self.start_read_job(context, peer, request),
+        };
+        if let Some(response) = response {
+            self.send_response(context, peer, response);
+        }
+    }
+
+    fn start_read_job(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: NodeKey,
+        request: ChainMessage<A::Payload>,
+    ) {
+        let job_limit = MAX_READ_JOB_COUNT >> u32::from(!context.environment.is_registered(&peer));
+        if self.server.readers.len() >= job_limit || !self.server.readers.insert(peer) {
+            return;
+        }
+        let (tip, height) = (self.tip.clone(), self.get_height());
+        context.run_job(JobPriority::Read, move |store| {
+            let response = Self::read_response(store, request, tip, height);
+            ChainCompletion::<A>(Completion::ResponseRead { peer, response })
+        });
+    }
+
+    fn read_response(
+        store: &dyn Store,
+        request: ChainMessage<A::Payload>,
+        tip: Option<ProvenBlock>,
+        committed_height: BlockHeight,
+    ) -> ChainMessage<A::Payload> {
+        let tier = A::TIER;
+        match request {
+            ChainMessage::GetHistory { from_height } => {
+                let heights = (from_height.0..=committed_height.0).take(MAX_HISTORY_BLOCK_COUNT);
+                let blocks =
+                    heights.map_while(|height| store.read_block(tier, BlockHeight(height)));
+                let encoded_blocks = collect_response(blocks, Vec::len);
+                ChainMessage::History { from_height, encoded_blocks, tip }
+            }
+            ChainMessage::GetManifest { height } => {
+                let manifest = store.read_snapshot_manifest(SnapshotId { tier, height });
+                ChainMessage::Manifest { height, chunk_digests: manifest.unwrap_or_default() }
+            }
+            ChainMessage::GetChunks { height, first_index, chunk_count } => {
+                let chunks =
+                    (first_index..first_index.saturating_add(chunk_count)).map_while(|index| {
+                        store.read_snapshot_chunk(SnapshotId { tier, height }, index)
+                    });
+                ChainMessage::Chunks {
+                    height,
+                    first_index,
+                    chunks: collect_response(chunks, Vec::len),
+                }
+            }
+            _ => unreachable!("handle_message and serve_request take every other message"),
+        }
+    }
+
+    pub(super) fn send_read_response(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: NodeKey,
+        response: ChainMessage<A::Payload>,
+    ) {
+        self.server.readers.remove(&peer);
+        self.send_response(context, peer, response);
+    }
+
+    fn send_response(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: NodeKey,
+        response: ChainMessage<A::Payload>,
+    ) {
+        let byte_count = borsh::object_length(&response).unwrap_or_default();
+        self.server.response_bytes.charge_sender(context.now, peer, byte_count);
+        Self::send_to(context, [peer], response);
+    }
+
+    fn add_subscriber(&mut self, context: &Context<'_>, peer: NodeKey, with_payloads: bool) {
+        let is_registered = context.environment.is_registered(&peer);
+        let subscribers = &mut self.server.subscribers;
+        subscribers.retain(|key, subscriber| *key != peer && subscriber.expires_at > context.now);
+        let same_class = subscribers.values().filter(|other| other.is_registered == is_registered);
+        if same_class.count() < MAX_SUBSCRIBER_COUNT {
+            let expires_at = context.now.add_us(SUBSCRIPTION_LEASE_US);
+            subscribers.insert(peer, Subscriber { with_payloads, is_registered, expires_at });
+        }
+    }
+
+    pub(super) fn announce_block(
+        &mut self,
+        context: &mut Context<'_>,
+        block: &ProvenBlock,
+        payloads: &[A::Payload],
+    ) {
+        self.server.subscribers.retain(|_, subscriber| subscriber.expires_at > context.now);
+        let proposer = block.block.get_header().proposer;
+        let is_proposer = self.voting.voter.as_ref().is_some_and(|v| v.member_index == proposer);
+        let proposal_subscribers = if is_proposer { &self.proposal_subscribers[..] } else { &[] };
+        if is_proposer && A::TIER == bexley_types::Tier::Settlement {
+            let duration_us = context.wall_time.get_us_since(block.block.get_header().timestamp);
+            context.record_duration("stage_finalize_seconds", duration_us);
+        }
+        for with_payloads in [false, true] {
+            let subscribers = self.server.subscribers.iter();
+            let recipients: BTreeSet<_> = subscribers
+                .filter(|(_, subscriber)| subscriber.with_payloads == with_payloads)
+                .map(|(key, _)| key)
+                .chain(proposal_subscribers.iter().filter(|_| !with_payloads))
+                .copied()
+                .collect();
+            if !recipients.is_empty() {
+                let payloads = if with_payloads { payloads.to_vec() } else { Vec::new() };
+                let (block, sent_at) = (block.clone(), context.wall_time);
+                Self::send_to(
+                    context,
+                    recipients,
+                    ChainMessage::Announcement { block, payloads, sent_at },
+                );
+            }
+        }
+    }
+}

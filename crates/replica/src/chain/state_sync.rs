@@ -1,0 +1,194 @@
+//! Downloads a published snapshot from untrusted peers. A finalized header authenticates the
+//! manifest, and the manifest authenticates each chunk.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bexley_types::{
+    BlockHeader, BlockHeight, BookGeneration, Checkpoint, Digest, MILLISECOND_US, MonotonicTime,
+    NodeKey, SECOND_US, SnapshotId,
+    merkle::{MerkleTree, hash_leaf},
+};
+
+use super::{Application, Chain, ChainCompletion, Completion, checkpoint::restore_snapshot};
+use crate::{ChainMessage, JobPriority, context::Context};
+
+const MAX_REQUESTS_IN_FLIGHT: usize = 4;
+const MAX_CHUNKS_PER_REQUEST: u32 = 64;
+const REQUEST_TIMEOUT_US: u64 = 2 * SECOND_US;
+/// A peer that lacks the snapshot keeps its request slot this long, which paces the retries.
+const REFUSAL_DELAY_US: u64 = 50 * MILLISECOND_US;
+/// A node further behind than this downloads a snapshot, even if peers have the blocks.
+const MAX_REPLAY_LAG_US: u64 = 90 * SECOND_US;
+
+struct ChunkRequest {
+    indexes: Range<u32>,
+    sent_at: MonotonicTime,
+    is_refused: bool,
+}
+
+pub(super) struct StateSync {
+    checkpoint: Checkpoint,
+    /// Empty until a peer supplies the one that matches `checkpoint.root`.
+    manifest: Vec<Digest>,
+    chunks: BTreeMap<u32, Vec<u8>>,
+    /// The chunks that are neither received nor requested.
+    unrequested: Vec<Range<u32>>,
+    requests: BTreeMap<NodeKey, ChunkRequest>,
+    is_restoring: bool,
+}
+
+impl<A: Application> Chain<A> {
+    /// `tip` is a verified final header, from a peer that has the next block or lacks it.
+    pub(super) fn consider_state_sync(&mut self, tip: &BlockHeader, has_next_block: bool) {
+        let Some(checkpoint) = tip.checkpoints.published else { return };
+        let committed = self.committed.get_header();
+        let is_far_behind = tip.timestamp.get_us_since(committed.timestamp) > MAX_REPLAY_LAG_US;
+        // An archive replays all blocks, except across a forced closure, where the log restarts.
+        let is_other_generation = BookGeneration::from_log_height(checkpoint.height)
+            > BookGeneration::from_log_height(committed.height);
+        let is_useful = checkpoint.height > committed.height
+            && match self.config.is_archive {
+                true => is_other_generation && !has_next_block,
+                false => is_far_behind || !has_next_block,
+            };
+        let is_newer = (self.state_sync.as_ref())
+            .is_none_or(|sync| !sync.is_restoring && sync.checkpoint.height < checkpoint.height);
+        let is_genesis =
+            (SnapshotId { tier: A::TIER, height: checkpoint.height }) == SnapshotId::GENESIS;
+        if (is_useful || self.is_diverged) && is_newer && !is_genesis {
+            tracing::info!(tier = ?A::TIER, height = %checkpoint.height, "downloading a snapshot");
+            self.has_caught_up = false;
+            self.state_sync = Some(StateSync {
+                checkpoint,
+                manifest: Vec::new(),
+                chunks: BTreeMap::new(),
+                unrequested: Vec::new(),
+                requests: BTreeMap::new(),
+                is_restoring: false,
+            });
+        }
+    }
+
+    pub(super) fn poll_state_sync(&mut self, context: &mut Context<'_>) {
+        if self.state_sync.as_ref().is_none_or(|sync| sync.is_restoring) {
+            return;
+        }
+        let mut peers = [self.sync_peers.clone(), self.list_archive_keys()].concat();
+        let Some(sync) = &mut self.state_sync else { return };
+        if !sync.manifest.is_empty() && sync.chunks.len() == sync.manifest.len() {
+            return self.restore_downloaded_snapshot(context);
+        }
+        sync.requests.retain(|_, request| {
+            let timeout_us = if request.is_refused { REFUSAL_DELAY_US } else { REQUEST_TIMEOUT_US };
+            let has_expired = context.is_due(request.sent_at.add_us(timeout_us));
+            if has_expired && !request.indexes.is_empty() {
+                sync.unrequested.push(request.indexes.clone());
+            }
+            !has_expired
+        });
+        while sync.requests.len() < MAX_REQUESTS_IN_FLIGHT {
+            peers.retain(|peer| !sync.requests.contains_key(peer));
+            let Some(peer) = context.environment.choose_peer(&peers) else { break };
+            let Some((indexes, message)) = sync.create_request() else { break };
+            let request = ChunkRequest { indexes, sent_at: context.now, is_refused: false };
+            sync.requests.insert(peer, request);
+            Self::send_to(context, [peer], message);
+            context.schedule_poll(context.now.add_us(REQUEST_TIMEOUT_US));
+        }
+    }
+
+    pub(super) fn handle_manifest(
+        &mut self,
+        peer: NodeKey,
+        height: BlockHeight,
+        digests: Vec<Digest>,
+    ) {
+        let sync = self.state_sync.as_mut().filter(|sync| sync.checkpoint.height == height);
+        let Some(sync) = sync else { return };
+        let request = sync.requests.get_mut(&peer);
+        let Some(request) = request.filter(|r| r.indexes.is_empty() && !r.is_refused) else {
+            return;
+        };
+        request.is_refused = true;
+        if sync.manifest.is_empty()
+            && MerkleTree::new(digests.clone()).get_root() == sync.checkpoint.root
+        {
+            sync.unrequested.push(0..digests.len() as u32);
+            sync.manifest = digests;
+        }
+    }
+
+    pub(super) fn handle_chunks(
+        &mut self,
+        peer: NodeKey,
+        height: BlockHeight,
+        first_index: u32,
+        chunks: Vec<Vec<u8>>,
+    ) {
+        let sync = self.state_sync.as_mut().filter(|sync| sync.checkpoint.height == height);
+        let Some(sync) = sync else { return };
+        let request = sync.requests.get_mut(&peer);
+        let Some(request) = request.filter(|r| r.indexes.start == first_index && !r.is_refused)
+        else {
+            return;
+        };
+        for (index, chunk) in request.indexes.clone().zip(chunks) {
+            if hash_leaf(&chunk) != sync.manifest[index as usize] {
+                break;
+            }
+            sync.chunks.insert(index, chunk);
+            request.indexes.start += 1;
+        }
+        request.is_refused = true;
+        if request.indexes.start > first_index {
+            // The next poll frees the slot, and returns the remainder to `unrequested`.
+            request.sent_at = MonotonicTime(0);
+        }
+    }
+
+    fn restore_downloaded_snapshot(&mut self, context: &mut Context<'_>) {
+        let Some(sync) = &mut self.state_sync else { return };
+        sync.is_restoring = true;
+        let (height, chunks) = (sync.checkpoint.height, std::mem::take(&mut sync.chunks));
+        let genesis = context.environment.genesis.clone();
+        let crypto = context.environment.crypto.clone();
+        // Snapshot writes share one queue, so an older write of this height cannot follow.
+        context.run_job(JobPriority::Background, move |store| {
+            store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks.into_values());
+            let restored = restore_snapshot::<A>(store, genesis, crypto, height);
+            ChainCompletion::<A>(Completion::SnapshotRestored(restored))
+        });
+    }
+
+    pub(super) fn finish_state_sync(
+        &mut self,
+        context: &mut Context<'_>,
+        restored: Option<(BlockHeader, A::State)>,
+    ) {
+        let Some(sync) = self.state_sync.take_if(|sync| sync.is_restoring) else { return };
+        let Some((header, state)) = restored.filter(|(h, _)| h.height == sync.checkpoint.height)
+        else {
+            return tracing::error!(tier = ?A::TIER, "a downloaded snapshot does not load");
+        };
+        // Later local snapshots come from the diverged state, and are written again.
+        self.checkpoints.roots.retain(|height, _| *height < header.height);
+        self.checkpoints.roots.insert(header.height, sync.checkpoint.root);
+        self.install_state(context, header, state);
+    }
+}
+
+impl StateSync {
+    fn create_request<P>(&mut self) -> Option<(Range<u32>, ChainMessage<P>)> {
+        let height = self.checkpoint.height;
+        if self.manifest.is_empty() {
+            return Some((0..0, ChainMessage::GetManifest { height }));
+        }
+        let range = self.unrequested.pop()?;
+        let end = range.end.min(range.start + MAX_CHUNKS_PER_REQUEST);
+        if end < range.end {
+            self.unrequested.push(end..range.end);
+        }
+        let (first_index, chunk_count) = (range.start, end - range.start);
+        Some((range.start..end, ChainMessage::GetChunks { height, first_index, chunk_count }))
+    }
+}

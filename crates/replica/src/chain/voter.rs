@@ -1,0 +1,307 @@
+//! Connects the consensus core of the current epoch to the vote log and the peers.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bexley_consensus::{self as consensus, Consensus, ConsensusConfig, Grid, VoteRecord};
+use bexley_crypto::Committee;
+use bexley_types::{Epoch, FinalizedBlock, MemberIndex, MonotonicTime, NodeKey, View};
+use rand::Rng;
+
+use super::{
+    Application, Chain,
+    proposal::{BuildRequest, VerificationRequest},
+};
+use crate::{ChainMessage, ChainRecord, EpochKey, Output, context::Context};
+
+/// Messages of an epoch that this node is about to enter are kept up to these limits.
+const MAX_EARLY_MESSAGE_COUNT: usize = 128;
+const MAX_EARLY_MESSAGE_BYTES: usize = 64 << 10;
+
+pub(super) struct Voter {
+    consensus: Consensus,
+    pub committee: Arc<Committee>,
+    pub member_index: MemberIndex,
+    pub grid: Grid,
+    pub neighbors: Vec<NodeKey>,
+    /// The vote log's length after each record of `consensus` that is not yet durable.
+    unsynced_record_ends: VecDeque<u64>,
+    synced_record_count: u64,
+    pub build_request: Option<BuildRequest>,
+    pub verification_request: Option<VerificationRequest>,
+}
+
+impl Voter {
+    pub fn get_node_key(&self, member: MemberIndex) -> Option<NodeKey> {
+        self.committee.get_members().get(usize::from(member.0)).map(|member| member.node_key)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Voting {
+    pub voter: Option<Voter>,
+    /// The records of epochs without a running voter. Compaction must preserve them.
+    inactive_records: BTreeMap<Epoch, Vec<VoteRecord>>,
+    early_messages: VecDeque<(NodeKey, Epoch, consensus::Message)>,
+    has_yielded: bool,
+    pub proposed_at: MonotonicTime,
+}
+
+impl Voting {
+    pub fn get_view(&self) -> Option<View> {
+        self.voter.as_ref().map(|voter| voter.consensus.get_view())
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.voter.as_ref().is_some_and(|voter| voter.consensus.is_voting())
+    }
+}
+
+impl<A: Application> Chain<A> {
+    pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {
+        self.voting.voter.as_ref().map(|voter| &voter.committee)
+    }
+
+    pub fn get_leader(&self) -> Option<NodeKey> {
+        let voter = self.voting.voter.as_ref()?;
+        voter.get_node_key(voter.consensus.get_leader())
+    }
+
+    pub fn is_leader(&self) -> bool {
+        let voter = self.voting.voter.as_ref();
+        voter.is_some_and(|voter| voter.consensus.get_leader() == voter.member_index)
+    }
+
+    /// Joins `committee`'s consensus, if this node is a member. The committed block is in the
+    /// committee's epoch, or is the one from which the epoch starts.
+    pub fn start_voting(
+        &mut self,
+        context: &mut Context<'_>,
+        committee: Arc<Committee>,
+        key: EpochKey,
+    ) {
+        self.stop_voting();
+        let Some(member_index) = committee.find_member(&context.environment.node_key) else {
+            return;
+        };
+        let epoch = committee.get_epoch();
+        tracing::info!(tier = ?A::TIER, %epoch, key.has_complete_vote_log, "joining consensus");
+        let config = ConsensusConfig {
+            committee: committee.clone(),
+            member_index,
+            node_signer: context.environment.node_signer.clone(),
+            bls_signer: key.signer,
+            committed: self.committed.get_header().clone(),
+            has_complete_vote_log: key.has_complete_vote_log,
+            idle_block_interval_us: self.config.idle_block_interval_us,
+            min_block_interval_us: self.config.min_block_interval_us,
+            min_view_timeout_us: self.config.min_view_timeout_us,
+            random_seed: context.environment.rng.random(),
+        };
+        let records = self.voting.inactive_records.remove(&epoch).unwrap_or_default();
+        let consensus = Consensus::new(config, records, context.now);
+        let members = committee.get_members();
+        let neighbors = (consensus.list_neighbors().into_iter())
+            .map(|neighbor| &members[usize::from(neighbor.0)])
+            .inspect(|member| context.register_peer(member.node_key, &member.peer_address, true))
+            .map(|member| member.node_key)
+            .collect::<Vec<_>>();
+        self.sync_peers.clone_from(&neighbors);
+        self.voting.voter = Some(Voter {
+            consensus,
+            grid: Grid::new(&committee),
+            committee: committee.clone(),
+            member_index,
+            neighbors,
+            unsynced_record_ends: VecDeque::new(),
+            synced_record_count: 0,
+            build_request: None,
+            verification_request: None,
+        });
+        for member in members {
+            if context.environment.is_link_down(&member.node_key) {
+                self.handle_link_change(context, &member.node_key, false);
+            }
+        }
+        for (sender, epoch, message) in std::mem::take(&mut self.voting.early_messages) {
+            self.handle_consensus_message(context, sender, epoch, message);
+        }
+        context.schedule_poll(context.now);
+    }
+
+    pub fn stop_voting(&mut self) {
+        if let Some(voter) = self.voting.voter.take() {
+            let records = voter.consensus.export_records();
+            self.voting.inactive_records.insert(voter.committee.get_epoch(), records);
+        }
+    }
+
+    pub(super) fn restore_records(&mut self, records: Vec<ChainRecord<A::Payload>>) {
+        for record in records {
+            match record {
+                ChainRecord::Consensus { epoch, record } => {
+                    self.voting.inactive_records.entry(epoch).or_default().push(record);
+                }
+                ChainRecord::Block { block, payloads } => {
+                    if block.get_header().height > self.get_height() {
+                        self.pool.insert_block(block, &payloads).is_in_vote_log = true;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Appends every record that must survive the deletion of the older ones.
+    pub fn reappend_records(&mut self, context: &mut Context<'_>) {
+        let committed_epoch = self.committed.get_header().epoch;
+        self.voting.inactive_records.retain(|epoch, _| *epoch >= committed_epoch);
+        let active = (self.voting.voter.as_ref())
+            .map(|voter| (voter.committee.get_epoch(), voter.consensus.export_records()));
+        for (epoch, records) in self.voting.inactive_records.clone().into_iter().chain(active) {
+            for record in records {
+                context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
+            }
+        }
+        let logged_blocks = self.pool.iter_blocks().filter(|pooled| pooled.is_in_vote_log);
+        for complete in logged_blocks.filter_map(|pooled| pooled.get_complete_block()) {
+            let record = ChainRecord::Block { block: complete.block, payloads: complete.payloads };
+            context.append_record(&A::wrap_record(record));
+        }
+    }
+
+    pub(super) fn handle_consensus_message(
+        &mut self,
+        context: &mut Context<'_>,
+        sender: NodeKey,
+        epoch: Epoch,
+        message: consensus::Message,
+    ) {
+        let committee = self.get_voting_committee();
+        if let Some(committee) = committee.filter(|committee| committee.get_epoch() == epoch) {
+            if let Some(sender) = committee.find_member(&sender) {
+                self.drive_consensus(
+                    context,
+                    consensus::Input::MessageReceived { sender, message },
+                );
+            }
+        } else if epoch >= self.committed.get_header().epoch
+            && context.environment.is_registered(&sender)
+            && borsh::object_length(&message).is_ok_and(|bytes| bytes <= MAX_EARLY_MESSAGE_BYTES)
+        {
+            if self.voting.early_messages.len() == MAX_EARLY_MESSAGE_COUNT {
+                self.voting.early_messages.pop_front();
+            }
+            self.voting.early_messages.push_back((sender, epoch, message));
+        }
+    }
+
+    pub fn handle_link_change(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: &NodeKey,
+        is_connected: bool,
+    ) {
+        if let Some(member) = self.get_voting_committee().and_then(|set| set.find_member(peer)) {
+            self.drive_consensus(context, consensus::Input::LinkChanged { member, is_connected });
+        }
+        if !is_connected {
+            self.catch_up.handle_link_loss(peer);
+        }
+    }
+
+    pub fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
+        let Some(voter) = &mut self.voting.voter else { return };
+        let synced_end = context.environment.synced_record_count;
+        let newly_synced_count =
+            voter.unsynced_record_ends.partition_point(|end| *end <= synced_end);
+        if newly_synced_count > 0 {
+            voter.unsynced_record_ends.drain(..newly_synced_count);
+            voter.synced_record_count += newly_synced_count as u64;
+            let record_count = voter.synced_record_count;
+            self.drive_consensus(context, consensus::Input::RecordsSynced { record_count });
+        }
+    }
+
+    pub(super) fn notify_commit(
+        &mut self,
+        context: &mut Context<'_>,
+        finalized: &FinalizedBlock<A::Payload>,
+    ) {
+        let header = finalized.block.get_header();
+        if self.get_voting_committee().is_some_and(|set| set.get_epoch() == header.epoch) {
+            let (header, proof) = (header.clone(), finalized.proof.clone());
+            self.drive_consensus(context, consensus::Input::BlockCommitted { header, proof });
+        }
+    }
+
+    /// Returns whether the poll should end, so that the driver sends the new frames and starts
+    /// the sync before any block executes. It never does so twice in a row.
+    pub(super) fn poll_consensus(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(voter) = &mut self.voting.voter else { return false };
+        let mut outputs = Vec::new();
+        voter.consensus.poll(context.now, &mut outputs);
+        let has_io = outputs.iter().any(|output| {
+            matches!(output, consensus::Output::Send { .. } | consensus::Output::Persist(_))
+        });
+        self.apply_consensus_outputs(context, outputs);
+        self.voting.has_yielded = has_io && !self.voting.has_yielded;
+        if self.voting.has_yielded {
+            context.schedule_poll(context.now);
+        }
+        self.voting.has_yielded
+    }
+
+    pub(super) fn drive_consensus(&mut self, context: &mut Context<'_>, input: consensus::Input) {
+        let Some(voter) = &mut self.voting.voter else { return };
+        let mut outputs = Vec::new();
+        voter.consensus.handle_input(context.now, input, &mut outputs);
+        self.apply_consensus_outputs(context, outputs);
+    }
+
+    fn apply_consensus_outputs(
+        &mut self,
+        context: &mut Context<'_>,
+        outputs: Vec<consensus::Output>,
+    ) {
+        for output in outputs {
+            self.apply_consensus_output(context, output);
+        }
+        if let Some(voter) = &self.voting.voter {
+            context.schedule_poll(voter.consensus.get_deadline());
+        }
+    }
+
+    fn apply_consensus_output(&mut self, context: &mut Context<'_>, output: consensus::Output) {
+        let Some(voter) = &mut self.voting.voter else { return };
+        let epoch = voter.committee.get_epoch();
+        match output {
+            consensus::Output::Send { recipients, message } => {
+                let keys = recipients.into_iter().filter_map(|member| voter.get_node_key(member));
+                Self::send_to(context, keys, ChainMessage::Consensus { epoch, message });
+            }
+            consensus::Output::Persist(record) => {
+                context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
+                voter.unsynced_record_ends.push_back(context.environment.appended_record_count);
+                context.outputs.push(Output::SyncVoteLog);
+            }
+            consensus::Output::BuildBlock { view, parent, consensus_data } => {
+                let requested_at = context.now;
+                voter.build_request =
+                    Some(BuildRequest { view, parent, consensus_data, requested_at });
+                context.schedule_poll(context.now);
+            }
+            consensus::Output::BlockReceived(block) => self.add_block(block),
+            consensus::Output::VerifyBlock(block) => {
+                let received_at = context.wall_time;
+                voter.verification_request = Some(VerificationRequest { block, received_at });
+                context.schedule_poll(context.now);
+            }
+            consensus::Output::Finalized(certificate) => {
+                self.record_finalization(certificate);
+                context.schedule_poll(context.now);
+            }
+        }
+    }
+}

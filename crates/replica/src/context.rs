@@ -1,0 +1,205 @@
+//! The services that every component of a replica uses: time, peers, the vote log and jobs.
+
+use std::{any::Any, collections::BTreeMap, sync::Arc};
+
+use bexley_crypto::{Committee, Ed25519Signer, SharedCrypto};
+use bexley_types::{
+    ChainId, GenesisHeader, MonotonicTime, NodeKey, Store, Timestamp, client_protocol::Response,
+    encode_value,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Caller, EpochKey, JobPriority, JobResult, KeySource, Metric, Now, Output, PeerMessage, Record,
+    ReplicaConfig, ReplicaSetup,
+};
+
+struct Peer {
+    address: String,
+    is_persistent: bool,
+    /// A link counts as up until the driver reports otherwise.
+    is_down: bool,
+}
+
+pub(crate) struct Environment {
+    pub config: ReplicaConfig,
+    pub genesis: Arc<GenesisHeader>,
+    pub chain_id: ChainId,
+    pub crypto: SharedCrypto,
+    pub node_key: NodeKey,
+    pub node_signer: Arc<dyn Ed25519Signer>,
+    pub keys: Arc<dyn KeySource>,
+    pub store: Arc<dyn Store>,
+    pub rng: ChaCha8Rng,
+    pub appended_record_count: u64,
+    pub synced_record_count: u64,
+    /// The earliest time that a component asked to be polled, since the last poll began.
+    pub deadline: MonotonicTime,
+    peers: BTreeMap<NodeKey, Peer>,
+}
+
+impl Environment {
+    pub fn new(setup: ReplicaSetup) -> Self {
+        Self {
+            config: setup.config,
+            chain_id: setup.genesis.compute_chain_id(),
+            genesis: setup.genesis,
+            crypto: setup.crypto,
+            node_key: setup.node_signer.get_public_key(),
+            node_signer: setup.node_signer,
+            keys: setup.keys,
+            store: setup.store,
+            rng: ChaCha8Rng::from_seed(setup.random_seed),
+            appended_record_count: 0,
+            synced_record_count: 0,
+            deadline: MonotonicTime(0),
+            peers: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_registered(&self, peer: &NodeKey) -> bool {
+        self.peers.contains_key(peer)
+    }
+
+    pub fn is_link_down(&self, peer: &NodeKey) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.is_down)
+    }
+
+    pub fn set_link_state(&mut self, peer: &NodeKey, is_connected: bool) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.is_down = !is_connected;
+        }
+    }
+
+    /// Returns a random other node of `candidates`. It prefers a live link, but can return any
+    /// node, because an on-demand link is only redialed by a send.
+    pub fn choose_peer(&mut self, candidates: &[NodeKey]) -> Option<NodeKey> {
+        let mut choice = None;
+        for _ in 0..candidates.len().min(1) * 6 {
+            let peer = candidates[self.rng.random_range(0..candidates.len())];
+            if peer != self.node_key {
+                choice = Some(peer);
+                if !self.is_link_down(&peer) {
+                    break;
+                }
+            }
+        }
+        choice
+    }
+}
+
+pub(crate) struct Context<'a> {
+    pub now: MonotonicTime,
+    pub wall_time: Timestamp,
+    pub environment: &'a mut Environment,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(now: Now, environment: &'a mut Environment, outputs: &'a mut Vec<Output>) -> Self {
+        Self { now: now.monotonic, wall_time: now.wall, environment, outputs }
+    }
+
+    pub fn schedule_poll(&mut self, deadline: MonotonicTime) {
+        self.environment.deadline = self.environment.deadline.min(deadline);
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for it.
+    pub fn is_due(&mut self, deadline: MonotonicTime) -> bool {
+        if deadline > self.now {
+            self.schedule_poll(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// Returns whether `deadline` has passed, and if so moves it to `interval_us` from now.
+    pub fn take_interval(&mut self, deadline: &mut MonotonicTime, interval_us: u64) -> bool {
+        let is_due = *deadline <= self.now;
+        if is_due {
+            *deadline = self.now.add_us(interval_us);
+        }
+        self.schedule_poll(*deadline);
+        is_due
+    }
+
+    /// Returns from half of `interval_us` to 1.5 times it, so that nodes do not act in unison.
+    pub fn add_jitter(&mut self, interval_us: u64) -> u64 {
+        interval_us / 2 + self.environment.rng.random_range(0..=interval_us)
+    }
+
+    pub fn register_peer(&mut self, peer: NodeKey, address: &str, is_persistent: bool) {
+        let known = self.environment.peers.get(&peer);
+        let is_unchanged = known
+            .is_some_and(|known| known.address == address && known.is_persistent >= is_persistent);
+        if peer == self.environment.node_key || is_unchanged {
+            return;
+        }
+        let is_persistent = is_persistent || known.is_some_and(|known| known.is_persistent);
+        let is_down = known.is_some_and(|known| known.is_down);
+        let address = address.to_owned();
+        self.outputs.push(Output::AddPeer { peer, address: address.clone(), is_persistent });
+        self.environment.peers.insert(peer, Peer { address, is_persistent, is_down });
+    }
+
+    /// Skips this node itself.
+    pub fn send_message(
+        &mut self,
+        recipients: impl IntoIterator<Item = NodeKey>,
+        message: &PeerMessage,
+    ) {
+        let node_key = self.environment.node_key;
+        let recipients: Vec<_> = recipients.into_iter().filter(|peer| *peer != node_key).collect();
+        if !recipients.is_empty() {
+            self.outputs
+                .push(Output::SendFrame { recipients, frame: encode_value(message).into() });
+        }
+    }
+
+    /// Returns this node's BLS key for `committee`, if it is a member and holds that key.
+    pub fn load_epoch_key(&self, committee: &Committee) -> Option<EpochKey> {
+        let member_index = committee.find_member(&self.environment.node_key)?;
+        let member = &committee.get_members()[usize::from(member_index.0)];
+        let key = self.environment.keys.load_epoch_key(committee.get_epoch())?;
+        (key.signer.get_public_key() == member.bls_key).then_some(key)
+    }
+
+    pub fn send_response(&mut self, caller: Caller, response: Response) {
+        self.outputs.push(Output::Respond { caller, response });
+    }
+
+    pub fn append_record(&mut self, record: &Record) {
+        self.environment.appended_record_count += 1;
+        self.outputs.push(Output::AppendVoteRecord(encode_value(record)));
+    }
+
+    pub fn run_job<T: Any + Send>(
+        &mut self,
+        priority: JobPriority,
+        job: impl FnOnce(&dyn Store) -> T + Send + 'static,
+    ) {
+        let job = Box::new(move |store: &dyn Store| JobResult(Box::new(job(store))));
+        self.outputs.push(Output::RunJob { priority, job });
+    }
+
+    pub fn increment_counter(&mut self, name: &'static str, increment: u64) {
+        if increment > 0 {
+            self.outputs.push(Output::RecordMetric(Metric::Counter { name, increment }));
+        }
+    }
+
+    pub fn set_gauge(&mut self, name: &'static str, value: u64) {
+        self.outputs.push(Output::RecordMetric(Metric::Gauge { name, value }));
+    }
+
+    pub fn record_duration(&mut self, name: &'static str, duration_us: u64) {
+        self.outputs.push(Output::RecordMetric(Metric::Duration { name, duration_us }));
+    }
+}
+
+impl JobResult {
+    /// Returns `Err(self)` if the job returned another type.
+    pub(crate) fn downcast<T: Any>(self) -> Result<T, Self> {
+        self.0.downcast().map(|result| *result).map_err(Self)
+    }
+}

@@ -1,0 +1,337 @@
+//! Builds, verifies and executes order log blocks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bexley_crypto::{Committee, SharedCrypto};
+use bexley_matching::{EngineRestorer, MatchingEngine};
+use bexley_types::{
+    Block, BlockContent, BlockHeader, BlockHeight, Digest, Epoch, GenesisHeader, LogPayload,
+    MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload, ReceiptBatch,
+    SettlementBlock, Tier,
+};
+
+use super::{
+    ingress::Ingress,
+    request_pool::{CheckState, RequestPool},
+};
+use crate::{
+    ChainMessage, ChainRecord, Event, Output, PeerMessage, Record,
+    chain::{
+        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks, Verdict,
+    },
+    context::Context,
+};
+
+/// A block's payloads, apart from the last one, stay below this size.
+const MAX_LOG_BLOCK_BYTES: usize = 2 << 20;
+/// With the limit above, this keeps a block's frame under `MAX_PEER_FRAME_BYTES`.
+const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
+/// The limit on settlement blocks that are held ahead of the log.
+const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
+
+pub(super) struct OrderLogApplication {
+    pub engine: MatchingEngine,
+    pub requests: RequestPool,
+    pub ingress: Ingress,
+    /// Every epoch that has been active, by the settlement chain.
+    pub committees: BTreeMap<Epoch, Arc<Committee>>,
+    /// Whether a quorum of the scheduled set has reported to this node that it has caught up.
+    pub may_end_epoch: bool,
+    /// The matcher drains these: batches to certify, and blocks that only a proposal has shown.
+    pub closed_batches: Vec<ReceiptBatch>,
+    pub unverified_settlement: Vec<Arc<SettlementBlock>>,
+    /// Set when the engine's unresolved batches must be taken anew.
+    pub has_new_engine: bool,
+    /// The time at which the last block began to execute, until the next poll measures it.
+    pub executed_at: Option<MonotonicTime>,
+    /// Verified final settlement blocks above the engine's, with their arrival times.
+    settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
+    last_unverified_digest: Digest,
+}
+
+fn get_content(header: &BlockHeader) -> OrderLogContent {
+    *header.as_order_log().expect("the order log holds order log blocks")
+}
+
+fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
+    parent.ends_epoch() && parent.epoch == header.epoch
+}
+
+impl OrderLogApplication {
+    pub fn new(context: &Context<'_>, mut engine: MatchingEngine) -> Self {
+        engine.set_event_recording(context.environment.config.publishes_book_events);
+        Self {
+            engine,
+            requests: RequestPool::new(),
+            ingress: Ingress::new(),
+            committees: BTreeMap::new(),
+            may_end_epoch: false,
+            closed_batches: Vec::new(),
+            unverified_settlement: Vec::new(),
+            has_new_engine: true,
+            executed_at: None,
+            settlement_blocks: BTreeMap::new(),
+            last_unverified_digest: Digest::ZERO,
+        }
+    }
+
+    /// `block` is verified as final.
+    pub fn add_settlement_block(&mut self, now: MonotonicTime, block: Arc<SettlementBlock>) {
+        let height = block.block.get_header().height;
+        let distance = height.0.saturating_sub(self.engine.get_position().settlement_height.0);
+        if (1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
+            self.settlement_blocks.entry(height).or_insert((block, now));
+        }
+    }
+
+    /// Returns the first settlement height that the log needs soon and that is not held.
+    pub fn find_missing_settlement_height(&self) -> Option<BlockHeight> {
+        let first_height = self.engine.get_position().settlement_height.0 + 1;
+        (first_height..first_height + MAX_QUEUED_SETTLEMENT_BLOCKS / 2)
+            .map(BlockHeight)
+            .find(|height| !self.settlement_blocks.contains_key(height))
+    }
+
+    fn select_payloads(
+        &self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+    ) -> Vec<LogPayload> {
+        // The other matchers need a moment to verify a settlement block that just arrived.
+        let settling_us = context.environment.config.order_log.min_block_interval_us;
+        let first_height = get_content(branch.parent.get_header()).settlement_height.0 + 1;
+        let settlement =
+            (first_height..).take(MAX_SETTLEMENT_BLOCKS_PER_BLOCK).map_while(|height| {
+                let (block, received_at) = self.settlement_blocks.get(&BlockHeight(height))?;
+                context
+                    .is_due(received_at.add_us(settling_us))
+                    .then(|| LogPayload::Settlement(block.clone()))
+            });
+        let included: BTreeSet<_> = (branch.ancestors.iter())
+            .flat_map(|ancestor| ancestor.block.get_header().payload_digests.iter().copied())
+            .collect();
+        let requests = self.requests.iter_proposable(included).cloned().map(LogPayload::Requests);
+        let mut byte_count = 0;
+        (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
+            .take_while(|payload| {
+                let does_fit = byte_count < MAX_LOG_BLOCK_BYTES;
+                byte_count += payload.count_bytes();
+                does_fit
+            })
+            .collect()
+    }
+
+    fn verify_settlement_payloads(
+        &mut self,
+        context: &Context<'_>,
+        parent_height: BlockHeight,
+        blocks: &[&Arc<SettlementBlock>],
+    ) -> Verdict {
+        let tolerance_us = context.environment.config.clock_tolerance_us;
+        let first_held = self.settlement_blocks.get(&parent_height.next());
+        if blocks.is_empty()
+            && first_held.is_some_and(|(_, at)| context.now > at.add_us(tolerance_us))
+        {
+            return Verdict::Invalid("settlement_height lags this node's".into());
+        }
+        for (block, height) in blocks.iter().zip(parent_height.0 + 1..) {
+            let digest = block.block.get_digest();
+            match self.settlement_blocks.get(&BlockHeight(height)) {
+                Some((own, _)) if own.block.get_digest() == digest => {}
+                Some(_) => {
+                    return Verdict::Invalid(format!(
+                        "settlement block {height} is not the final one"
+                    ));
+                }
+                None => {
+                    if std::mem::replace(&mut self.last_unverified_digest, digest) != digest {
+                        self.unverified_settlement.push(Arc::clone(block));
+                    }
+                    return Verdict::Pending;
+                }
+            }
+        }
+        Verdict::Valid
+    }
+}
+
+impl Application for OrderLogApplication {
+    type Payload = LogPayload;
+    type State = MatchingEngine;
+
+    const TIER: Tier = Tier::OrderLog;
+    const METRIC_NAMES: ChainMetricNames = ChainMetricNames {
+        blocks: "order_log_blocks_total",
+        skipped_views: "order_log_views_skipped_total",
+        retained_blocks: "order_log_retained_blocks",
+    };
+    const REFUSES_LAGGING_TIMESTAMP: bool = true;
+
+    fn wrap_message(message: ChainMessage<LogPayload>) -> PeerMessage {
+        PeerMessage::OrderLog(message)
+    }
+
+    fn wrap_record(record: ChainRecord<LogPayload>) -> Record {
+        Record::OrderLog(record)
+    }
+
+    fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
+        self.committees.get(&epoch).cloned()
+    }
+
+    fn find_payload(&self, digest: &Digest) -> Option<LogPayload> {
+        self.requests.find_batch(digest).cloned().map(LogPayload::Requests).or_else(|| {
+            let mut blocks = self.settlement_blocks.values().map(|(block, _)| block);
+            blocks
+                .find(|block| block.block.get_digest() == *digest)
+                .cloned()
+                .map(LogPayload::Settlement)
+        })
+    }
+
+    fn build_block(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+        mut header: BlockHeader,
+        allows_empty: bool,
+    ) -> Option<CompleteBlock<LogPayload>> {
+        let parent = branch.parent.get_header();
+        let is_after_end = is_after_end(parent, &header);
+        let payloads =
+            if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
+        let due_in_us =
+            self.engine.get_next_due_time().map(|due| due.get_us_since(header.timestamp));
+        let is_engine_due =
+            due_in_us.is_some_and(|due_in_us| context.is_due(context.now.add_us(due_in_us)));
+        // A new epoch's first block makes its members ready for clients.
+        let is_needed = is_engine_due || parent.view.0 == 0 || parent.epoch != header.epoch;
+        if payloads.is_empty()
+            && !allows_empty
+            && !is_needed
+            && (!self.may_end_epoch || is_after_end)
+        {
+            return None;
+        }
+        let settlement_count =
+            payloads.iter().filter(|p| matches!(p, LogPayload::Settlement(_))).count();
+        header.payload_digests = payloads.iter().map(Payload::get_digest).collect();
+        header.content = BlockContent::OrderLog(OrderLogContent {
+            settlement_height: BlockHeight(
+                get_content(parent).settlement_height.0 + settlement_count as u64,
+            ),
+            ends_epoch: is_after_end || self.may_end_epoch,
+        });
+        Some(CompleteBlock { block: Block::new(header, Vec::new()), payloads })
+    }
+
+    fn verify_block(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+        proposal: &CompleteBlock<LogPayload>,
+    ) -> Verdict {
+        let (parent, header) = (branch.parent.get_header(), proposal.block.get_header());
+        let (parent_height, content) = (get_content(parent).settlement_height, get_content(header));
+        let settlement_blocks: Vec<_> = (proposal.payloads.iter())
+            .map_while(|payload| match payload {
+                LogPayload::Settlement(block) => Some(block),
+                LogPayload::Requests(_) => None,
+            })
+            .collect();
+        let leading_bytes: usize =
+            proposal.payloads.iter().rev().skip(1).map(Payload::count_bytes).sum();
+        if !proposal.block.get_transactions().is_empty()
+            || leading_bytes >= MAX_LOG_BLOCK_BYTES
+            || settlement_blocks.len() > MAX_SETTLEMENT_BLOCKS_PER_BLOCK
+            || content.settlement_height.0 != parent_height.0 + settlement_blocks.len() as u64
+        {
+            return Verdict::Invalid("size, transactions or settlement_height is wrong".into());
+        }
+        if is_after_end(parent, header) {
+            return match content.ends_epoch && proposal.payloads.is_empty() {
+                true => Verdict::Valid,
+                false => Verdict::Invalid("a block after the epoch's end is not empty".into()),
+            };
+        }
+        let mut is_pending = content.ends_epoch && !self.may_end_epoch;
+        for payload in &proposal.payloads[settlement_blocks.len()..] {
+            let LogPayload::Requests(batch) = payload else {
+                return Verdict::Invalid("a settlement block follows a request batch".into());
+            };
+            match self.requests.require_check(context.now, batch) {
+                CheckState::Invalid => return Verdict::Invalid("a request is invalid".into()),
+                state => is_pending |= state != CheckState::Valid,
+            }
+        }
+        match self.verify_settlement_payloads(context, parent_height, &settlement_blocks) {
+            Verdict::Valid if is_pending => Verdict::Pending,
+            verdict => verdict,
+        }
+    }
+
+    fn commit_block(
+        &mut self,
+        context: &mut Context<'_>,
+        finalized: &Arc<OrderLogBlock>,
+        source: CommitSource,
+    ) -> Result<(), String> {
+        let header = finalized.block.get_header();
+        let result = self.engine.execute_block(&finalized.block, &finalized.payloads);
+        let result = result.map_err(|error| error.to_string())?;
+        self.settlement_blocks =
+            self.settlement_blocks.split_off(&get_content(header).settlement_height.next());
+        self.requests.record_commit(context.now, &header.payload_digests);
+        if source == CommitSource::Replay {
+            self.has_new_engine = true;
+            return Ok(());
+        }
+        for (digest, results) in header.payload_digests.iter().zip(result.results) {
+            self.ingress.complete_batch(context, digest, results);
+        }
+        self.closed_batches.extend(result.closed_batches);
+        self.executed_at = Some(context.now);
+        context.schedule_poll(context.now);
+        let (position, book_events) = (self.engine.get_position(), result.events.into());
+        context.outputs.push(Output::Publish(Event::OrderLogExecuted {
+            height: header.height,
+            position,
+            book_events,
+        }));
+        Ok(())
+    }
+
+    fn capture_snapshot(&self) -> SnapshotChunks {
+        self.engine.capture_snapshot()
+    }
+
+    fn restore_state(
+        genesis: Arc<GenesisHeader>,
+        crypto: SharedCrypto,
+        chunks: &mut dyn Iterator<Item = Option<Vec<u8>>>,
+    ) -> Option<MatchingEngine> {
+        let mut restorer = EngineRestorer::new(genesis, crypto);
+        for chunk in chunks {
+            restorer.add_chunk(&chunk?).ok()?;
+        }
+        restorer.finish().ok()
+    }
+
+    fn install_state(
+        &mut self,
+        context: &mut Context<'_>,
+        header: &BlockHeader,
+        engine: MatchingEngine,
+    ) {
+        self.engine = engine;
+        self.engine.set_event_recording(context.environment.config.publishes_book_events);
+        self.settlement_blocks =
+            self.settlement_blocks.split_off(&get_content(header).settlement_height.next());
+        self.ingress.refuse_all(context, bexley_types::RequestError::Syncing);
+        self.closed_batches.clear();
+        self.has_new_engine = true;
+    }
+}

@@ -1,0 +1,135 @@
+//! Sends certified batches to the validators, until the ledger resolves them.
+//!
+//! One matcher per batch sends it to one validator in each grid row, which relays it to its row.
+//! That matcher and the next also send it straight to the last proposer, which probably leads.
+
+use bexley_consensus::Grid;
+use bexley_crypto::Committee;
+use bexley_types::{BlockHeight, CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload};
+
+use super::certifier::{Certifier, list_node_keys};
+use crate::{BatchDelivery, PeerMessage, context::Context, settlement::SettlementChain};
+
+const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+/// Four full settlement blocks.
+const RESEND_WINDOW_BYTES: usize = 4 << 20;
+
+pub(super) struct Disseminator {
+    rows: Vec<Vec<NodeKey>>,
+    /// The oldest unresolved certified batch, and the time at which it is resent.
+    oldest_sequence: Option<u64>,
+    next_resend_at: MonotonicTime,
+    /// The settlement height at the last resend.
+    resent_at_height: BlockHeight,
+}
+
+pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey> {
+    let proposer = settlement.get_committed().get_header().proposer;
+    let validators = settlement.application.validators.get_members();
+    validators.get(usize::from(proposer.0)).map(|member| member.node_key)
+}
+
+impl Disseminator {
+    pub fn new(validators: &Committee) -> Self {
+        let get_key = |member: &bexley_types::MemberIndex| {
+            validators.get_members()[usize::from(member.0)].node_key
+        };
+        let grid = Grid::new(validators);
+        Self {
+            rows: grid.list_rows().iter().map(|row| row.iter().map(get_key).collect()).collect(),
+            oldest_sequence: None,
+            next_resend_at: MonotonicTime(0),
+            resent_at_height: BlockHeight(0),
+        }
+    }
+
+    /// Sends a batch that has just been certified, if it is this member's turn.
+    pub fn send_new_batch(
+        &self,
+        context: &mut Context<'_>,
+        (settlement, matchers, certifier): (&SettlementChain, &Committee, &Certifier),
+        certified: &CertifiedBatch,
+    ) {
+        let sequence = certified.batch.get_header().batch_sequence;
+        let mut members: Vec<_> = list_node_keys(matchers).collect();
+        let first_index = sequence as usize % members.len();
+        members.rotate_left(first_index);
+        let mut signing_members =
+            members.iter().filter(|member| certifier.is_signing(member, sequence));
+        let rank = signing_members.position(|member| *member == context.environment.node_key);
+        if let Some(rank @ (0 | 1)) = rank {
+            self.send_batch(
+                context,
+                settlement,
+                certified,
+                (rank == 0).then_some(sequence as usize),
+            );
+        }
+    }
+
+    /// `relay_offset` selects each row's relay; without it, only the proposer gets the batch.
+    fn send_batch(
+        &self,
+        context: &mut Context<'_>,
+        settlement: &SettlementChain,
+        certified: &CertifiedBatch,
+        relay_offset: Option<usize>,
+    ) {
+        let (origin, sent_at) = (context.environment.node_key, context.wall_time);
+        let delivery =
+            BatchDelivery { certified: certified.clone(), origin, should_relay: false, sent_at };
+        context.send_message(
+            find_last_proposer(settlement),
+            &PeerMessage::ReceiptBatch(delivery.clone()),
+        );
+        let Some(offset) = relay_offset else { return };
+        let find_relay = |row: &Vec<NodeKey>| {
+            let mut rotated = row.iter().cycle().skip(offset % row.len()).take(row.len());
+            rotated.find(|relay| !context.environment.is_link_down(relay)).copied()
+        };
+        let relays: Vec<_> = self.rows.iter().filter_map(find_relay).collect();
+        context.send_message(
+            relays,
+            &PeerMessage::ReceiptBatch(BatchDelivery { should_relay: true, ..delivery }),
+        );
+    }
+
+    /// Resends the oldest batches if the settlement chain advances without them. Each member sends
+    /// the first to the proposer, and one member at a time sends a window through the grid.
+    pub fn resend_batches(
+        &mut self,
+        context: &mut Context<'_>,
+        (settlement, matchers, certifier): (&SettlementChain, &Committee, &Certifier),
+    ) {
+        let block_interval_us = context.environment.config.settlement.min_block_interval_us;
+        let interval_us = MIN_RESEND_INTERVAL_US.max(4 * block_interval_us);
+        let oldest = certifier.iter_certified().next();
+        let oldest_sequence =
+            oldest.as_ref().map(|oldest| oldest.batch.get_header().batch_sequence);
+        if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
+            self.next_resend_at = context.now.add_us(interval_us);
+            self.resent_at_height = settlement.get_height();
+        }
+        let Some(oldest) = oldest else { return };
+        if !context.take_interval(&mut self.next_resend_at, interval_us)
+            || std::mem::replace(&mut self.resent_at_height, settlement.get_height())
+                == settlement.get_height()
+        {
+            return;
+        }
+        let turn = (context.wall_time.0 / interval_us) as usize;
+        let own_index =
+            matchers.find_member(&context.environment.node_key).map(|index| usize::from(index.0));
+        if own_index != Some(turn % matchers.get_members().len()) {
+            return self.send_batch(context, settlement, &oldest, None);
+        }
+        let mut byte_count = 0;
+        for (index, certified) in certifier.iter_certified().enumerate() {
+            self.send_batch(context, settlement, &certified, Some(turn + index));
+            byte_count += certified.batch.count_bytes();
+            if byte_count >= RESEND_WINDOW_BYTES {
+                break;
+            }
+        }
+    }
+}

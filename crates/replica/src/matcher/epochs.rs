@@ -1,0 +1,146 @@
+//! Follows the matcher epochs on the ledger: peers, keys, restarts of the books and who votes.
+
+use bexley_matching::MatchingEngine;
+use bexley_types::{
+    Digest, EpochStatus, MILLISECOND_US, MatcherSet, SECOND_US, client_protocol::EpochStart,
+};
+
+use super::{Matcher, certifier::EpochCommittee, handover::HandoverInputs};
+use crate::{context::Context, settlement::BookStart};
+
+/// The operator may create an epoch's key after governance has scheduled the set.
+const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+/// An archive restarts its books only once the old log has stopped growing for this long.
+const ARCHIVE_RESTART_DELAY_US: u64 = 2 * SECOND_US;
+
+pub(super) struct Schedule {
+    set: MatcherSet,
+    digest: Digest,
+    has_key: bool,
+}
+
+impl Matcher {
+    /// Rereads the epochs after a change, and while this node lacks a key that it needs.
+    pub(super) fn refresh_epochs(&mut self, context: &mut Context<'_>) {
+        let has_change = std::mem::take(&mut self.settlement.application.has_epoch_change);
+        if !has_change && !self.next_key_retry_at.is_some_and(|deadline| context.is_due(deadline)) {
+            return;
+        }
+        let node_key = context.environment.node_key;
+        let application = &mut self.settlement.application;
+        let mut lacks_key = false;
+        for view in application.ledger.get_epochs() {
+            let set = &view.matcher_set;
+            let epoch = self.epochs.entry(set.epoch).or_insert_with(|| EpochCommittee {
+                committee: application.verifier.get_committee(set),
+                signer: None,
+            });
+            if epoch.signer.is_none() {
+                epoch.signer = context.load_epoch_key(&epoch.committee).map(|key| key.signer);
+            }
+            lacks_key |= view.status == EpochStatus::Active
+                && epoch.signer.is_none()
+                && set.find_member(&node_key).is_some();
+            self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
+        }
+        self.schedule = application.ledger.get_scheduled_set().map(|set| {
+            let has_key =
+                context.load_epoch_key(&application.verifier.get_committee(set)).is_some();
+            lacks_key |= !has_key && set.find_member(&node_key).is_some();
+            Schedule { set: set.clone(), digest: set.compute_digest(), has_key }
+        });
+        self.next_key_retry_at = lacks_key.then(|| context.now.add_us(KEY_RETRY_INTERVAL_US));
+        self.next_key_retry_at.inspect(|deadline| context.schedule_poll(*deadline));
+        self.register_peers(context);
+    }
+
+    fn register_peers(&mut self, context: &mut Context<'_>) {
+        let application = &self.settlement.application;
+        let last_set = &application.get_last_epoch().matcher_set;
+        context.set_gauge("matcher_epoch", last_set.epoch.0);
+        let current_sets = [Some(last_set), application.ledger.get_scheduled_set()];
+        let node_key = context.environment.node_key;
+        let is_member =
+            current_sets.iter().flatten().any(|set| set.find_member(&node_key).is_some());
+        self.matchers.clear();
+        for set in application.list_recent_sets() {
+            for member in &set.members {
+                let is_persistent = is_member && set.epoch >= last_set.epoch;
+                context.register_peer(member.node_key, &member.peer_address, is_persistent);
+                self.matchers.insert(member.node_key);
+            }
+        }
+        for validator in application.validators.get_members().iter().filter(|_| is_member) {
+            context.register_peer(validator.node_key, &validator.peer_address, true);
+        }
+        self.last_set_keys = last_set.members.iter().map(|member| member.node_key).collect();
+        let scheduled_members = current_sets[1].iter().flat_map(|set| &set.members);
+        self.order_log.proposal_subscribers =
+            scheduled_members.map(|member| member.node_key).collect();
+        self.order_log.proposal_subscribers.retain(|key| !self.last_set_keys.contains(key));
+        self.order_log.sync_peers.clone_from(&self.last_set_keys);
+    }
+
+    /// Restarts the order log with empty books after a forced closure.
+    pub(super) fn restart_books(&mut self, context: &mut Context<'_>) {
+        let book_starts = &mut self.settlement.application.book_starts;
+        book_starts.retain(|start| start.anchor.height > self.order_log.get_height());
+        let is_archive = context.environment.config.order_log.is_archive;
+        let restart_at = self.order_log.get_committed_at().add_us(ARCHIVE_RESTART_DELAY_US);
+        if book_starts.is_empty() || (is_archive && !context.is_due(restart_at)) {
+            return;
+        }
+        let start = if is_archive { book_starts.pop_front() } else { book_starts.pop_back() };
+        if let Some(BookStart { anchor, ledger }) = start {
+            self.order_log.stop_voting();
+            let engine = MatchingEngine::new(ledger, &anchor);
+            self.order_log.install_state(context, anchor, engine);
+        }
+    }
+
+    /// Votes in the active epoch, once the log has reached the state from which the epoch starts.
+    pub(super) fn update_voting(&mut self, context: &mut Context<'_>) {
+        let view = self.settlement.application.get_last_epoch();
+        let (epoch, is_active) = (view.matcher_set.epoch, view.status == EpochStatus::Active);
+        let voting_epoch = self.order_log.get_voting_committee().map(|set| set.get_epoch());
+        if is_active && voting_epoch == Some(epoch) {
+            return;
+        }
+        self.order_log.stop_voting();
+        let committed = self.order_log.get_committed();
+        let mut has_reached_start = committed.get_header().epoch == epoch;
+        if let EpochStart::Handover { final_log_height, final_log_digest } = view.start {
+            has_reached_start |= committed.get_digest() == final_log_digest;
+            if !has_reached_start && committed.get_header().height >= final_log_height {
+                return self.order_log.mark_diverged("the order log differs from the sealed one");
+            }
+        }
+        let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
+        if let Some(EpochCommittee { committee, .. }) =
+            member.filter(|_| is_active && has_reached_start)
+            && let Some(key) = context.load_epoch_key(committee)
+        {
+            self.order_log.start_voting(context, committee.clone(), key);
+            self.voting_started_at = context.now;
+        }
+    }
+
+    pub(super) fn poll_handover(&mut self, context: &mut Context<'_>) {
+        let view = self.settlement.application.get_last_epoch();
+        let active =
+            self.epochs.get(&view.matcher_set.epoch).filter(|_| view.status == EpochStatus::Active);
+        let may_end_epoch = self.schedule.as_ref().zip(active).is_some_and(|(schedule, active)| {
+            let inputs = HandoverInputs {
+                settlement: &self.settlement,
+                order_log: &self.order_log,
+                active,
+                schedule: &schedule.set,
+                schedule_digest: schedule.digest,
+                is_successor: schedule.has_key,
+                is_all_certified: self.certifier.is_all_certified(),
+            };
+            self.handover.poll(context, &inputs)
+        });
+        self.order_log.application.may_end_epoch = may_end_epoch;
+    }
+}

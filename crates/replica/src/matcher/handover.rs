@@ -1,0 +1,231 @@
+//! The handover from the active matcher set to the scheduled one.
+//!
+//! 1. Scheduled members that have caught up say so. With a quorum of them, the old set ends its log.
+//! 2. Scheduled members that durably hold the final state and every certificate say so.
+//! 3. With a quorum of them, the old members sign the seal and submit it to the ledger.
+//!
+//! Every step repeats on a timer and derives from the two chains, so it needs no record of its own.
+
+use std::collections::BTreeMap;
+
+use bexley_crypto::Committee;
+use bexley_types::{
+    BlsShare, Digest, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey, Payload, Tier,
+    Transaction, compute_quorum_size,
+};
+
+use super::{
+    OrderLogChain,
+    certifier::{EpochCommittee, list_node_keys},
+    dissemination::find_last_proposer,
+};
+use crate::{MatcherMessage, Output, PeerMessage, context::Context, settlement::SettlementChain};
+
+const REPEAT_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+const DURABILITY_POLL_US: u64 = 2 * MILLISECOND_US;
+
+/// What the matcher knows while a set is scheduled and another is active.
+pub(super) struct HandoverInputs<'a> {
+    pub settlement: &'a SettlementChain,
+    pub order_log: &'a OrderLogChain,
+    pub active: &'a EpochCommittee,
+    pub schedule: &'a MatcherSet,
+    pub schedule_digest: Digest,
+    /// Whether this node is in `schedule` and holds its key.
+    pub is_successor: bool,
+    pub is_all_certified: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// The newest report of each sender.
+    caught_up: BTreeMap<NodeKey, Digest>,
+    ready_for_seal: BTreeMap<NodeKey, Digest>,
+    seal_shares: BTreeMap<NodeKey, (Digest, BlsShare)>,
+    progress: Option<SealProgress>,
+    next_report_at: MonotonicTime,
+}
+
+struct SealProgress {
+    seal: EpochSeal,
+    digest: Digest,
+    /// The vote log's length when this node first held every certificate.
+    required_record_count: Option<u64>,
+    next_ready_at: MonotonicTime,
+    next_share_at: MonotonicTime,
+    transaction: Option<Transaction>,
+    next_submission_at: MonotonicTime,
+}
+
+fn has_quorum(reports: &BTreeMap<NodeKey, Digest>, set: &MatcherSet, digest: &Digest) -> bool {
+    let reporters =
+        set.members.iter().filter(|member| reports.get(&member.node_key) == Some(digest));
+    reporters.count() >= compute_quorum_size(set.members.len())
+}
+
+fn create_seal(inputs: &HandoverInputs<'_>) -> EpochSeal {
+    let (engine, last_block) =
+        (&inputs.order_log.application.engine, inputs.order_log.get_committed());
+    let position = engine.get_batch_position();
+    EpochSeal {
+        epoch: last_block.get_header().epoch,
+        schedule_digest: inputs.schedule_digest,
+        next_batch_sequence: position.next_batch_sequence,
+        last_header_digest: position.last_header_digest,
+        unresolved_digests: engine
+            .get_unresolved_batches()
+            .iter()
+            .map(Payload::get_digest)
+            .collect(),
+        final_log_height: last_block.get_header().height,
+        final_log_digest: last_block.get_digest(),
+    }
+}
+
+impl Handover {
+    /// `sender` is a member of a recent or scheduled set.
+    pub fn handle_message(&mut self, sender: NodeKey, message: &MatcherMessage) {
+        match *message {
+            MatcherMessage::CaughtUp { schedule_digest } => {
+                _ = self.caught_up.insert(sender, schedule_digest)
+            }
+            MatcherMessage::ReadyForSeal { seal_digest } => {
+                _ = self.ready_for_seal.insert(sender, seal_digest)
+            }
+            MatcherMessage::SealShare { seal_digest, share } => {
+                _ = self.seal_shares.insert(sender, (seal_digest, share))
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether the active set may end its log.
+    pub fn poll(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) -> bool {
+        let committee = &inputs.active.committee;
+        let last_header = inputs.order_log.get_committed().get_header();
+        if last_header.ends_epoch() && last_header.epoch == committee.get_epoch() {
+            self.poll_seal(context, inputs);
+        } else if inputs.is_successor
+            && inputs.order_log.is_ready()
+            && context.take_interval(&mut self.next_report_at, REPEAT_INTERVAL_US)
+        {
+            let schedule_digest = inputs.schedule_digest;
+            self.broadcast_message(
+                context,
+                committee,
+                MatcherMessage::CaughtUp { schedule_digest },
+            );
+        }
+        has_quorum(&self.caught_up, inputs.schedule, &inputs.schedule_digest)
+    }
+
+    fn broadcast_message(
+        &mut self,
+        context: &mut Context<'_>,
+        committee: &Committee,
+        message: MatcherMessage,
+    ) {
+        self.handle_message(context.environment.node_key, &message);
+        context.send_message(list_node_keys(committee), &PeerMessage::Matcher(message));
+    }
+
+    fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
+        let final_log_digest = inputs.order_log.get_committed().get_digest();
+        let current = self.progress.take().filter(|progress| {
+            (progress.seal.schedule_digest, progress.seal.final_log_digest)
+                == (inputs.schedule_digest, final_log_digest)
+        });
+        let mut progress = current.unwrap_or_else(|| SealProgress::new(create_seal(inputs)));
+        let (committee, seal_digest) = (&inputs.active.committee, progress.digest);
+        if inputs.is_successor
+            && inputs.is_all_certified
+            && progress.is_durable(context, inputs.order_log)
+            && context.take_interval(&mut progress.next_ready_at, REPEAT_INTERVAL_US)
+        {
+            self.broadcast_message(
+                context,
+                committee,
+                MatcherMessage::ReadyForSeal { seal_digest },
+            );
+        }
+        if let Some(signer) = &inputs.active.signer
+            && has_quorum(&self.ready_for_seal, inputs.schedule, &seal_digest)
+            && context.take_interval(&mut progress.next_share_at, REPEAT_INTERVAL_US)
+        {
+            let message = progress
+                .seal
+                .create_signing_message(committee.get_chain_id(), committee.get_set_digest());
+            let share = signer.sign_message(&message);
+            self.broadcast_message(
+                context,
+                committee,
+                MatcherMessage::SealShare { seal_digest, share },
+            );
+        }
+        if progress.transaction.is_none() {
+            progress.transaction = self.aggregate_seal(committee, &progress);
+        }
+        if let Some(transaction) = &progress.transaction
+            && context.take_interval(&mut progress.next_submission_at, REPEAT_INTERVAL_US)
+        {
+            let random_validator = context.environment.choose_peer(&inputs.settlement.sync_peers);
+            let validators =
+                find_last_proposer(inputs.settlement).into_iter().chain(random_validator);
+            context.send_message(validators, &PeerMessage::Transactions(vec![transaction.clone()]));
+        }
+        self.progress = Some(progress);
+    }
+
+    fn aggregate_seal(
+        &mut self,
+        committee: &Committee,
+        progress: &SealProgress,
+    ) -> Option<Transaction> {
+        let shares: Vec<_> = (self.seal_shares.iter())
+            .filter(|(_, (digest, _))| *digest == progress.digest)
+            .filter_map(|(sender, (_, share))| Some((committee.find_member(sender)?, *share)))
+            .collect();
+        if shares.len() < committee.get_quorum_size() {
+            return None;
+        }
+        let message = progress
+            .seal
+            .create_signing_message(committee.get_chain_id(), committee.get_set_digest());
+        let (certificate, invalid_members) = committee.aggregate_shares(&message, &shares);
+        for member in invalid_members {
+            self.seal_shares.remove(&committee.get_members()[usize::from(member.0)].node_key);
+        }
+        Some(Transaction::Seal { seal: progress.seal.clone(), certificate: certificate? })
+    }
+}
+
+impl SealProgress {
+    fn new(seal: EpochSeal) -> Self {
+        Self {
+            digest: seal.compute_digest(),
+            seal,
+            required_record_count: None,
+            next_ready_at: MonotonicTime(0),
+            next_share_at: MonotonicTime(0),
+            transaction: None,
+            next_submission_at: MonotonicTime(0),
+        }
+    }
+
+    /// Returns whether the last block and the certificates are on disk, and syncs them if not.
+    fn is_durable(&mut self, context: &mut Context<'_>, order_log: &OrderLogChain) -> bool {
+        let record_count = *self.required_record_count.get_or_insert_with(|| {
+            context.outputs.extend([Output::SyncBlocks, Output::SyncVoteLog]);
+            context.environment.appended_record_count
+        });
+        // Without a tip, the state came from a snapshot, which is durable.
+        let is_block_durable = order_log.get_tip().is_none()
+            || context.environment.store.get_durable_end(Tier::OrderLog) > order_log.get_height();
+        let is_durable =
+            is_block_durable && context.environment.synced_record_count >= record_count;
+        if !is_durable {
+            context.schedule_poll(context.now.add_us(DURABILITY_POLL_US));
+        }
+        is_durable
+    }
+}

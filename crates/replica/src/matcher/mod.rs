@@ -1,0 +1,324 @@
+//! The matcher role: follows the settlement chain, keeps the order log and certifies its batches.
+
+mod application;
+mod certifier;
+mod dissemination;
+mod epochs;
+mod handover;
+mod ingress;
+mod queries;
+mod request_pool;
+
+use std::collections::BTreeSet;
+
+use bexley_matching::MatchingEngine;
+use bexley_types::{
+    AggregateCertificate, BlockHeader, Digest, Epoch, LogPayload, MonotonicTime, NodeKey,
+    ReceiptBatch, RequestError,
+    client_protocol::{CallError, NodeStatus, Query, Response},
+};
+
+use self::{
+    application::OrderLogApplication,
+    certifier::{CertificateFormed, Certifier, EpochCommittees},
+    dissemination::Disseminator,
+    epochs::Schedule,
+    handover::Handover,
+    request_pool::CheckState,
+};
+use crate::{
+    Caller, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock, StartError,
+    chain::{Chain, load_genesis_state, load_newest_snapshot},
+    context::Context,
+    role::{RoleLogic, create_status},
+    settlement::{BatchSource, SettlementApplication, SettlementChain, load_settlement_chain},
+};
+
+type OrderLogChain = Chain<OrderLogApplication>;
+
+pub(crate) struct Matcher {
+    settlement: SettlementChain,
+    order_log: OrderLogChain,
+    certifier: Certifier,
+    disseminator: Disseminator,
+    handover: Handover,
+    epochs: EpochCommittees,
+    schedule: Option<Schedule>,
+    next_key_retry_at: Option<MonotonicTime>,
+    /// The members of the recent and scheduled sets.
+    matchers: BTreeSet<NodeKey>,
+    /// The members of the newest epoch that has been active.
+    last_set_keys: Vec<NodeKey>,
+    voting_started_at: MonotonicTime,
+    /// Why requests are refused, as of the last poll.
+    refusal: Option<RequestError>,
+}
+
+impl Matcher {
+    pub fn load(
+        context: &mut Context<'_>,
+        records: Vec<ChainRecord<LogPayload>>,
+        certificates: Vec<(Digest, AggregateCertificate)>,
+    ) -> Result<Self, StartError> {
+        let mut settlement = load_settlement_chain(context, true, Vec::new())?;
+        let config = context.environment.config.order_log.clone();
+        let (header, engine) = match load_newest_snapshot::<OrderLogApplication>(
+            context.environment,
+            config.is_archive,
+        ) {
+            Some(restored) => restored,
+            None => create_genesis_engine(context, &mut settlement)?,
+        };
+        let application = OrderLogApplication::new(context, engine);
+        let mut matcher = Self {
+            order_log: Chain::new(context, config, application, header, records),
+            disseminator: Disseminator::new(&settlement.application.validators),
+            settlement,
+            certifier: Certifier::new(certificates),
+            handover: Handover::default(),
+            epochs: EpochCommittees::new(),
+            schedule: None,
+            next_key_retry_at: None,
+            matchers: BTreeSet::new(),
+            last_set_keys: Vec::new(),
+            voting_started_at: context.now,
+            refusal: Some(RequestError::Syncing),
+        };
+        matcher.refresh_epochs(context);
+        Ok(matcher)
+    }
+
+    fn handle_matcher_message(
+        &mut self,
+        context: &mut Context<'_>,
+        sender: NodeKey,
+        message: MatcherMessage,
+    ) {
+        match message {
+            MatcherMessage::GetCertificates { batch_sequences } => {
+                self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
+            }
+            _ if !self.matchers.contains(&sender) => {}
+            MatcherMessage::Requests { batch, previous } => {
+                self.order_log.offer_payload(&LogPayload::Requests(batch.clone()));
+                if self.order_log.get_voting_committee().is_some() {
+                    let requests = &mut self.order_log.application.requests;
+                    requests.add_batch(context.now, sender, batch, previous, CheckState::Queued);
+                }
+            }
+            MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
+                self.certifier.add_share(sender, batch_sequence, header_digest, share);
+            }
+            MatcherMessage::BatchCertificate { batch_sequence, certificate } => {
+                self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
+            }
+            message => self.handover.handle_message(sender, &message),
+        }
+    }
+
+    fn finish_certification(&mut self, context: &mut Context<'_>, formed: CertificateFormed) {
+        let Some(certified) = self.certifier.finish_check(context, formed) else { return };
+        let header = certified.batch.get_header();
+        let committee = &self.epochs[&header.epoch].committee;
+        self.disseminator.send_new_batch(
+            context,
+            (&self.settlement, committee, &self.certifier),
+            &certified,
+        );
+        let (batch_sequence, certificate) = (header.batch_sequence, certified.certificate);
+        let message = MatcherMessage::BatchCertificate { batch_sequence, certificate };
+        context.send_message(self.order_log.list_subscribers(), &PeerMessage::Matcher(message));
+    }
+
+    /// Passes final settlement blocks to the order log, and fetches those that it lacks.
+    fn feed_order_log(&mut self, context: &mut Context<'_>) {
+        let committed = self.settlement.application.committed_blocks.drain(..);
+        let blocks: Vec<_> = committed.chain(self.settlement.fetched_history.drain(..)).collect();
+        for block in blocks {
+            self.order_log.offer_payload(&LogPayload::Settlement(block.clone()));
+            self.order_log.application.add_settlement_block(context.now, block);
+        }
+        self.order_log.fetched_history.clear();
+        let position = self.settlement.application.ledger.get_finalized_replay_position();
+        self.certifier.discard_resolved(position.next_batch_sequence);
+        let Some(leader) = self.order_log.get_leader() else { return };
+        for block in std::mem::take(&mut self.order_log.application.unverified_settlement) {
+            let proven = ProvenBlock { block: block.block.clone(), proof: block.proof.clone() };
+            self.settlement.handle_announcement(
+                context,
+                leader,
+                proven,
+                block.payloads.clone(),
+                context.wall_time,
+            );
+        }
+        let missing_height = self.order_log.application.find_missing_settlement_height();
+        if let Some(height) =
+            missing_height.filter(|height| *height <= self.settlement.get_height())
+        {
+            self.settlement.request_history(context, height);
+        }
+    }
+
+    /// Passes closed batches to the certifier, and to the settlement chain as payloads.
+    fn collect_closed_batches(&mut self, context: &mut Context<'_>) {
+        let application = &mut self.order_log.application;
+        let closed_batches = std::mem::take(&mut application.closed_batches);
+        if std::mem::take(&mut application.has_new_engine) {
+            let engine = &application.engine;
+            let closed_end = engine.get_batch_position().next_batch_sequence;
+            self.certifier.reset_batches(engine.get_unresolved_batches().iter(), closed_end);
+        }
+        for batch in closed_batches {
+            self.certifier.add_batch(context, &self.epochs, &batch);
+            self.add_settlement_payload(context, batch);
+            let unresolved_count = self.order_log.application.engine.get_unresolved_receipt_count();
+            context.set_gauge("unresolved_receipts", unresolved_count);
+        }
+    }
+
+    fn add_settlement_payload(&mut self, context: &Context<'_>, batch: ReceiptBatch) {
+        let node_key = context.environment.node_key;
+        self.settlement.offer_payload(&batch);
+        let source = BatchSource { sender: node_key, origin: node_key };
+        self.settlement.application.batches.insert_batch(context.now, source, batch, None, false);
+    }
+
+    fn poll_ingress(&mut self, context: &mut Context<'_>) {
+        self.refusal = self.find_refusal(context);
+        let leader = self.order_log.get_leader();
+        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
+        match (self.refusal, leader) {
+            (Some(refusal), _) => ingress.refuse_all(context, refusal),
+            (None, Some(leader)) => {
+                ingress.start_check(context);
+                ingress.resend_batches(context, requests, leader);
+            }
+            (None, None) => {}
+        }
+        requests.start_checks(context);
+    }
+}
+
+fn create_genesis_engine(
+    context: &Context<'_>,
+    settlement: &mut SettlementChain,
+) -> Result<(BlockHeader, MatchingEngine), StartError> {
+    let genesis_header = BlockHeader::from_genesis(&context.environment.genesis);
+    let anchor = BlockHeader::create_order_log_anchor(&genesis_header, Epoch(0));
+    let captured = settlement.application.book_starts.pop_front_if(|start| start.anchor == anchor);
+    let ledger = (captured.map(|start| start.ledger))
+        .or_else(|| load_genesis_state::<SettlementApplication>(context.environment))
+        .ok_or(StartError::GenesisSnapshot)?;
+    let engine = MatchingEngine::new(ledger, &anchor);
+    Ok((anchor, engine))
+}
+
+impl RoleLogic for Matcher {
+    fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
+        match message {
+            PeerMessage::Settlement(message) => {
+                self.settlement.handle_message(context, sender, message)
+            }
+            PeerMessage::OrderLog(message) => {
+                self.order_log.handle_message(context, sender, message)
+            }
+            PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
+            PeerMessage::ReceiptBatch(_) | PeerMessage::Transactions(_) => {}
+        }
+    }
+
+    fn handle_link_change(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: &NodeKey,
+        is_connected: bool,
+    ) {
+        self.settlement.handle_link_change(context, peer, is_connected);
+        self.order_log.handle_link_change(context, peer, is_connected);
+    }
+
+    fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
+        self.order_log.handle_vote_log_sync(context);
+    }
+
+    fn handle_job_result(
+        &mut self,
+        context: &mut Context<'_>,
+        result: JobResult,
+    ) -> Result<(), JobResult> {
+        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
+        (result.downcast().map(|checked| requests.finish_checks(context.now, checked)))
+            .or_else(|result| {
+                result.downcast().map(|checked| {
+                    ingress.finish_check(context, requests, &self.last_set_keys, checked)
+                })
+            })
+            .or_else(|result| {
+                result.downcast().map(|formed| self.finish_certification(context, formed))
+            })
+            .or_else(|result| {
+                result.downcast().map(|done| self.settlement.handle_completion(context, done))
+            })
+            .or_else(|result| {
+                result.downcast().map(|done| self.order_log.handle_completion(context, done))
+            })
+    }
+
+    fn answer_query(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        query: Query,
+    ) -> Result<Option<Response>, CallError> {
+        self.answer_matcher_query(context, caller, query)
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) {
+        if let Some(executed_at) = self.order_log.application.executed_at.take() {
+            context.record_duration("stage_match_seconds", context.now.get_us_since(executed_at));
+        }
+        // This comes first so that the acks of the previous poll leave before the signing.
+        self.collect_closed_batches(context);
+        self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
+        self.settlement.poll(context);
+        self.refresh_epochs(context);
+        self.restart_books(context);
+        self.feed_order_log(context);
+        self.update_voting(context);
+        self.poll_handover(context);
+        self.order_log.poll(context);
+        self.poll_ingress(context);
+        self.certifier.poll(context, &self.epochs, &self.last_set_keys);
+        let view = self.settlement.application.get_last_epoch();
+        let book_generation = self.order_log.application.engine.get_position().book_generation;
+        if let Some(epoch) =
+            self.epochs.get(&view.matcher_set.epoch).filter(|epoch| epoch.signer.is_some())
+            && book_generation == self.settlement.application.ledger.get_book_generation()
+        {
+            self.disseminator
+                .resend_batches(context, (&self.settlement, &epoch.committee, &self.certifier));
+        }
+    }
+
+    fn reappend_records(&mut self, context: &mut Context<'_>) {
+        self.order_log.reappend_records(context);
+        self.certifier.reappend_records(context, self.order_log.is_ready());
+    }
+
+    fn is_pruning_blocked(&self) -> bool {
+        self.settlement.is_pruning_blocked() || self.order_log.is_pruning_blocked()
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let engine = &self.order_log.application.engine;
+        NodeStatus {
+            is_ready: self.settlement.is_ready() && self.order_log.is_ready(),
+            order_log: Some(self.order_log.get_status()),
+            log_position: Some(engine.get_position()),
+            accepts_requests: self.refusal.is_none(),
+            unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            ..create_status(&self.settlement)
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Answers clients on a matcher.
+
+use bexley_types::{
+    RequestError, SECOND_US, SignedRequest,
+    client_protocol::{CallError, Query, Response},
+};
+
+use super::{Matcher, ingress::refuse_request};
+use crate::{Caller, context::Context, settlement::answer_ledger_query};
+
+/// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
+const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
+const MAX_BOOK_LEVEL_COUNT: u32 = 5_000;
+
+impl Matcher {
+    /// Returns why this node cannot take requests now.
+    pub(super) fn find_refusal(&self, context: &mut Context<'_>) -> Option<RequestError> {
+        let Some(committee) = self.order_log.get_voting_committee() else {
+            let is_member = self.last_set_keys.contains(&context.environment.node_key);
+            let is_syncing = is_member && !self.order_log.is_ready();
+            return Some(if is_syncing {
+                RequestError::Syncing
+            } else {
+                RequestError::NotActiveMatcher
+            });
+        };
+        let last_header = self.order_log.get_committed().get_header();
+        let config = &context.environment.config.order_log;
+        let timeout_us =
+            QUORUM_TIMEOUT_US + config.idle_block_interval_us + config.min_view_timeout_us;
+        let progress_at = self.order_log.get_committed_at().max(self.voting_started_at);
+        if last_header.ends_epoch() && last_header.epoch == committee.get_epoch() {
+            Some(RequestError::NotActiveMatcher)
+        } else if !self.order_log.is_ready() {
+            Some(RequestError::Syncing)
+        } else {
+            context.is_due(progress_at.add_us(timeout_us)).then_some(RequestError::NoQuorum)
+        }
+    }
+
+    fn submit_request(
+        &mut self,
+        context: &Context<'_>,
+        caller: Caller,
+        signed: SignedRequest,
+    ) -> Result<(), RequestError> {
+        if let Some(refusal) = self.refusal {
+            return Err(refusal);
+        }
+        let application = &mut self.order_log.application;
+        application.engine.check_request(&signed.request, context.wall_time)?;
+        application.ingress.add_request(context.now, caller, signed)
+    }
+
+    pub(super) fn answer_matcher_query(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        query: Query,
+    ) -> Result<Option<Response>, CallError> {
+        let engine = &self.order_log.application.engine;
+        let position = engine.get_position();
+        let response = match query {
+            Query::SubmitRequest(signed) => {
+                if let Err(error) = self.submit_request(context, caller, signed) {
+                    refuse_request(context, caller, error);
+                }
+                return Ok(None);
+            }
+            Query::GetTradingAccount { account, min_log_height } => {
+                self.order_log.check_readable(min_log_height)?;
+                Response::TradingAccount {
+                    position,
+                    account: engine.get_trading_account(account).map(Box::new),
+                }
+            }
+            Query::GetOrder { account, client_order_id, min_log_height } => {
+                self.order_log.check_readable(min_log_height)?;
+                Response::Order {
+                    position,
+                    order: engine.get_order(account, client_order_id).map(Box::new),
+                }
+            }
+            Query::GetOrderBook { market, max_level_count, min_log_height } => {
+                self.order_log.check_readable(min_log_height)?;
+                let level_count = max_level_count.min(MAX_BOOK_LEVEL_COUNT) as usize;
+                Response::OrderBook {
+                    position,
+                    book: engine.get_order_book(market, level_count).map(Box::new),
+                }
+            }
+            query => return answer_ledger_query(context, &self.settlement, caller, query),
+        };
+        Ok(Some(response))
+    }
+}

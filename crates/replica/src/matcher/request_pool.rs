@@ -1,0 +1,276 @@
+//! The request batches that wait for an order log block, and the checks of their signatures.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bexley_crypto::{CryptoProvider, Ed25519Check};
+use bexley_types::{
+    ChainId, Digest, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, MILLISECOND_US,
+    MonotonicTime, NodeKey, RequestBatch, SignedRequest,
+};
+
+use crate::{JobPriority, budget::Budget, context::Context};
+
+/// Four times what an honest matcher has in flight.
+const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
+/// Digests stay known this long after their commit, to recognize late copies and predecessors.
+const COMMITTED_DIGEST_COUNT: usize = 16_384;
+/// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
+/// signatures, unless a vote needs them.
+const JOB_SIGNATURE_TARGET: usize = 256;
+const MAX_JOB_DELAY_US: u64 = MILLISECOND_US;
+const MAX_JOB_COUNT: usize = 6;
+const INVALID_BATCHES_PER_SECOND: u64 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CheckState {
+    Queued,
+    Running,
+    Valid,
+    Invalid,
+}
+
+struct Entry {
+    batch: RequestBatch,
+    byte_count: usize,
+    state: CheckState,
+    /// `None` for a batch that was only pulled for a vote; this node does not propose it.
+    origin: Option<NodeKey>,
+    previous: Option<Digest>,
+    received_at: MonotonicTime,
+}
+
+/// Each batch's digest, and whether all its requests are valid.
+pub(super) struct BatchesChecked(Vec<(Digest, bool)>);
+
+pub(super) struct RequestPool {
+    entries: BTreeMap<Digest, Entry>,
+    /// May hold digests that have left `entries`.
+    arrival_order: VecDeque<Digest>,
+    bytes_by_origin: BTreeMap<Option<NodeKey>, usize>,
+    committed: BTreeSet<Digest>,
+    commit_order: VecDeque<Digest>,
+    check_queue: VecDeque<Digest>,
+    queued_signature_count: usize,
+    is_check_urgent: bool,
+    job_count: usize,
+    last_job_at: MonotonicTime,
+    invalid_batches: Budget<NodeKey>,
+}
+
+/// Returns the indexes of the requests whose signature is invalid.
+pub(super) fn find_invalid_signatures<'a>(
+    crypto: &dyn CryptoProvider,
+    chain_id: &ChainId,
+    requests: impl Iterator<Item = &'a SignedRequest>,
+) -> Vec<usize> {
+    let create_check = |signed: &SignedRequest| Ed25519Check {
+        public_key: signed.request.public_key,
+        message: signed.request.create_signing_message(chain_id),
+        signature: signed.signature,
+    };
+    crypto.find_invalid_ed25519(&requests.map(create_check).collect::<Vec<_>>())
+}
+
+impl RequestPool {
+    pub fn new() -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            arrival_order: VecDeque::new(),
+            bytes_by_origin: BTreeMap::new(),
+            committed: BTreeSet::new(),
+            commit_order: VecDeque::new(),
+            check_queue: VecDeque::new(),
+            queued_signature_count: 0,
+            is_check_urgent: false,
+            job_count: 0,
+            last_job_at: MonotonicTime(0),
+            invalid_batches: Budget::new(INVALID_BATCHES_PER_SECOND),
+        }
+    }
+
+    pub fn find_batch(&self, digest: &Digest) -> Option<&RequestBatch> {
+        self.entries.get(digest).map(|entry| &entry.batch)
+    }
+
+    /// Adds a batch from its origin. `state` is `Valid` for this node's own, and else `Queued`.
+    pub fn add_batch(
+        &mut self,
+        now: MonotonicTime,
+        origin: NodeKey,
+        batch: RequestBatch,
+        previous: Option<Digest>,
+        state: CheckState,
+    ) {
+        let digest = batch.get_digest();
+        let origin_bytes = self.bytes_by_origin.get(&Some(origin)).copied().unwrap_or_default();
+        if self.committed.contains(&digest)
+            || origin_bytes >= MAX_BYTES_PER_ORIGIN
+            || !self.invalid_batches.has_allowance(now, &origin)
+        {
+            return;
+        }
+        match self.entries.get_mut(&digest) {
+            Some(entry) if entry.origin == Some(origin) => entry.previous = previous,
+            Some(entry) if entry.origin.is_none() => {
+                (entry.origin, entry.previous) = (Some(origin), previous);
+                *self.bytes_by_origin.entry(None).or_default() -= entry.byte_count;
+                *self.bytes_by_origin.entry(Some(origin)).or_default() += entry.byte_count;
+            }
+            Some(_) => {}
+            None => self.insert_entry(now, Some(origin), batch, previous, state),
+        }
+    }
+
+    fn insert_entry(
+        &mut self,
+        received_at: MonotonicTime,
+        origin: Option<NodeKey>,
+        batch: RequestBatch,
+        previous: Option<Digest>,
+        state: CheckState,
+    ) {
+        let digest = batch.get_digest();
+        let byte_count = batch.count_bytes() + size_of::<Entry>();
+        *self.bytes_by_origin.entry(origin).or_default() += byte_count;
+        if state == CheckState::Queued {
+            self.check_queue.push_back(digest);
+            self.queued_signature_count += batch.get_requests().len();
+        }
+        self.arrival_order.push_back(digest);
+        self.entries
+            .insert(digest, Entry { batch, byte_count, state, origin, previous, received_at });
+    }
+
+    fn remove_entry(&mut self, digest: &Digest) {
+        if let Some(entry) = self.entries.remove(digest) {
+            *self.bytes_by_origin.entry(entry.origin).or_default() -= entry.byte_count;
+            if entry.state == CheckState::Queued {
+                self.queued_signature_count -= entry.batch.get_requests().len();
+            }
+        }
+    }
+
+    /// Returns the state of a batch that a vote needs, and hastens its check.
+    pub fn require_check(&mut self, now: MonotonicTime, batch: &RequestBatch) -> CheckState {
+        let digest = batch.get_digest();
+        if !self.entries.contains_key(&digest) {
+            if self.bytes_by_origin.get(&None).is_some_and(|bytes| *bytes > MAX_BYTES_PER_ORIGIN) {
+                let pulled = self.entries.iter().filter(|(_, entry)| entry.origin.is_none());
+                for stale in pulled.map(|(digest, _)| *digest).collect::<Vec<_>>() {
+                    self.remove_entry(&stale);
+                }
+            }
+            self.insert_entry(now, None, batch.clone(), None, CheckState::Queued);
+        }
+        let state = self.entries[&digest].state;
+        self.is_check_urgent |= state == CheckState::Queued;
+        state
+    }
+
+    /// Yields the valid batches outside `included`, each after its origin's previous one.
+    pub fn iter_proposable(
+        &self,
+        mut included: BTreeSet<Digest>,
+    ) -> impl Iterator<Item = &RequestBatch> {
+        self.arrival_order.iter().filter_map(move |digest| {
+            let entry = self.entries.get(digest)?;
+            let is_next = (entry.previous).is_none_or(|previous| {
+                included.contains(&previous) || self.committed.contains(&previous)
+            });
+            let is_ready = entry.state == CheckState::Valid && entry.origin.is_some() && is_next;
+            (is_ready && included.insert(*digest)).then_some(&entry.batch)
+        })
+    }
+
+    pub fn record_commit(&mut self, now: MonotonicTime, digests: &[Digest]) {
+        for digest in digests {
+            self.remove_entry(digest);
+            if self.committed.insert(*digest) {
+                self.commit_order.push_back(*digest);
+            }
+        }
+        let excess_count = self.commit_order.len().saturating_sub(COMMITTED_DIGEST_COUNT);
+        for digest in self.commit_order.drain(..excess_count) {
+            self.committed.remove(&digest);
+        }
+        self.arrival_order.retain(|digest| self.entries.contains_key(digest));
+        while let Some(digest) = self.arrival_order.pop_front_if(|digest| {
+            let entry = self.entries.get(digest);
+            entry.is_none_or(|entry| now.get_us_since(entry.received_at) > MAX_REQUEST_LIFETIME_US)
+        }) {
+            self.remove_entry(&digest);
+        }
+    }
+
+    pub fn start_checks(&mut self, context: &mut Context<'_>) {
+        while !self.check_queue.is_empty() && self.job_count < MAX_JOB_COUNT {
+            if self.queued_signature_count < JOB_SIGNATURE_TARGET
+                && !self.is_check_urgent
+                && !context.is_due(self.last_job_at.add_us(MAX_JOB_DELAY_US))
+            {
+                return;
+            }
+            let batches = self.take_queued_batches();
+            (self.job_count, self.last_job_at) = (self.job_count + 1, context.now);
+            let (crypto, chain_id) =
+                (context.environment.crypto.clone(), context.environment.chain_id);
+            context.run_job(JobPriority::Critical, move |_| {
+                check_batches(&*crypto, &chain_id, &batches)
+            });
+        }
+        self.is_check_urgent &= !self.check_queue.is_empty();
+    }
+
+    fn take_queued_batches(&mut self) -> Vec<RequestBatch> {
+        let (mut batches, mut signature_count) = (Vec::new(), 0);
+        while signature_count < JOB_SIGNATURE_TARGET
+            && let Some(digest) = self.check_queue.pop_front()
+        {
+            if let Some(entry) =
+                self.entries.get_mut(&digest).filter(|e| e.state == CheckState::Queued)
+            {
+                entry.state = CheckState::Running;
+                signature_count += entry.batch.get_requests().len();
+                batches.push(entry.batch.clone());
+            }
+        }
+        self.queued_signature_count -= signature_count;
+        batches
+    }
+
+    pub fn finish_checks(&mut self, now: MonotonicTime, BatchesChecked(verdicts): BatchesChecked) {
+        self.job_count -= 1;
+        for (digest, is_valid) in verdicts {
+            let entry = self.entries.get_mut(&digest);
+            let Some(entry) = entry.filter(|entry| entry.state == CheckState::Running) else {
+                continue;
+            };
+            entry.state = if is_valid { CheckState::Valid } else { CheckState::Invalid };
+            if let Some(origin) = entry.origin.filter(|_| !is_valid) {
+                self.invalid_batches.charge_sender(now, origin, 1);
+            }
+        }
+    }
+}
+
+fn check_batches(
+    crypto: &dyn CryptoProvider,
+    chain_id: &ChainId,
+    batches: &[RequestBatch],
+) -> BatchesChecked {
+    let requests = batches.iter().flat_map(RequestBatch::get_requests);
+    let invalid_indexes = find_invalid_signatures(crypto, chain_id, requests);
+    let mut end_index = 0;
+    let verdicts = batches.iter().map(|batch| {
+        let requests = batch.get_requests();
+        let indexes = end_index..end_index + requests.len();
+        end_index = indexes.end;
+        let has_valid_count = |signed: &SignedRequest| {
+            (1..=MAX_ACTIONS_PER_REQUEST).contains(&signed.request.actions.len())
+        };
+        let is_valid = requests.iter().all(has_valid_count)
+            && !invalid_indexes.iter().any(|index| indexes.contains(index));
+        (batch.get_digest(), is_valid)
+    });
+    BatchesChecked(verdicts.collect())
+}

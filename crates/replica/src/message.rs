@@ -1,0 +1,125 @@
+//! The messages between nodes. Each frame holds one Borsh `PeerMessage`.
+
+use bexley_types::{
+    AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
+    FinalityProof, LogPayload, NodeKey, ReceiptBatch, RequestBatch, Timestamp, Transaction,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Settlement(ChainMessage<ReceiptBatch>),
+    OrderLog(ChainMessage<LogPayload>),
+    /// To a validator.
+    ReceiptBatch(BatchDelivery),
+    /// To the settlement leader, or from a matcher to any validator.
+    Transactions(Vec<Transaction>),
+    Matcher(MatcherMessage),
+}
+
+/// The messages that both chains share. `P` is the chain's payload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChainMessage<P> {
+    Consensus {
+        epoch: Epoch,
+        message: bexley_consensus::Message,
+    },
+    GetBlock {
+        digest: Digest,
+    },
+    Block(Block),
+    GetPayloads {
+        digests: Vec<Digest>,
+    },
+    Payloads(Vec<P>),
+    /// Asks for an `Announcement` of each block for the next few seconds.
+    Subscribe {
+        with_payloads: bool,
+    },
+    Announcement {
+        block: ProvenBlock,
+        payloads: Vec<P>,
+        sent_at: Timestamp,
+    },
+    GetHistory {
+        from_height: BlockHeight,
+    },
+    /// `encoded_blocks` are consecutive `FinalizedBlock`s, and `tip` is the sender's newest.
+    History {
+        from_height: BlockHeight,
+        encoded_blocks: Vec<Vec<u8>>,
+        tip: Option<ProvenBlock>,
+    },
+    GetManifest {
+        height: BlockHeight,
+    },
+    /// `chunk_digests` is empty if the sender lacks the snapshot.
+    Manifest {
+        height: BlockHeight,
+        chunk_digests: Vec<Digest>,
+    },
+    GetChunks {
+        height: BlockHeight,
+        first_index: u32,
+        chunk_count: u32,
+    },
+    /// A prefix of the requested chunks.
+    Chunks {
+        height: BlockHeight,
+        first_index: u32,
+        chunks: Vec<Vec<u8>>,
+    },
+    GetDurableEnd,
+    /// An archive durably holds every block below this height.
+    DurableEnd(BlockHeight),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenBlock {
+    pub block: Block,
+    pub proof: FinalityProof,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BatchDelivery {
+    pub certified: CertifiedBatch,
+    /// The first sender, as claimed by a relay. It only partitions the relay's budget.
+    pub origin: NodeKey,
+    /// Whether the recipient forwards the batch to its grid row.
+    pub should_relay: bool,
+    pub sent_at: Timestamp,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum MatcherMessage {
+    /// An honest leader logs `batch` only after `previous`, the sender's preceding pending batch.
+    Requests {
+        batch: RequestBatch,
+        previous: Option<Digest>,
+    },
+    BatchShare {
+        batch_sequence: u64,
+        header_digest: Digest,
+        share: BlsShare,
+    },
+    /// Answered, per batch, with the certificate or else with the recipient's share.
+    GetCertificates {
+        batch_sequences: Vec<u64>,
+    },
+    BatchCertificate {
+        batch_sequence: u64,
+        certificate: AggregateCertificate,
+    },
+    /// The sender is in the scheduled set and has caught up with the order log.
+    CaughtUp {
+        schedule_digest: Digest,
+    },
+    /// The sender durably holds the final state and the certificates that the seal covers.
+    ReadyForSeal {
+        seal_digest: Digest,
+    },
+    SealShare {
+        seal_digest: Digest,
+        share: BlsShare,
+    },
+}

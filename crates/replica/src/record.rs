@@ -1,0 +1,25 @@
+//! The records of the vote log.
+
+use bexley_consensus::VoteRecord;
+use bexley_types::{AggregateCertificate, Block, Digest, Epoch, LogPayload, ReceiptBatch};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Settlement(ChainRecord<ReceiptBatch>),
+    OrderLog(ChainRecord<LogPayload>),
+    BatchCertificate { header_digest: Digest, certificate: AggregateCertificate },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChainRecord<P> {
+    Consensus {
+        epoch: Epoch,
+        record: VoteRecord,
+    },
+    /// Precedes this node's proposal of, or notarize vote for, `block`.
+    Block {
+        block: Block,
+        payloads: Vec<P>,
+    },
+}

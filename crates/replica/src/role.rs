@@ -1,0 +1,181 @@
+//! What the two roles share: decoding inputs, the poll deadline and vote log compaction.
+
+use bexley_types::{
+    MonotonicTime, NodeKey, SECOND_US,
+    client_protocol::{CallError, NodeStatus, Query, Response},
+    decode_value,
+};
+
+use crate::{
+    Caller, Input, JobResult, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
+    context::{Context, Environment},
+    matcher::Matcher,
+    settlement::{QueryAnswered, SettlementChain},
+    validator::Validator,
+};
+
+/// Bounds the vote log to a few seconds of payloads.
+const COMPACTION_INTERVAL_US: u64 = 4 * SECOND_US;
+/// The limit on client queries that wait for a disk read.
+const MAX_QUERY_JOB_COUNT: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the genesis snapshot is missing or damaged")]
+    GenesisSnapshot,
+    #[error("the genesis header's validators are invalid: {0}")]
+    Committee(#[from] bexley_crypto::CommitteeError),
+    #[error("the key directory lacks the BLS key that the genesis header lists for this validator")]
+    ValidatorKey,
+    #[error("the vote log holds a record of another format: {0}")]
+    VoteRecord(#[from] bexley_types::DecodeError),
+}
+
+pub(crate) trait RoleLogic {
+    fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage);
+
+    fn handle_link_change(&mut self, context: &mut Context<'_>, peer: &NodeKey, is_connected: bool);
+
+    fn handle_vote_log_sync(&mut self, context: &mut Context<'_>);
+
+    /// Returns the result if it is not of a job that the role started.
+    fn handle_job_result(
+        &mut self,
+        context: &mut Context<'_>,
+        result: JobResult,
+    ) -> Result<(), JobResult>;
+
+    /// Returns `Ok(None)` if the response follows later.
+    fn answer_query(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        query: Query,
+    ) -> Result<Option<Response>, CallError>;
+
+    fn poll(&mut self, context: &mut Context<'_>);
+
+    /// Appends every record that must survive the deletion of the older ones.
+    fn reappend_records(&mut self, context: &mut Context<'_>);
+
+    fn is_pruning_blocked(&self) -> bool;
+
+    fn get_status(&self) -> NodeStatus;
+}
+
+/// Returns the status of a node without an order log.
+pub(crate) fn create_status(settlement: &SettlementChain) -> NodeStatus {
+    let content = settlement.get_committed().get_header().as_settlement();
+    let content = content.expect("the settlement chain commits settlement blocks");
+    NodeStatus {
+        is_ready: settlement.is_ready(),
+        matcher_epoch: content.matcher_epoch,
+        book_generation: content.book_generation,
+        settlement: settlement.get_status(),
+        order_log: None,
+        log_position: None,
+        accepts_requests: false,
+        unresolved_receipt_count: 0,
+    }
+}
+
+/// Loads the stored state and replays the stored blocks, which can take seconds.
+pub fn create_replica(
+    mut setup: ReplicaSetup,
+    now: Now,
+    outputs: &mut Vec<Output>,
+) -> Result<Box<dyn Replica>, StartError> {
+    let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
+    let mut certificates = Vec::new();
+    for bytes in std::mem::take(&mut setup.vote_records) {
+        match decode_value(&bytes)? {
+            Record::Settlement(record) => settlement_records.push(record),
+            Record::OrderLog(record) => order_log_records.push(record),
+            Record::BatchCertificate { header_digest, certificate } => {
+                certificates.push((header_digest, certificate));
+            }
+        }
+    }
+    let mut environment = Environment::new(setup);
+    let context = &mut Context::new(now, &mut environment, outputs);
+    let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
+    let role: Box<dyn RoleLogic> = match context.environment.config.role {
+        Role::Validator => Box::new(Validator::load(context, settlement_records)?),
+        Role::Matcher => Box::new(Matcher::load(context, order_log_records, certificates)?),
+    };
+    Ok(Box::new(RoleReplica { environment, role, next_compaction_at, query_job_count: 0 }))
+}
+
+struct RoleReplica {
+    environment: Environment,
+    role: Box<dyn RoleLogic>,
+    next_compaction_at: MonotonicTime,
+    query_job_count: usize,
+}
+
+impl Replica for RoleReplica {
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        let context = &mut Context::new(now, &mut self.environment, outputs);
+        context.schedule_poll(context.now);
+        match input {
+            Input::FrameReceived { sender, frame } => match decode_value(&frame) {
+                Ok(message) => self.role.handle_message(context, sender, message),
+                Err(_) => context.increment_counter("malformed_frames_total", 1),
+            },
+            Input::LinkChanged { peer, is_connected } => {
+                context.environment.set_link_state(&peer, is_connected);
+                self.role.handle_link_change(context, &peer, is_connected);
+            }
+            Input::QueryReceived { caller, query } => {
+                let needs_job = matches!(query, Query::GetBalanceProof { .. });
+                let answer = match query {
+                    Query::GetStatus => {
+                        Ok(Some(Response::Status(Box::new(self.role.get_status()))))
+                    }
+                    _ if needs_job && self.query_job_count >= MAX_QUERY_JOB_COUNT => {
+                        Err(CallError::Overloaded)
+                    }
+                    query => self.role.answer_query(context, caller, query),
+                };
+                match answer.transpose() {
+                    Some(answer) => {
+                        context.send_response(caller, answer.unwrap_or_else(Response::Error))
+                    }
+                    None => self.query_job_count += usize::from(needs_job),
+                }
+            }
+            Input::VoteLogSynced { record_count } => {
+                context.environment.synced_record_count = record_count;
+                self.role.handle_vote_log_sync(context);
+            }
+            Input::JobCompleted(result) => {
+                if let Err(result) = self.role.handle_job_result(context, result) {
+                    let QueryAnswered(caller, response) =
+                        result.downcast().ok().expect("every job result has a handler");
+                    self.query_job_count -= 1;
+                    context.send_response(caller, response);
+                }
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.environment.deadline = MonotonicTime::MAX;
+        let context = &mut Context::new(now, &mut self.environment, outputs);
+        self.role.poll(context);
+        if context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US) {
+            let record_count = context.environment.appended_record_count;
+            self.role.reappend_records(context);
+            context.outputs.push(Output::CompactVoteLog { record_count });
+            context.set_gauge("pruning_blocked", self.role.is_pruning_blocked().into());
+        }
+    }
+
+    fn get_deadline(&self) -> MonotonicTime {
+        self.environment.deadline
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        self.role.get_status()
+    }
+}

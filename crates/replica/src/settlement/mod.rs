@@ -1,0 +1,45 @@
+//! The settlement chain's application: the ledger, and the inputs that wait for a block.
+
+mod application;
+mod batch_pool;
+mod queries;
+mod transaction_pool;
+
+pub(crate) use application::{BookStart, SettlementApplication};
+pub(crate) use batch_pool::{BatchSource, CertificateChecked};
+pub(crate) use queries::{QueryAnswered, answer_ledger_query};
+
+use crate::{
+    ChainRecord, StartError,
+    chain::{Chain, load_genesis_state, load_newest_snapshot},
+    context::Context,
+};
+use bexley_types::{BlockHeader, ReceiptBatch};
+
+pub(crate) type SettlementChain = Chain<SettlementApplication>;
+
+/// Loads the newest snapshot, or else the genesis ledger, and replays the stored blocks.
+/// `feeds_order_log` makes the application keep what a matcher needs.
+pub(crate) fn load_settlement_chain(
+    context: &mut Context<'_>,
+    feeds_order_log: bool,
+    records: Vec<ChainRecord<ReceiptBatch>>,
+) -> Result<SettlementChain, StartError> {
+    let environment = &*context.environment;
+    let (config, genesis) = (environment.config.settlement.clone(), environment.genesis.clone());
+    let (header, ledger) =
+        match load_newest_snapshot::<SettlementApplication>(environment, config.is_archive) {
+            Some(restored) => restored,
+            None => {
+                let ledger = load_genesis_state::<SettlementApplication>(environment);
+                (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
+            }
+        };
+    let application = SettlementApplication::new(environment, &header, ledger, feeds_order_log)?;
+    for validator in &genesis.validators {
+        context.register_peer(validator.node_key, &validator.peer_address, false);
+    }
+    let mut chain = Chain::new(context, config, application, header, records);
+    chain.sync_peers = genesis.validators.iter().map(|validator| validator.node_key).collect();
+    Ok(chain)
+}

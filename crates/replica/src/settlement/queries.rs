@@ -1,0 +1,80 @@
+//! Answers clients' questions about the finalized ledger.
+
+use bexley_ledger::get_account_chunk_index;
+use bexley_types::{
+    AccountId, BalanceProof, BlockHeight, PROTOCOL_VERSION, SnapshotId, Store, Tier,
+    client_protocol::{CallError, Query, Response},
+    merkle::MerkleTree,
+};
+
+use super::SettlementChain;
+use crate::{Caller, JobPriority, ProvenBlock, context::Context};
+
+/// The result of a job that answers a client.
+pub(crate) struct QueryAnswered(pub Caller, pub Response);
+
+/// Returns `None` if a job will respond.
+pub(crate) fn answer_ledger_query(
+    context: &mut Context<'_>,
+    chain: &SettlementChain,
+    caller: Caller,
+    query: Query,
+) -> Result<Option<Response>, CallError> {
+    let (ledger, height) = (&chain.application.ledger, chain.get_height());
+    match query {
+        Query::GetLedger { min_height } => {
+            chain.check_readable(min_height)?;
+            Ok(Some(Response::Ledger(Box::new(ledger.get_view()))))
+        }
+        Query::GetAccount { selector, min_height } => {
+            chain.check_readable(min_height)?;
+            Ok(Some(Response::Account {
+                height,
+                account: ledger.get_account_view(selector).map(Box::new),
+            }))
+        }
+        Query::GetBalanceProof { account } => {
+            chain.check_readable(BlockHeight(0))?;
+            let tip = chain.get_tip().ok_or(CallError::Syncing)?.clone();
+            context.run_job(JobPriority::Read, move |store| {
+                let response = read_balance_proof(store, tip, account).map_or_else(
+                    || {
+                        let reason = format!(
+                            "this node holds no published checkpoint with account {account}"
+                        );
+                        Response::Error(CallError::Unavailable { reason })
+                    },
+                    |proof| Response::BalanceProof(Box::new(proof)),
+                );
+                QueryAnswered(caller, response)
+            });
+            Ok(None)
+        }
+        _ => Err(CallError::Unsupported),
+    }
+}
+
+fn read_balance_proof(
+    store: &dyn Store,
+    tip: ProvenBlock,
+    account: AccountId,
+) -> Option<BalanceProof> {
+    let header = tip.block.get_header().clone();
+    let id = SnapshotId { tier: Tier::Settlement, height: header.checkpoints.published?.height };
+    let chunk_index = get_account_chunk_index(account) + u32::from(id != SnapshotId::GENESIS);
+    let chunk = store.read_snapshot_chunk(id, chunk_index)?;
+    bexley_ledger::decode_account_from_chunk(
+        &chunk,
+        account,
+        header.as_settlement()?.ledger_clock,
+    )?;
+    let path = MerkleTree::new(store.read_snapshot_manifest(id)?).create_path(chunk_index);
+    Some(BalanceProof {
+        protocol_version: PROTOCOL_VERSION,
+        account,
+        header,
+        proof: tip.proof,
+        chunk,
+        path,
+    })
+}

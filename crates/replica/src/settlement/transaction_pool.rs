@@ -1,0 +1,259 @@
+//! The ledger transactions that wait for a block. Every entry has valid signatures.
+
+use std::collections::BTreeMap;
+
+use bexley_ledger::{Ledger, SignatureVerifier};
+use bexley_types::{
+    Block, BlockHeight, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
+    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError, TransactionOutcome,
+    client_protocol::{CallError, Response},
+};
+
+use crate::{Caller, PeerMessage, context::Context};
+
+const MAX_ENTRY_COUNT: usize = 8_192;
+const MAX_POOL_BYTES: usize = 16 << 20;
+const MAX_CALLERS_PER_ENTRY: usize = 16;
+/// Limits what one account or issuer can occupy with sequences that are ahead.
+const MAX_SEQUENCE_LEAD: u64 = 512;
+const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
+const FORWARDING_INTERVAL_US: u64 = SECOND_US;
+/// A check against speculative state is trusted once it has failed for this many commits.
+const MAX_FAILED_CHECK_COUNT: u32 = 8;
+
+/// The counter that orders a transaction. Seals and governance sort first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Counter {
+    Seal,
+    Governance,
+    Deposits(bexley_types::AssetId),
+    Account(bexley_types::AccountId),
+}
+
+type EntryKey = (Counter, u64, Digest);
+
+fn create_key(transaction: &Transaction) -> EntryKey {
+    let (counter, sequence) = match transaction {
+        Transaction::Seal { seal, .. } => (Counter::Seal, seal.epoch.0),
+        Transaction::Governance { proposal, .. } => (Counter::Governance, proposal.nonce),
+        Transaction::Deposit { deposit, .. } => {
+            (Counter::Deposits(deposit.asset), deposit.deposit_sequence)
+        }
+        Transaction::Owner { command, .. } => (Counter::Account(command.account), command.nonce),
+    };
+    (counter, sequence, transaction.compute_digest())
+}
+
+struct Entry {
+    transaction: Transaction,
+    byte_count: usize,
+    callers: Vec<Caller>,
+    added_at: MonotonicTime,
+    /// Whether this node sends the entry on to each leader.
+    should_forward: bool,
+    is_forwarded: bool,
+    failed_check_count: u32,
+    /// The error for which no block can hold the transaction.
+    invalidity: Option<TransactionError>,
+}
+
+pub(crate) struct TransactionPool {
+    entries: BTreeMap<EntryKey, Entry>,
+    total_bytes: usize,
+    has_unforwarded_entry: bool,
+    forwarded_to: Option<NodeKey>,
+    next_forwarding_at: MonotonicTime,
+}
+
+impl TransactionPool {
+    pub fn new() -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            total_bytes: 0,
+            has_unforwarded_entry: false,
+            forwarded_to: None,
+            next_forwarding_at: MonotonicTime(0),
+        }
+    }
+
+    /// On success, `caller` gets its response when the transaction is resolved.
+    pub fn add_transaction(
+        &mut self,
+        now: MonotonicTime,
+        (ledger, verifier): (&Ledger, &mut SignatureVerifier),
+        transaction: Transaction,
+        caller: Option<Caller>,
+        should_forward: bool,
+    ) -> Result<(), Response> {
+        let refuse = |error| Response::Transaction { height: None, outcome: Err(error) };
+        let key = create_key(&transaction);
+        if let Some(entry) = self.entries.get_mut(&key) {
+            if caller.is_some() && entry.callers.len() == MAX_CALLERS_PER_ENTRY {
+                return Err(Response::Error(CallError::Overloaded));
+            }
+            entry.callers.extend(caller);
+            entry.should_forward |= should_forward;
+            return Ok(());
+        }
+        match ledger.check_transaction(&transaction) {
+            // A used sequence may be of a speculative block, so a commit decides.
+            Ok(()) | Err(TransactionError::SequenceUsed { .. }) => {}
+            Err(TransactionError::SequenceAhead { expected })
+                if key.1 - expected <= MAX_SEQUENCE_LEAD => {}
+            Err(error) => return Err(refuse(error)),
+        }
+        let byte_count = borsh::object_length(&transaction).unwrap_or(usize::MAX);
+        let is_full = self.entries.len() >= MAX_ENTRY_COUNT || self.total_bytes >= MAX_POOL_BYTES;
+        let siblings =
+            self.entries.range((key.0, 0, Digest::ZERO)..).take_while(|(k, _)| k.0 == key.0);
+        if byte_count > MAX_BLOCK_TRANSACTION_BYTES
+            || (is_full && key.0 > Counter::Governance)
+            || siblings.count() as u64 > MAX_SEQUENCE_LEAD
+        {
+            return Err(Response::Error(CallError::Overloaded));
+        }
+        verifier.verify_transaction(ledger, &transaction).map_err(refuse)?;
+        self.total_bytes += byte_count;
+        self.has_unforwarded_entry |= should_forward;
+        let entry = Entry {
+            transaction,
+            byte_count,
+            callers: caller.into_iter().collect(),
+            added_at: now,
+            should_forward,
+            is_forwarded: false,
+            failed_check_count: 0,
+            invalidity: None,
+        };
+        self.entries.insert(key, entry);
+        Ok(())
+    }
+
+    /// Selects each counter's consecutive transactions, from the ledger's next sequence.
+    pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
+        let (mut selected, mut byte_count) = (Vec::new(), 0);
+        let mut previous: Option<(Counter, u64)> = None;
+        for ((counter, sequence, _), entry) in &self.entries {
+            let is_next = match previous.filter(|(previous, _)| previous == counter) {
+                Some((_, previous)) => *counter != Counter::Seal && *sequence == previous + 1,
+                None => ledger.check_transaction(&entry.transaction).is_ok(),
+            };
+            if is_next && entry.invalidity.is_none() {
+                byte_count += entry.byte_count;
+                if byte_count > MAX_BLOCK_TRANSACTION_BYTES
+                    || selected.len() == MAX_TRANSACTIONS_PER_BLOCK
+                {
+                    break;
+                }
+                selected.push(entry.transaction.clone());
+                previous = Some((*counter, *sequence));
+            }
+        }
+        selected
+    }
+
+    pub fn mark_invalid(&mut self, transaction: &Transaction, error: TransactionError) {
+        if let Some(entry) = self.entries.get_mut(&create_key(transaction)) {
+            entry.invalidity = Some(error);
+        }
+    }
+
+    /// Answers the callers of the transactions in `block`, and of those that can no longer execute.
+    /// `is_state_final` tells whether no speculative block holds a transaction.
+    pub fn resolve_transactions(
+        &mut self,
+        context: &mut Context<'_>,
+        block: &Block,
+        ledger: &Ledger,
+        is_state_final: bool,
+    ) {
+        if self.entries.is_empty() {
+            return;
+        }
+        for executed in block.get_transactions() {
+            let height = Some(block.get_header().height);
+            self.resolve_entry(
+                context,
+                &create_key(&executed.transaction),
+                height,
+                &executed.outcome,
+            );
+        }
+        let mut failures = Vec::new();
+        for (key, entry) in &mut self.entries {
+            let error = ledger.check_transaction(&entry.transaction).err();
+            let error =
+                error.filter(|error| !matches!(error, TransactionError::SequenceAhead { .. }));
+            entry.failed_check_count =
+                if error.is_some() { entry.failed_check_count + 1 } else { 0 };
+            let is_definite = is_state_final || entry.failed_check_count >= MAX_FAILED_CHECK_COUNT;
+            let error = entry.invalidity.clone().or(error.filter(|_| is_definite));
+            failures.extend(error.map(|error| (*key, error)));
+        }
+        for (key, error) in failures {
+            self.resolve_entry(context, &key, None, &Err(error));
+        }
+    }
+
+    fn resolve_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        key: &EntryKey,
+        height: Option<BlockHeight>,
+        outcome: &TransactionOutcome,
+    ) {
+        self.remove_entry(
+            context,
+            key,
+            &Response::Transaction { height, outcome: outcome.clone() },
+        );
+    }
+
+    fn remove_entry(&mut self, context: &mut Context<'_>, key: &EntryKey, response: &Response) {
+        if let Some(entry) = self.entries.remove(key) {
+            self.total_bytes -= entry.byte_count;
+            for caller in entry.callers {
+                context.send_response(caller, response.clone());
+            }
+        }
+    }
+
+    /// Sends entries to the leader: new ones at once, and all of them to a new leader and
+    /// periodically. Expires old entries.
+    pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
+        if self.entries.is_empty() {
+            return;
+        }
+        let is_periodic =
+            context.take_interval(&mut self.next_forwarding_at, FORWARDING_INTERVAL_US);
+        let sends_all = is_periodic || std::mem::replace(&mut self.forwarded_to, leader) != leader;
+        if is_periodic {
+            self.expire_entries(context);
+        }
+        if !std::mem::take(&mut self.has_unforwarded_entry) && !sends_all {
+            return;
+        }
+        let transactions: Vec<_> = (self.entries.values_mut())
+            .filter(|entry| entry.should_forward)
+            .filter_map(|entry| {
+                let was_forwarded = std::mem::replace(&mut entry.is_forwarded, true);
+                (sends_all || !was_forwarded).then(|| entry.transaction.clone())
+            })
+            .collect();
+        for group in transactions.chunks(MAX_TRANSACTIONS_PER_BLOCK) {
+            context.send_message(leader, &PeerMessage::Transactions(group.to_vec()));
+        }
+    }
+
+    fn expire_entries(&mut self, context: &mut Context<'_>) {
+        let expired_keys: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| context.now.get_us_since(entry.added_at) > ENTRY_LIFETIME_US)
+            .map(|(key, _)| *key)
+            .collect();
+        let reason = "the transaction was not final within 30 s; it may still execute".to_owned();
+        let response = Response::Error(CallError::Unavailable { reason });
+        for key in expired_keys {
+            self.remove_entry(context, &key, &response);
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
+
+use std::collections::BTreeSet;
+
+use bexley_consensus::Grid;
+use bexley_ledger::BatchError;
+use bexley_types::{
+    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, Payload, ReceiptBatch,
+    Transaction, TransactionError,
+    client_protocol::{CallError, NodeStatus, Query, Response},
+};
+
+use crate::{
+    BatchDelivery, Caller, ChainRecord, JobPriority, JobResult, PeerMessage, StartError,
+    budget::Budget,
+    chain::ChainCompletion,
+    context::Context,
+    role::{RoleLogic, create_status},
+    settlement::{
+        BatchSource, CertificateChecked, SettlementApplication, SettlementChain,
+        answer_ledger_query, load_settlement_chain,
+    },
+};
+
+/// Five times the fills of 240,000 actions/s.
+const RELAYED_BYTES_PER_SECOND: u64 = 32 << 20;
+/// Per client connection or peer. A pairing takes 1.6 ms, so one sender wastes under 1% of a core.
+const INVALID_SUBMISSIONS_PER_SECOND: u64 = 4;
+/// For all clients together, because a client can open new connections.
+const TOTAL_INVALID_SUBMISSIONS_PER_SECOND: u64 = 32;
+const MAX_SUBMISSION_JOB_COUNT: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Submitter {
+    Client { connection_id: u64 },
+    Peer(NodeKey),
+}
+
+struct SubmissionChecked {
+    caller: Caller,
+    certified: CertifiedBatch,
+    result: Result<(), String>,
+}
+
+pub(crate) struct Validator {
+    chain: SettlementChain,
+    /// The other members of this validator's grid row.
+    row: Vec<NodeKey>,
+    matchers: BTreeSet<NodeKey>,
+    relayed_bytes: Budget<NodeKey>,
+    invalid_submissions: Budget<Submitter>,
+    total_invalid_submissions: Budget<()>,
+    submission_job_count: usize,
+}
+
+impl Validator {
+    pub fn load(
+        context: &mut Context<'_>,
+        records: Vec<ChainRecord<ReceiptBatch>>,
+    ) -> Result<Self, StartError> {
+        let mut chain = load_settlement_chain(context, false, records)?;
+        let committee = chain.application.validators.clone();
+        let mut row = Vec::new();
+        if let Some(member) = committee.find_member(&context.environment.node_key) {
+            let key = context.load_epoch_key(&committee).ok_or(StartError::ValidatorKey)?;
+            let (grid, members) = (Grid::new(&committee), committee.get_members());
+            row.extend(
+                grid.get_row(member).iter().map(|peer| members[usize::from(peer.0)].node_key),
+            );
+            chain.start_voting(context, committee, key);
+        }
+        let mut validator = Self {
+            chain,
+            row,
+            matchers: BTreeSet::new(),
+            relayed_bytes: Budget::new(RELAYED_BYTES_PER_SECOND),
+            invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
+            total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
+            submission_job_count: 0,
+        };
+        validator.refresh_matchers(context);
+        Ok(validator)
+    }
+
+    fn refresh_matchers(&mut self, context: &mut Context<'_>) {
+        let application = &mut self.chain.application;
+        if !std::mem::take(&mut application.has_epoch_change) {
+            return;
+        }
+        let members = application.list_recent_sets().flat_map(|set| &set.members);
+        self.matchers = members
+            .inspect(|member| context.register_peer(member.node_key, &member.peer_address, false))
+            .map(|member| member.node_key)
+            .collect();
+        let last_epoch = application.get_last_epoch();
+        context.set_gauge("matcher_epoch", last_epoch.matcher_set.epoch.0);
+        let active_set =
+            (last_epoch.status == EpochStatus::Active).then_some(&last_epoch.matcher_set);
+        let sets = active_set.into_iter().chain(application.ledger.get_scheduled_set());
+        self.chain.proposal_subscribers =
+            sets.flat_map(|set| &set.members).map(|m| m.node_key).collect();
+    }
+
+    fn is_committee_member(&self, node_key: &NodeKey) -> bool {
+        self.matchers.contains(node_key)
+            || self.chain.application.validators.find_member(node_key).is_some()
+    }
+
+    fn handle_delivery(
+        &mut self,
+        context: &mut Context<'_>,
+        sender: NodeKey,
+        delivery: BatchDelivery,
+    ) {
+        let (batch, origin) = (&delivery.certified.batch, delivery.origin);
+        let application = &mut self.chain.application;
+        let resolved_end = application.ledger.get_finalized_replay_position().next_batch_sequence;
+        if batch.get_header().batch_sequence < resolved_end
+            || !self.is_committee_member(&sender)
+            || (origin != sender && !self.matchers.contains(&origin))
+        {
+            return;
+        }
+        if delivery.should_relay
+            && self.matchers.contains(&sender)
+            && self.relayed_bytes.has_allowance(context.now, &sender)
+        {
+            let relayed = BatchDelivery { origin: sender, should_relay: false, ..delivery.clone() };
+            let byte_count = borsh::object_length(&relayed).unwrap_or(usize::MAX);
+            self.relayed_bytes.charge_sender(context.now, sender, byte_count);
+            context.send_message(self.row.iter().copied(), &PeerMessage::ReceiptBatch(relayed));
+        }
+        let duration_us = context.wall_time.get_us_since(delivery.sent_at);
+        context.record_duration("stage_disseminate_seconds", duration_us);
+        self.add_batch(context, BatchSource { sender, origin }, delivery.certified, false);
+    }
+
+    fn add_batch(
+        &mut self,
+        context: &Context<'_>,
+        source: BatchSource,
+        certified: CertifiedBatch,
+        is_verified: bool,
+    ) {
+        let CertifiedBatch { batch, certificate } = certified;
+        self.chain.offer_payload(&batch);
+        let batches = &mut self.chain.application.batches;
+        batches.insert_batch(context.now, source, batch, Some(certificate), is_verified);
+    }
+
+    fn submit_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        certified: CertifiedBatch,
+    ) -> Result<(), CallError> {
+        let SettlementApplication { ledger, verifier, .. } = &mut self.chain.application;
+        let digest = certified.batch.get_digest();
+        let set = ledger.check_batch_header(certified.batch.get_header(), &digest);
+        let committee =
+            set.map(|set| verifier.get_committee(set)).map_err(|error: BatchError| {
+                context.increment_counter("batches_refused_total", 1);
+                CallError::BatchRefused { reason: error.to_string() }
+            })?;
+        let submitter = Submitter::Client { connection_id: caller.connection_id };
+        if self.submission_job_count >= MAX_SUBMISSION_JOB_COUNT
+            || !self.invalid_submissions.has_allowance(context.now, &submitter)
+            || !self.total_invalid_submissions.has_allowance(context.now, &())
+        {
+            return Err(CallError::Overloaded);
+        }
+        self.submission_job_count += 1;
+        // Not `Critical`: a client's pairing must not queue ahead of the leader's.
+        context.run_job(JobPriority::Read, move |_| {
+            let result = committee.verify_batch_certificate(&digest, &certified.certificate);
+            SubmissionChecked {
+                caller,
+                certified,
+                result: result.map_err(|error| error.to_string()),
+            }
+        });
+        Ok(())
+    }
+
+    fn finish_submission(&mut self, context: &mut Context<'_>, checked: SubmissionChecked) {
+        let SubmissionChecked { caller, certified, result } = checked;
+        self.submission_job_count -= 1;
+        context.increment_counter("pairing_checks_total", 1);
+        if let Err(reason) = result {
+            let submitter = Submitter::Client { connection_id: caller.connection_id };
+            self.invalid_submissions.charge_sender(context.now, submitter, 1);
+            self.total_invalid_submissions.charge_sender(context.now, (), 1);
+            context.increment_counter("batches_refused_total", 1);
+            return context
+                .send_response(caller, Response::Error(CallError::BatchRefused { reason }));
+        }
+        let (origin, sent_at) = (context.environment.node_key, context.wall_time);
+        let delivery =
+            BatchDelivery { certified: certified.clone(), origin, should_relay: false, sent_at };
+        context.send_message(self.chain.get_leader(), &PeerMessage::ReceiptBatch(delivery));
+        self.add_batch(context, BatchSource { sender: origin, origin }, certified, true);
+        context.send_response(caller, Response::BatchAccepted);
+    }
+
+    /// Returns the response if the transaction is refused.
+    fn submit_transaction(
+        &mut self,
+        context: &Context<'_>,
+        submitter: Submitter,
+        caller: Option<Caller>,
+        transaction: Transaction,
+    ) -> Option<Response> {
+        // Checking a seal takes a pairing, and only matchers produce one.
+        let is_costly_for_client =
+            caller.is_some() && matches!(transaction, Transaction::Seal { .. });
+        if !self.invalid_submissions.has_allowance(context.now, &submitter)
+            || (is_costly_for_client
+                && !self.total_invalid_submissions.has_allowance(context.now, &()))
+        {
+            return Some(Response::Error(CallError::Overloaded));
+        }
+        let should_forward = match submitter {
+            Submitter::Client { .. } => true,
+            Submitter::Peer(peer) => self.matchers.contains(&peer),
+        };
+        let SettlementApplication { ledger, verifier, transactions, .. } =
+            &mut self.chain.application;
+        let refusal = transactions
+            .add_transaction(context.now, (ledger, verifier), transaction, caller, should_forward)
+            .err()?;
+        if let Response::Transaction { outcome: Err(TransactionError::InvalidSignature), .. } =
+            refusal
+        {
+            self.invalid_submissions.charge_sender(context.now, submitter, 1);
+            self.total_invalid_submissions.charge_sender(
+                context.now,
+                (),
+                is_costly_for_client.into(),
+            );
+        }
+        Some(refusal)
+    }
+}
+
+impl RoleLogic for Validator {
+    fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
+        match message {
+            PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
+            PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
+            PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
+                for transaction in transactions.into_iter().take(MAX_TRANSACTIONS_PER_BLOCK) {
+                    self.submit_transaction(context, Submitter::Peer(sender), None, transaction);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_link_change(
+        &mut self,
+        context: &mut Context<'_>,
+        peer: &NodeKey,
+        is_connected: bool,
+    ) {
+        self.chain.handle_link_change(context, peer, is_connected);
+    }
+
+    fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
+        self.chain.handle_vote_log_sync(context);
+    }
+
+    fn handle_job_result(
+        &mut self,
+        context: &mut Context<'_>,
+        result: JobResult,
+    ) -> Result<(), JobResult> {
+        let application = &mut self.chain.application;
+        (result.downcast::<CertificateChecked>())
+            .map(|checked| {
+                application.batches.finish_certificate_check(
+                    context,
+                    &mut application.verifier,
+                    checked,
+                )
+            })
+            .or_else(|result| {
+                result
+                    .downcast::<ChainCompletion<_>>()
+                    .map(|done| self.chain.handle_completion(context, done))
+            })
+            .or_else(|result| {
+                result.downcast().map(|checked| self.finish_submission(context, checked))
+            })
+    }
+
+    fn answer_query(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        query: Query,
+    ) -> Result<Option<Response>, CallError> {
+        let is_submission = matches!(query, Query::SubmitBatch(_) | Query::SubmitTransaction(_));
+        if is_submission && self.chain.get_voting_committee().is_none() {
+            return Err(CallError::Unsupported);
+        } else if is_submission && !self.chain.is_ready() {
+            return Err(CallError::Syncing);
+        }
+        match query {
+            Query::SubmitBatch(certified) => {
+                self.submit_batch(context, caller, certified).map(|()| None)
+            }
+            Query::SubmitTransaction(transaction) => {
+                let submitter = Submitter::Client { connection_id: caller.connection_id };
+                Ok(self.submit_transaction(context, submitter, Some(caller), *transaction))
+            }
+            query => answer_ledger_query(context, &self.chain, caller, query),
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) {
+        self.chain.poll(context);
+        self.refresh_matchers(context);
+        let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());
+        let SettlementApplication { ledger, verifier, batches, transactions, .. } =
+            &mut self.chain.application;
+        if is_leader {
+            batches.start_certificate_check(context, ledger, verifier);
+        }
+        transactions.forward_transactions(context, leader);
+    }
+
+    fn reappend_records(&mut self, context: &mut Context<'_>) {
+        self.chain.reappend_records(context);
+    }
+
+    fn is_pruning_blocked(&self) -> bool {
+        self.chain.is_pruning_blocked()
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        create_status(&self.chain)
+    }
+}
