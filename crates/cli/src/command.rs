@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use bexley_node::NodeOptions;
 use clap::{Parser, Subcommand};
 
 use crate::{
@@ -10,6 +11,7 @@ use crate::{
     demo::DemoCommand,
     governance::GovernanceCommand,
     keys::KeyCommand,
+    node::NodeCommand,
     operator::AdminCommand,
     output::Output,
     trader::{AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand},
@@ -43,6 +45,8 @@ enum Command {
     Ledger(LedgerCommand),
     /// Fetch and verify proofs of fills and balances
     Proof(ProofCommand),
+    /// Run one node in the foreground
+    Node(NodeCommand),
     /// Generate, start, inspect and stop a test cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -74,6 +78,9 @@ impl Arguments {
             Command::Market(command) => block_on(command.run_command(output)),
             Command::Ledger(command) => block_on(command.run_command(output)),
             Command::Proof(command) => block_on(command.run_command(output)),
+            Command::Node(command) => {
+                command.run_command(NodeOptions::new(bexley_replica::create_replica))
+            }
             Command::Cluster(command) => command.run_command(output),
             Command::Admin(command) => command.run_command(output),
             Command::Governance(command) => block_on(command.run_command(output)),

@@ -205,7 +205,10 @@ fn follower_refuses_a_block_whose_header_differs_from_its_result() {
             Err(BlockError::ResultMismatch { height: BlockHeight(1) })
         );
     }
-    assert_eq!(follower.apply_finalized_block(&block), Ok(block.iter_receipts().map(|(_, receipt, _)| receipt.iter_fills().count() as u64).sum()));
+    assert_eq!(
+        follower.apply_finalized_block(&block),
+        Ok(block.iter_receipts().map(|(_, receipt, _)| receipt.iter_fills().count() as u64).sum())
+    );
     assert!(matches!(
         follower.apply_finalized_block(&block),
         Err(BlockError::UnexpectedHeight { .. })

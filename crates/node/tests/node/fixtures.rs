@@ -85,7 +85,12 @@ pub fn finalize_empty_blocks(heights: impl Iterator<Item = u64>) -> impl Iterato
 pub fn execute_log_block(height: u64) -> [Output; 2] {
     let encoded_block = encode_value(&create_block::<LogPayload>(height, 0, Vec::new()));
     let height = BlockHeight(height);
-    let position = bexley_types::client_protocol::LogPosition { log_height: height, log_time: Default::default(), settlement_height: BlockHeight(0), book_generation: Default::default() };
+    let position = bexley_types::client_protocol::LogPosition {
+        log_height: height,
+        log_time: Default::default(),
+        settlement_height: BlockHeight(0),
+        book_generation: Default::default(),
+    };
     let event = Event::OrderLogExecuted { height, position, book_events: Arc::default() };
     [Output::AppendBlock { tier: Tier::OrderLog, height, encoded_block }, Output::Publish(event)]
 }
