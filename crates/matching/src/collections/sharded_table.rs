@@ -8,7 +8,6 @@ use std::hash::{BuildHasher, Hash};
 use bexley_types::prefetch_address;
 use foldhash::quality::RandomState;
 
-const CACHE_LINE_BYTES: usize = 64;
 const MIN_SHARD_CAPACITY: usize = 8;
 const MAX_LOAD_PERCENT: usize = 70;
 
@@ -49,12 +48,12 @@ impl<V: Copy + Default, const SHARD_COUNT: usize> ShardedTable<V, SHARD_COUNT> {
         KeyHash { shard_index: hash as usize % SHARD_COUNT, tag: (hash >> 32) as u32 | 1 }
     }
 
-    /// Starts loading the first two cache lines that a lookup probes.
+    /// Starts loading the first two slots that a lookup probes.
     pub fn prefetch_slot(&self, hash: KeyHash) {
         let shard = &self.shards[hash.shard_index];
         let slot = shard.slots.as_ptr().wrapping_add(shard.get_home_index(hash.tag));
         prefetch_address(slot);
-        prefetch_address(slot.wrapping_byte_add(CACHE_LINE_BYTES));
+        prefetch_address(slot.wrapping_add(2).wrapping_byte_sub(1));
     }
 
     pub fn find_value(&self, hash: KeyHash, is_match: impl Fn(&V) -> bool) -> Option<&V> {
