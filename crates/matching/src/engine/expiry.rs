@@ -8,7 +8,7 @@ use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp, client_protocol::
 
 use super::MatchingEngine;
 
-/// About a millisecond of work. It is a consensus rule: every node must use the same value.
+/// One to two milliseconds of work. It is a consensus rule: every node must use the same value.
 pub const MAX_EXPIRIES_PER_BLOCK: usize = 2_048;
 
 enum DueWork {
