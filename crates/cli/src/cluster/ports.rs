@@ -15,6 +15,9 @@ use anyhow::{Context, Result};
 pub const PORTS_PER_NODE: usize = 3;
 /// Below every common ephemeral range, so that no outgoing connection takes a node's port.
 const CANDIDATE_PORTS: Range<usize> = 4_096..16_384;
+/// Small clusters stay below this port while they can, so that 1,000 nodes still find a range.
+const SMALL_CLUSTER_END_PORT: usize = 10_240;
+const MAX_SMALL_CLUSTER_PORT_COUNT: usize = 512;
 const BLOCK_PORT_COUNT: usize = 64;
 
 /// No other reservation overlaps this one until it is dropped.
@@ -24,15 +27,19 @@ pub struct PortReservation {
     _block_locks: Vec<UdpSocket>,
 }
 
-/// The search starts at a random block, so clusters that are generated one after another and
-/// started later rarely overlap.
+/// A small cluster gets a random range, so clusters that are generated one after another and
+/// started later rarely overlap. A large one gets the highest free range.
 pub fn reserve_ports(node_count: usize) -> Result<PortReservation> {
     let port_count = node_count * PORTS_PER_NODE;
     let mut base_ports: Vec<_> = (CANDIDATE_PORTS.step_by(BLOCK_PORT_COUNT))
         .filter(|base_port| base_port + port_count <= CANDIDATE_PORTS.end)
         .collect();
     let hasher = RandomState::new();
-    base_ports.sort_by_key(|base_port| hasher.hash_one(base_port));
+    if port_count <= MAX_SMALL_CLUSTER_PORT_COUNT {
+        base_ports.sort_by_key(|port| (*port >= SMALL_CLUSTER_END_PORT, hasher.hash_one(port)));
+    } else {
+        base_ports.reverse();
+    }
     let reserve_at = |base_port| reserve_range(base_port as u16..(base_port + port_count) as u16);
     base_ports.into_iter().find_map(reserve_at).with_context(|| {
         format!(

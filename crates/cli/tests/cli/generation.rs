@@ -72,7 +72,7 @@ fn refuses_bad_options_and_leaves_no_partial_cluster() {
     let workspace = Workspace::new();
     for (options, expected_text) in [
         ("--validators 3", "--validators"),
-        ("--validators 1000 --accounts 100000000", "MiB of memory"),
+        ("--validators 1000 --accounts 100000000 --base-port 5000", "MiB of memory"),
         ("--base-port 65500", "lower --base-port"),
         ("--governance-threshold 4", "threshold 4"),
         ("--receipt-ttl-ms 500 --max-clock-step-ms 500", "receipt_ttl_us"),
