@@ -34,3 +34,16 @@ everything then would double the load at the worst time.
 
 The guess that one thread would carry 400,000/s was wrong. With four workers the profile is flat: the
 largest entries are context switches (8%), copying (5%) and `free` (4%).
+
+One run against a real cluster (12 matchers, 12 standby matchers, 4 validators, development build, load
+average up to 90) made 386 fills, one at a time. Meanwhile the maker's matcher was paused for 3 s, the
+taker's was stopped, and the set rotated onto the standby matchers. Every fill arrived once and in order
+as certified and then settled. Only the pause delayed a trade past 300 ms: its two acks took 638 ms.
+
+## Known weakness
+
+A header does not commit to the active matcher set, and a view carries no proof of its height. So a
+Byzantine node can give a client a false set after epoch 0, and with it false acks and false certified
+fills, or a false height that blocks the client's reads. It cannot fake a final status. A set digest
+in every settlement header, and a finality proof with each ledger view, would close both for the
+matcher set and that view.
