@@ -34,8 +34,10 @@ These were reasoned, not measured.
 
 - **mio on the replica's thread**, so that a message needs no thread hand-off. A short read counts as a drained
   socket, which saves the read that would return `EAGAIN`.
-- **TLS 1.3 with raw public keys**, X25519 and AES-128-GCM, from `ring`, which is a smaller build than
-  `aws-lc-rs`. It has no post-quantum key exchange; the signatures are not post-quantum either.
+- **TLS 1.3 with pinned keys**, X25519 and AES-128-GCM, from `ring`, which is a smaller build than
+  `aws-lc-rs`. It has no post-quantum key exchange; the signatures are not post-quantum either. The first version
+  sent raw public keys (RFC 7250). Python's `ssl` cannot negotiate those, so no Python client could connect. The key
+  now travels in a self-signed certificate of 211 bytes with a fixed layout, which needs no X.509 parser.
 - **Version and chain ID in a hello frame**, not in ALPN, whose refusal cannot carry the other side's values. The
   reply also decides which of two simultaneous dials survives, before either carries a frame. It costs one more
   round trip per dial.

@@ -1,6 +1,6 @@
 //! Authenticated, encrypted transport.
 //!
-//! Every connection is TLS 1.3 with raw Ed25519 public keys (RFC 7250), and the dialer pins the
+//! Every connection is TLS 1.3 with self-signed Ed25519 certificates, and the dialer pins the
 //! listener's node key. Inside it, each frame has a 4-byte little-endian length prefix. The first
 //! frame in each direction states the protocol version and the chain ID.
 //!

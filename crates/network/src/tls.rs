@@ -1,5 +1,7 @@
-//! TLS 1.3 configurations in which an identity is a raw Ed25519 public key.
+//! TLS 1.3 configurations in which an identity is an Ed25519 public key.
 //!
+//! The key travels in a self-signed X.509 certificate with a fixed layout, because most languages'
+//! TLS libraries lack raw public keys (RFC 7250). Nothing else in the certificate is trusted.
 //! Sessions are never resumed, so each handshake proves possession of the key.
 
 use std::{net::Ipv4Addr, sync::Arc};
@@ -10,16 +12,16 @@ use rustls::{
     CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName,
     Error, OtherError, ServerConfig, ServerConnection, SignatureScheme,
     client::{
-        AlwaysResolvesClientRawPublicKeys, Resumption,
+        Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
-    sign::CertifiedKey,
+    sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
 
@@ -30,12 +32,23 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER bytes before an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The DER bytes of a certificate before its SubjectPublicKeyInfo: version 3, serial number 1,
+/// Ed25519, the issuer `CN=bexley`, a validity from 1970 to 9999, and the subject `CN=bexley`.
+const CERTIFICATE_PREFIX: &[u8] = b"\x30\x81\xd0\x30\x81\x83\xa0\x03\x02\x01\x02\x02\x01\x01\
+    \x30\x05\x06\x03\x2b\x65\x70\x30\x11\x31\x0f\x30\x0d\x06\x03\x55\x04\x03\x0c\x06bexley\
+    \x30\x20\x17\x0d700101000000Z\x18\x0f99991231235959Z\
+    \x30\x11\x31\x0f\x30\x0d\x06\x03\x55\x04\x03\x0c\x06bexley";
+/// The length of the outer tag and length, which the certificate's signature does not cover.
+const CERTIFICATE_HEADER_BYTES: usize = 3;
+/// The DER bytes between a certificate's key and its signature.
+const SIGNATURE_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x41\x00";
 const PEER_ALPN: &[u8] = b"bexley-peer";
 const CLIENT_ALPN: &[u8] = b"bexley-client";
 
-pub(crate) fn parse_node_key(public_key_info: &[u8]) -> Result<NodeKey, Error> {
-    let key = public_key_info.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-    key.map(Ed25519PublicKey).ok_or(CertificateError::BadEncoding.into())
+pub(crate) fn parse_node_key(certificate: &[u8]) -> Result<NodeKey, Error> {
+    let public_key_info = certificate.strip_prefix(CERTIFICATE_PREFIX);
+    let key = public_key_info.and_then(|info| info.strip_prefix(PUBLIC_KEY_PREFIX)?.first_chunk());
+    key.copied().map(Ed25519PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
 pub(crate) struct Identity {
@@ -47,10 +60,15 @@ impl Identity {
     pub fn new(node_seed: &SecretSeed) -> Self {
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &node_seed.0].concat());
         let signer = ring::sign::any_eddsa_type(&private_key).expect("every seed is a valid key");
-        let public_key_info = signer.public_key().expect("Ed25519 has a public key").to_vec();
+        let public_key_info = signer.public_key().expect("Ed25519 has a public key");
+        let mut certificate = [CERTIFICATE_PREFIX, &public_key_info].concat();
+        let signature = (signer.choose_scheme(&[SignatureScheme::ED25519]))
+            .and_then(|scheme| scheme.sign(&certificate[CERTIFICATE_HEADER_BYTES..]).ok())
+            .expect("an Ed25519 key signs any message");
+        certificate.extend([SIGNATURE_PREFIX, &signature].concat());
         Self {
-            node_key: parse_node_key(&public_key_info).expect("the key is an Ed25519 key"),
-            certified_key: Arc::new(CertifiedKey::new(vec![public_key_info.into()], signer)),
+            node_key: parse_node_key(&certificate).expect("the key is an Ed25519 key"),
+            certified_key: Arc::new(CertifiedKey::new(vec![certificate.into()], signer)),
         }
     }
 }
@@ -70,14 +88,14 @@ pub(crate) fn start_outbound_session(
     remote_key: NodeKey,
 ) -> Result<Session, NetworkError> {
     let provider = create_provider();
-    let verifier = RawKeyVerifier::new(&provider, Some(remote_key));
+    let verifier = NodeKeyVerifier::new(&provider, Some(remote_key));
     let builder = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier);
     let (mut config, alpn) = match identity {
         Some(identity) => {
-            let resolver = AlwaysResolvesClientRawPublicKeys::new(identity.certified_key.clone());
+            let resolver = SingleCertAndKey::from(identity.certified_key.clone());
             (builder.with_client_cert_resolver(Arc::new(resolver)), PEER_ALPN)
         }
         None => (builder.with_no_client_auth(), CLIENT_ALPN),
@@ -101,7 +119,7 @@ pub(crate) struct TlsAcceptor(Arc<ServerConfig>);
 impl TlsAcceptor {
     pub fn new(identity: &Identity, service: Service) -> Self {
         let provider = create_provider();
-        let verifier = RawKeyVerifier::new(&provider, None);
+        let verifier = NodeKeyVerifier::new(&provider, None);
         let builder = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has a TLS 1.3 cipher suite");
@@ -109,7 +127,7 @@ impl TlsAcceptor {
             Service::Peer => (builder.with_client_cert_verifier(verifier), PEER_ALPN),
             Service::Client => (builder.with_no_client_auth(), CLIENT_ALPN),
         };
-        let resolver = AlwaysResolvesServerRawPublicKeys::new(identity.certified_key.clone());
+        let resolver = SingleCertAndKey::from(identity.certified_key.clone());
         let mut config = builder.with_cert_resolver(Arc::new(resolver));
         config.alpn_protocols = vec![alpn.to_vec()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -124,18 +142,18 @@ impl TlsAcceptor {
 
 /// Accepts `pinned_key`, or any Ed25519 key if there is none.
 #[derive(Debug)]
-struct RawKeyVerifier {
+struct NodeKeyVerifier {
     pinned_key: Option<NodeKey>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl RawKeyVerifier {
+impl NodeKeyVerifier {
     fn new(provider: &CryptoProvider, pinned_key: Option<NodeKey>) -> Arc<Self> {
         Arc::new(Self { pinned_key, algorithms: provider.signature_verification_algorithms })
     }
 
-    fn verify_key(&self, public_key_info: &[u8]) -> Result<(), Error> {
-        let actual = parse_node_key(public_key_info)?;
+    fn verify_key(&self, certificate: &[u8]) -> Result<(), Error> {
+        let actual = parse_node_key(certificate)?;
         match self.pinned_key {
             Some(expected) if expected != actual => {
                 let cause = Arc::new(NetworkError::NodeKeyMismatch { expected, actual });
@@ -152,7 +170,7 @@ macro_rules! signature_methods {
         fn verify_tls12_signature(
             &self,
             _message: &[u8],
-            _key: &CertificateDer<'_>,
+            _certificate: &CertificateDer<'_>,
             _signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             Err(rustls::PeerIncompatible::Tls12NotOffered.into())
@@ -161,12 +179,13 @@ macro_rules! signature_methods {
         fn verify_tls13_signature(
             &self,
             message: &[u8],
-            key: &CertificateDer<'_>,
+            certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
+            let public_key_info = [PUBLIC_KEY_PREFIX, &parse_node_key(certificate)?.0].concat();
             rustls::crypto::verify_tls13_signature_with_raw_key(
                 message,
-                &key.as_ref().into(),
+                &public_key_info.into(),
                 signature,
                 &self.algorithms,
             )
@@ -175,29 +194,25 @@ macro_rules! signature_methods {
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
             vec![SignatureScheme::ED25519]
         }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
     };
 }
 
-impl ServerCertVerifier for RawKeyVerifier {
+impl ServerCertVerifier for NodeKeyVerifier {
     signature_methods!();
 
     fn verify_server_cert(
         &self,
-        key: &CertificateDer<'_>,
+        certificate: &CertificateDer<'_>,
         _intermediates: &[CertificateDer<'_>],
         _server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_key(key).map(|()| ServerCertVerified::assertion())
+        self.verify_key(certificate).map(|()| ServerCertVerified::assertion())
     }
 }
 
-impl ClientCertVerifier for RawKeyVerifier {
+impl ClientCertVerifier for NodeKeyVerifier {
     signature_methods!();
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -206,10 +221,10 @@ impl ClientCertVerifier for RawKeyVerifier {
 
     fn verify_client_cert(
         &self,
-        key: &CertificateDer<'_>,
+        certificate: &CertificateDer<'_>,
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify_key(key).map(|()| ClientCertVerified::assertion())
+        self.verify_key(certificate).map(|()| ClientCertVerified::assertion())
     }
 }
