@@ -4,5 +4,6 @@ mod connection;
 mod fill_stream;
 mod ledger;
 mod mock;
+mod protocol_vectors;
 mod submission;
 mod verification;
