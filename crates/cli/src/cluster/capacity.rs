@@ -9,9 +9,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 const MIB: u64 = 1 << 20;
+// Idle nodes at 2 million accounts measured 280 MiB for a validator and 410 MiB for a matcher.
 const VALIDATOR_BASE_MEMORY_BYTES: u64 = 16 * MIB;
-const MATCHER_BASE_MEMORY_BYTES: u64 = 48 * MIB;
-const MEMORY_BYTES_PER_ACCOUNT: u64 = 160;
+const MATCHER_BASE_MEMORY_BYTES: u64 = 64 * MIB;
+const VALIDATOR_BYTES_PER_ACCOUNT: u64 = 160;
+const MATCHER_BYTES_PER_ACCOUNT: u64 = 200;
+/// Huge pages cost a validator about 25 MiB, which is more than a ledger of this size.
+const MAX_ACCOUNTS_WITHOUT_HUGE_PAGES: u32 = 200_000;
 const BASE_DISK_BYTES: u64 = 4 * MIB;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 110;
 /// Two complete snapshots of each chain. A matcher has two chains.
@@ -61,6 +65,11 @@ pub fn raise_descriptor_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+/// Returns whether the node's heap is large enough for huge pages (journal/cluster-tooling.md).
+pub fn needs_huge_pages(role: NodeRole, account_count: u32) -> bool {
+    role != NodeRole::Validator || account_count > MAX_ACCOUNTS_WITHOUT_HUGE_PAGES
+}
+
 impl NodeCounts {
     pub fn count_roles(roles: impl IntoIterator<Item = NodeRole>) -> Self {
         let mut counts = Self::default();
@@ -85,9 +94,12 @@ impl NodeCounts {
         cluster_node_count: usize,
     ) -> Result<()> {
         let node_count = self.get_node_count();
-        let memory_bytes = self.validator_count * VALIDATOR_BASE_MEMORY_BYTES
-            + self.matcher_count * MATCHER_BASE_MEMORY_BYTES
-            + node_count * u64::from(account_count) * MEMORY_BYTES_PER_ACCOUNT;
+        let validator_bytes =
+            VALIDATOR_BASE_MEMORY_BYTES + u64::from(account_count) * VALIDATOR_BYTES_PER_ACCOUNT;
+        let matcher_bytes =
+            MATCHER_BASE_MEMORY_BYTES + u64::from(account_count) * MATCHER_BYTES_PER_ACCOUNT;
+        let memory_bytes =
+            self.validator_count * validator_bytes + self.matcher_count * matcher_bytes;
         ensure!(
             memory_bytes <= machine.memory_bytes,
             "{node_count} nodes with {account_count} accounts need about {} MiB of memory, but \

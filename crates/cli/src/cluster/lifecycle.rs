@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::{
     Cluster, NodeEntry,
-    capacity::{Machine, NodeCounts},
+    capacity::{Machine, NodeCounts, needs_huge_pages},
     hosts::is_local_host,
     process::{Launcher, NodeProcess, Signal},
     readiness::Startup,
@@ -112,9 +112,10 @@ fn spawn_nodes(
     lock.lock().with_context(|| format!("cannot lock {}", cluster.directory.display()))?;
     let spawn_node = |node: &&NodeEntry| {
         let directory = cluster.get_node_directory(node);
+        let has_large_heap = needs_huge_pages(node.role, cluster.manifest.account_count);
         match NodeProcess::find(&directory) {
             Some(process) => Ok((process, None)),
-            None => Ok((launcher.spawn_node(&directory)?, Some(node.name.clone()))),
+            None => Ok((launcher.spawn_node(&directory, has_large_heap)?, Some(node.name.clone()))),
         }
     };
     let (processes, names): (Vec<_>, Vec<_>) =

@@ -25,6 +25,7 @@ use rustix::{
 
 use super::manifest::{CONFIG_FILE, LOG_FILE, PID_FILE};
 
+const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 const LOG_TAIL_BYTES: u64 = 4_096;
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
@@ -45,13 +46,16 @@ impl Launcher {
     }
 
     /// Starts the node in its own process group, with its output appended to its log.
-    pub fn spawn_node(&self, node_directory: &Path) -> Result<NodeProcess> {
+    pub fn spawn_node(&self, node_directory: &Path, needs_huge_pages: bool) -> Result<NodeProcess> {
         let log_path = node_directory.join(LOG_FILE);
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(node_directory.join(CONFIG_FILE));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        if !needs_huge_pages && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
+            command.env(HUGE_PAGE_VARIABLE, "0");
+        }
         if let Some(pipe) = &self.parent_pipe {
             command.arg("--exit-on-stdin-close").stdin(pipe.try_clone()?);
         }
