@@ -8,7 +8,7 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, atomic::AtomicUsize},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -31,6 +31,7 @@ use tokio::{
 use crate::{
     NetworkError,
     frame::append_frame,
+    frame_budget::FrameBudget,
     hello::{HANDSHAKE_TIMEOUT, Hello, HelloId},
     session::Session,
     socket::configure_stream,
@@ -45,6 +46,8 @@ const NODE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time in which a client must complete a frame that it has started.
 const CLIENT_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+/// A reader frees a queue that has grown beyond this.
+const MAX_RETAINED_FRAME_COUNT: usize = 64;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
@@ -71,11 +74,14 @@ pub async fn connect_to_node(
 pub struct ClientAcceptor {
     tls: TlsAcceptor,
     chain_id: ChainId,
+    /// Of all the connections that this acceptor and its clones accept.
+    partial_frame_bytes: Arc<AtomicUsize>,
 }
 
 impl ClientAcceptor {
     pub fn new(node_seed: &SecretSeed, chain_id: ChainId) -> Self {
-        Self { tls: TlsAcceptor::new(&Identity::new(node_seed), Service::Client), chain_id }
+        let tls = TlsAcceptor::new(&Identity::new(node_seed), Service::Client);
+        Self { tls, chain_id, partial_frame_bytes: Arc::default() }
     }
 
     /// Runs the handshake, which has a timeout of 10 seconds.
@@ -85,8 +91,8 @@ impl ClientAcceptor {
     ) -> Result<(FrameReader, FrameWriter), NetworkError> {
         configure_stream(&stream, CLIENT_SILENCE_TIMEOUT)?;
         let session = self.tls.start_session()?;
-        let halves =
-            split_stream(stream, session, MAX_CLIENT_FRAME_BYTES, Some(CLIENT_FRAME_TIMEOUT));
+        let budget = FrameBudget::new(self.partial_frame_bytes.clone());
+        let halves = split_stream(stream, session, MAX_CLIENT_FRAME_BYTES, Some(budget));
         limit_handshake_time(exchange_hellos(halves, &self.chain_id)).await
     }
 }
@@ -130,7 +136,7 @@ fn split_stream(
     stream: TcpStream,
     session: Session,
     limit_bytes: usize,
-    frame_timeout: Option<Duration>,
+    budget: Option<FrameBudget>,
 ) -> (FrameReader, FrameWriter) {
     let (read_half, write_half) = stream.into_split();
     let session = SharedSession(Arc::new(Mutex::new(session)));
@@ -138,7 +144,7 @@ fn split_stream(
         stream: read_half,
         session: session.clone(),
         limit_bytes,
-        frame_timeout,
+        budget,
         partial_frame_start: None,
         results: VecDeque::new(),
         has_ended: false,
@@ -151,7 +157,8 @@ pub struct FrameReader {
     stream: OwnedReadHalf,
     session: SharedSession,
     limit_bytes: usize,
-    frame_timeout: Option<Duration>,
+    /// `None` on the client's side.
+    budget: Option<FrameBudget>,
     partial_frame_start: Option<Instant>,
     /// What one socket read produced: frames, then possibly an error or the end of the stream.
     results: VecDeque<Result<Option<Bytes>, NetworkError>>,
@@ -168,7 +175,9 @@ impl FrameReader {
             if self.has_ended {
                 return Ok(None);
             }
-            let time_limit = self.partial_frame_start.zip(self.frame_timeout);
+            self.results.shrink_to(MAX_RETAINED_FRAME_COUNT);
+            let frame_timeout = self.budget.as_ref().map(|_| CLIENT_FRAME_TIMEOUT);
+            let time_limit = self.partial_frame_start.zip(frame_timeout);
             let receive = poll_fn(|context| self.poll_receive(context));
             match time_limit {
                 Some((start, timeout)) => (timeout_at(start + timeout, receive).await)
@@ -203,6 +212,9 @@ impl FrameReader {
         while let Some(frame) = session.decrypt_frame(&mut ciphertext, self.limit_bytes)? {
             self.results.push_back(Ok(Some(frame)));
             self.partial_frame_start = None;
+        }
+        if let Some(budget) = &mut self.budget {
+            budget.set_buffered_bytes(session.get_decoder().get_buffered_bytes())?;
         }
         self.has_ended = is_end_of_stream || session.is_closed_by_remote();
         match (session.get_decoder().has_partial_frame(), self.has_ended) {

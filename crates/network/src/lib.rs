@@ -10,6 +10,7 @@
 mod client;
 mod error;
 mod frame;
+mod frame_budget;
 mod hello;
 mod peer;
 mod session;

@@ -6,6 +6,7 @@ use bexley_types::{ChainId, PROTOCOL_VERSION};
 use crate::{
     NetworkError,
     frame::{FrameDecoder, append_frame},
+    frame_budget::FrameBudget,
     hello::{Hello, HelloId},
     session::Session,
     tls::{Identity, Service, TlsAcceptor, start_outbound_session},
@@ -62,4 +63,17 @@ fn refuses_a_public_key_without_its_secret() {
     run_handshake(&victim, &honest).unwrap();
     assert!(matches!(run_handshake(&forged, &honest), Err(NetworkError::Tls(_))));
     assert!(matches!(run_handshake(&honest, &forged), Err(NetworkError::Tls(_))));
+}
+
+#[test]
+fn limits_large_partial_frames_across_connections() {
+    let total_bytes = std::sync::Arc::default();
+    let [mut first, mut second] = [(); 2].map(|()| FrameBudget::new(Clone::clone(&total_bytes)));
+    first.set_buffered_bytes(128 << 20).unwrap();
+    second.set_buffered_bytes(4 << 10).unwrap();
+    let result = second.set_buffered_bytes(5 << 10);
+    assert!(matches!(result, Err(NetworkError::BufferOverflow { .. })));
+    drop(second);
+    first.set_buffered_bytes(0).unwrap();
+    FrameBudget::new(total_bytes).set_buffered_bytes(128 << 20).unwrap();
 }
