@@ -1,5 +1,6 @@
 //! What the two roles share: decoding inputs, the poll deadline and vote log compaction.
 
+use bexley_crypto::Committee;
 use bexley_types::{
     MonotonicTime, NodeKey, SECOND_US,
     client_protocol::{CallError, NodeStatus, Query, Response},
@@ -23,7 +24,7 @@ const MAX_QUERY_JOB_COUNT: usize = 64;
 pub enum StartError {
     #[error("the genesis snapshot is missing or damaged")]
     GenesisSnapshot,
-    #[error("the genesis header's validators are invalid: {0}")]
+    #[error("the genesis header's validators or matchers are invalid: {0}")]
     Committee(#[from] bexley_crypto::CommitteeError),
     #[error("the key directory lacks the BLS key that the genesis header lists for this validator")]
     ValidatorKey,
@@ -97,6 +98,9 @@ pub fn create_replica(
         }
     }
     let mut environment = Environment::new(setup);
+    // The ledger checks a later set when it is scheduled, and relies on this check for the first.
+    let Environment { crypto, chain_id, genesis, .. } = &environment;
+    Committee::for_matchers(crypto.clone(), *chain_id, &genesis.matchers)?;
     let context = &mut Context::new(now, &mut environment, outputs);
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {

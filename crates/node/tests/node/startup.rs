@@ -1,7 +1,7 @@
 use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, sync::mpsc};
 
 use bexley_node::{NodeError, NodeRole, keys::KeyDirectory};
-use bexley_replica::Output;
+use bexley_replica::{Now, Output, create_replica};
 use bexley_storage::register_epoch_key;
 use bexley_types::{client_protocol::*, *};
 use rustix::process::{Signal, getpid, kill_process};
@@ -99,4 +99,15 @@ async fn loads_an_epoch_key_that_appears_later() {
     assert!(!key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
     register_epoch_key(&files.config.data_directory, Epoch(1)).unwrap();
     assert!(key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
+}
+
+#[test]
+fn refuses_an_invalid_genesis_matcher_set() {
+    let now = Now { wall: Timestamp(1), monotonic: MonotonicTime(0) };
+    let load_state = move |setup| {
+        create_replica(setup, now, &mut Vec::new()).map(drop).map_err(|error| error.to_string())
+    };
+    let files = NodeFiles::create(NodeRole::Validator);
+    let error = files.try_start(false, load_state).unwrap().handle.wait().unwrap_err().to_string();
+    assert!(error.contains(&format!("outside 4..={MAX_MATCHER_COUNT}")), "{error}");
 }
