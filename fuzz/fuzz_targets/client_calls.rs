@@ -1,0 +1,37 @@
+//! Client frames, into a live cluster.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use bexley_fuzz::scenario::*;
+use bexley_replica::PeerMessage;
+use bexley_types::{client_protocol::*, *};
+
+static SCENARIO: LazyLock<Scenario> = LazyLock::new(|| Scenario::new(4));
+
+fn is_selected(route: &Route) -> bool {
+    route.sender == CLIENT
+}
+
+fn create_seeds() -> Vec<Vec<u8>> {
+    let (account, height) = (AccountId(1), BlockHeight(0));
+    let queries = [
+        Query::GetStatus,
+        Query::GetLedger { min_height: height },
+        Query::GetAccount { selector: AccountSelector::Id(account), min_height: height },
+        Query::GetBalanceProof { account },
+        Query::GetTradingAccount { account, min_log_height: height },
+        Query::GetOrder { account, client_order_id: ClientOrderId(1), min_log_height: height },
+        Query::GetOrderBook { market: MarketId(0), max_level_count: 5, min_log_height: height },
+    ];
+    let batches = SCENARIO.get_history().iter().filter_map(|(route, frame)| {
+        let PeerMessage::ReceiptBatch(delivery) = decode_value(frame).ok()? else { return None };
+        Some((route.tick - 1, Query::SubmitBatch(delivery.certified)))
+    });
+    (queries.into_iter().map(|query| (8, query)).chain(batches.take(1)))
+        .map(|(tick, query)| encode_frames([(Route::for_client(tick), encode_query(query))]))
+        .chain(SCENARIO.create_seeds(is_selected))
+        .collect()
+}
+
+bexley_fuzz::define_target!(|input| SCENARIO.inject_frames(input, is_selected), create_seeds);

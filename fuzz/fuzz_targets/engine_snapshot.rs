@@ -1,0 +1,23 @@
+//! The matching engine's own snapshot chunks, after those of a valid ledger.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use bexley_fuzz::{exchange::*, join_items, split_items};
+use bexley_ledger::fixtures::TestGenesis;
+
+static GENESIS: LazyLock<TestGenesis> = LazyLock::new(|| create_genesis(4));
+/// The ledger's chunks, whose last byte is 0, and the others.
+static CHUNKS: LazyLock<(Vec<Vec<u8>>, Vec<Vec<u8>>)> = LazyLock::new(|| {
+    let engine = Exchange::create_sample(&GENESIS).engine;
+    engine.capture_snapshot().partition(|chunk| chunk.ends_with(&[0]))
+});
+
+fn run_input(input: &[u8]) {
+    let chunks = CHUNKS.0.iter().map(Vec::as_slice).chain(split_items(input));
+    if let Ok(engine) = restore_engine(&GENESIS, chunks) {
+        check_engine(&GENESIS, &engine);
+    }
+}
+
+bexley_fuzz::define_target!(run_input, || vec![join_items(CHUNKS.1.clone())]);
