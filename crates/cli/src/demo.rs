@@ -47,7 +47,7 @@ impl DemoCommand {
         let directory = (tempfile::Builder::new().prefix("bexley-demo-").tempdir())
             .context("cannot create a temporary directory")?;
         let mut options = InitOptions::new(directory.path());
-        let ports = reserve_ports(options.get_node_count())?;
+        let ports = reserve_ports(options.count_port_slots())?;
         options.base_port = Some(ports.base_port);
         options.parameters.checkpoint_interval_ms = Some(15_000);
         let cluster = init_cluster(&options)?;

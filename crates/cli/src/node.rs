@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf, process, thread};
 
 use anyhow::Result;
+use bexley_gateway::run_gateway;
 use bexley_node::{NodeConfig, NodeOptions, init_logging, start_node};
 use clap::Args;
 
@@ -30,6 +31,10 @@ impl NodeCommand {
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
         install_initial_data(&self.config, &config.data_directory)?;
-        Ok(start_node(config, options)?.wait()?)
+        let node = start_node(config.clone(), options)?;
+        match &config.gateway {
+            Some(settings) => Ok(run_gateway(&node, settings, &config.data_directory)?),
+            None => Ok(node.wait()?),
+        }
     }
 }

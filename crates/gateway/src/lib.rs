@@ -1,1 +1,20 @@
-//! Index, REST and WebSocket gateway.
+//! The gateway: an index, a REST API, WebSocket feeds and a web page on a follower node.
+//!
+//! Nothing trusts a gateway. It holds no trader's key, and its fills and balances have proofs.
+//! Everything on its disk can be recomputed from the archives. See `docs/gateway.md`.
+
+mod api;
+mod backend;
+mod error;
+mod feeds;
+pub mod index;
+pub mod model;
+mod server;
+mod state;
+mod units;
+mod web;
+
+pub use api::create_openapi_document;
+pub use backend::Backend;
+pub use error::GatewayError;
+pub use server::{Gateway, run_gateway};

@@ -26,7 +26,8 @@ use crate::files::read_text;
 const MAX_RANGE_LENGTH: u32 = 10_000;
 const MAX_HOST_NAME_BYTES: usize = 240;
 /// The keys of `Host::slot_counts`, in order.
-const SLOT_KEYS: [&str; 4] = ["matchers", "archive-matchers", "validators", "archive-validators"];
+const SLOT_KEYS: [&str; 5] =
+    ["matchers", "archive-matchers", "validators", "archive-validators", "gateways"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Host {
@@ -36,7 +37,7 @@ pub struct Host {
     pub data_directory: Option<PathBuf>,
     pub core_count: Option<NonZeroUsize>,
     /// `None` if the line has no count, so that the host takes the nodes that fit nowhere else.
-    slot_counts: Option<[usize; 4]>,
+    slot_counts: Option<[usize; SLOT_KEYS.len()]>,
 }
 
 impl Host {
@@ -148,21 +149,27 @@ fn parse_count<T: FromStr>(key: &str, value: &str) -> Result<T> {
 pub struct HostAllocator {
     hosts: Vec<Host>,
     /// Where the search continues, for each slot key and then for the hosts without counts.
-    next_indexes: [usize; 5],
+    next_indexes: [usize; SLOT_KEYS.len() + 1],
 }
 
 impl HostAllocator {
     pub fn new(hosts: Vec<Host>) -> Self {
-        Self { hosts, next_indexes: [0; 5] }
+        Self { hosts, next_indexes: Default::default() }
     }
 
-    /// An archive takes an archive slot if one is free, and an ordinary slot otherwise.
+    /// An archive takes an archive slot if one is free, and an ordinary slot otherwise. A gateway
+    /// without a slot runs on the first host.
     pub fn allocate_host(&mut self, role: NodeRole, is_archive: bool) -> Result<Host> {
-        let kind = if role == NodeRole::Validator { 2 } else { 0 };
+        let kind = match role {
+            NodeRole::Matcher => 0,
+            NodeRole::Validator => 2,
+            NodeRole::Gateway => 4,
+        };
         let mut kinds = is_archive.then_some(kind + 1).into_iter().chain([kind, SLOT_KEYS.len()]);
-        kinds.find_map(|kind| self.take_slot(kind)).with_context(|| {
-            format!("the hosts file has no free slot; raise its `{}=` counts", SLOT_KEYS[kind])
-        })
+        let host = kinds.find_map(|kind| self.take_slot(kind));
+        host.or_else(|| (role == NodeRole::Gateway).then(|| self.hosts[0].clone())).with_context(
+            || format!("the hosts file has no free slot; raise its `{}=` counts", SLOT_KEYS[kind]),
+        )
     }
 
     fn take_slot(&mut self, kind: usize) -> Option<Host> {

@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bexley_node::{ArchiveAddress, ChainSettings, NodeConfig, NodeRole, keys::KeyDirectory};
+use bexley_node::{
+    ArchiveAddress, ChainSettings, GatewaySettings, NodeConfig, NodeRole, keys::KeyDirectory,
+};
 use bexley_types::{ChainId, Epoch, Member};
 use rayon::prelude::*;
 
@@ -25,11 +27,13 @@ use crate::operator::{NodeKeys, get_tier};
 pub struct NodeLayout {
     name: String,
     role: NodeRole,
-    is_standby: bool,
+    /// Whether the genesis header lists the node.
+    is_member: bool,
     is_archive: bool,
     host: Host,
     is_local: bool,
     first_port: u16,
+    gateway: Option<GatewaySettings>,
     /// The parent of a data directory that is outside the cluster's directory.
     data_root: Option<PathBuf>,
 }
@@ -46,18 +50,27 @@ pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
     for (role, prefix, node_count, archive_count) in [
         (NodeRole::Matcher, "matcher", matcher_count, options.archive_matchers),
         (NodeRole::Validator, "validator", options.validators, options.archive_validators),
+        (NodeRole::Gateway, "gateway", options.gateways, 0),
     ] {
         for index in 0..node_count {
             let (name, is_archive) = (format!("{prefix}-{index}"), index < archive_count);
             let host = (allocator.allocate_host(role, is_archive))
                 .with_context(|| format!("cannot assign a host to {name}"))?;
+            let slot_index = nodes.len() + if role == NodeRole::Gateway { index } else { 0 };
+            let first_port = base_port + (slot_index * PORTS_PER_NODE) as u16;
+            let gateway = (role == NodeRole::Gateway).then(|| GatewaySettings {
+                demo_key_file: options.demo_key_file.clone(),
+                ..GatewaySettings::new((host.get_listen_address(), first_port + 3).into())
+            });
             nodes.push(NodeLayout {
                 name,
                 role,
-                is_standby: role == NodeRole::Matcher && index >= options.matchers,
+                is_member: role == NodeRole::Validator
+                    || role == NodeRole::Matcher && index < options.matchers,
                 is_archive,
                 is_local: is_local[&host.name],
-                first_port: base_port + (nodes.len() * PORTS_PER_NODE) as u16,
+                first_port,
+                gateway,
                 data_root: archive_root
                     .clone()
                     .filter(|_| is_archive)
@@ -70,11 +83,11 @@ pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
 }
 
 fn select_base_port(options: &InitOptions) -> Result<u16> {
-    let node_count = options.get_node_count();
+    let (node_count, slot_count) = (options.get_node_count(), options.count_port_slots());
     let Some(base_port) = options.base_port else {
-        return Ok(reserve_ports(node_count)?.base_port);
+        return Ok(reserve_ports(slot_count)?.base_port);
     };
-    let last_port = usize::from(base_port) + node_count * PORTS_PER_NODE - 1;
+    let last_port = usize::from(base_port) + slot_count * PORTS_PER_NODE - 1;
     ensure!(
         last_port <= usize::from(u16::MAX),
         "{node_count} nodes need ports {base_port} to {last_port}; lower --base-port"
@@ -165,7 +178,7 @@ impl SharedSettings {
 
 impl NodeLayout {
     /// Returns the node's manifest entry, and its record in the genesis header unless it is a
-    /// standby.
+    /// standby or a gateway.
     pub fn create_keys(
         &self,
         options: &InitOptions,
@@ -187,6 +200,9 @@ impl NodeLayout {
             client_address: self.host.format_address(self.first_port + 1),
             metrics_address: self.host.format_address(self.first_port + 2),
             is_archive: self.is_archive,
+            url: (self.gateway.as_ref()).map(|settings| {
+                format!("http://{}", self.host.format_address(settings.http_address.port()))
+            }),
         };
         if self.role == NodeRole::Matcher {
             let epoch_count =
@@ -198,7 +214,7 @@ impl NodeLayout {
             let addresses = (entry.peer_address.clone(), entry.client_address.clone());
             keys.create_member(registration_id, get_tier(self.role), Epoch(0), addresses)
         };
-        let member = (!self.is_standby).then(create_member).transpose()?;
+        let member = self.is_member.then(create_member).transpose()?;
         Ok((entry, member))
     }
 
@@ -212,6 +228,7 @@ impl NodeLayout {
         if let Some(root) = &self.data_root {
             config.data_directory = root.join(&shared.chain_name).join(&self.name);
         }
+        config.gateway = self.gateway.clone();
         config.settlement = shared.settlement.clone();
         config.order_log = shared.order_log.clone();
         config.settlement.is_archive = self.is_archive && self.role == NodeRole::Validator;

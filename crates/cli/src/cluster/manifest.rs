@@ -40,7 +40,7 @@ pub struct ClusterManifest {
     pub account_count: u32,
     /// Market `m` trades asset `m + 1` against asset 0.
     pub market_count: u16,
-    /// The matchers of epoch 0, then the standby matchers, then the validators.
+    /// The matchers of epoch 0, then the standby matchers, the validators and the gateways.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -58,6 +58,9 @@ pub struct NodeEntry {
     pub metrics_address: String,
     /// A validator archives the settlement chain, and a matcher the order log.
     pub is_archive: bool,
+    /// A gateway's web page and API.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
 }
 
 impl NodeEntry {

@@ -23,6 +23,9 @@ pub struct InitOptions {
     /// The size of the validator set
     #[arg(long, default_value_t = 4, value_parser = parse_count(MIN_COMMITTEE_SIZE, MAX_VALIDATOR_COUNT))]
     pub validators: usize,
+    /// The count of gateways, which serve REST, WebSocket and the web page
+    #[arg(long, default_value_t = 1, value_parser = parse_count(0, 64))]
+    pub gateways: usize,
     /// The count of funded test accounts
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..=100_000_000))]
     pub accounts: u32,
@@ -35,7 +38,7 @@ pub struct InitOptions {
     /// The seed of the test accounts' keys [default: random]
     #[arg(long)]
     pub account_seed: Option<u64>,
-    /// The first of three consecutive ports per node [default: a free range below 16384]
+    /// The first of three consecutive ports per node, and six per gateway [default: a free range below 16384]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
     /// Spread the nodes over the machines in this file [default: loopback]
@@ -66,6 +69,9 @@ pub struct InitOptions {
     /// The least time between two order log blocks [default: by nodes per core, at least 3]
     #[arg(long, value_parser = value_parser!(u64).range(..=60_000))]
     pub order_log_interval_ms: Option<u64>,
+    /// A key that every gateway publishes to the visitors of its page.
+    #[arg(skip)]
+    pub demo_key_file: Option<PathBuf>,
     #[command(flatten)]
     pub parameters: ParameterOptions,
 }
@@ -77,7 +83,12 @@ impl InitOptions {
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.matchers + self.standby_matchers + self.validators
+        self.matchers + self.standby_matchers + self.validators + self.gateways
+    }
+
+    /// The argument of `reserve_ports`. A gateway takes a second slot, for its HTTP port.
+    pub fn count_port_slots(&self) -> usize {
+        self.get_node_count() + self.gateways
     }
 }
 

@@ -52,6 +52,8 @@ pub struct NodeReport {
     pub data_directory: PathBuf,
     pub client_address: String,
     pub metrics_address: String,
+    /// Set for a gateway.
+    pub url: Option<String>,
 }
 
 pub async fn get_cluster_status(cluster: &Cluster) -> Result<ClusterStatus> {
@@ -105,6 +107,7 @@ fn create_node_report(
         data_directory: cluster.load_node_config(node)?.data_directory,
         client_address: node.client_address.clone(),
         metrics_address: node.metrics_address.clone(),
+        url: node.url.clone(),
     })
 }
 
@@ -122,7 +125,7 @@ impl fmt::Display for ClusterStatus {
                 format!("{:?}", node.state).to_lowercase(),
                 node.pid.map_or("-".into(), |pid| pid.to_string()),
                 node.height.to_string(),
-                node.client_address.clone(),
+                node.url.as_ref().unwrap_or(&node.client_address).clone(),
                 flags.join(","),
             ]
         });

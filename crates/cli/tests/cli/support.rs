@@ -89,10 +89,11 @@ pub struct TestCluster {
 impl TestCluster {
     /// It has 4 matchers, up to 4 standbys, 4 validators, 4 test accounts and 2 markets.
     pub fn generate(workspace: Workspace, options: &str) -> Self {
-        let _ports = reserve_ports(12).unwrap();
+        let _ports = reserve_ports(14).unwrap();
+        let gateway_option = if options.contains("--gateways") { "" } else { "--gateways 0" };
         workspace.run_json(&format!(
             "cluster init --directory net --matchers 4 --validators 4 --accounts 4 --markets 2 \
-             --base-port {} {options}",
+             --base-port {} {gateway_option} {options}",
             _ports.base_port
         ));
         let cluster = Cluster::open(&workspace.get_path("net")).unwrap();

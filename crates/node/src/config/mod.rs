@@ -6,6 +6,7 @@ mod render;
 use std::{
     fs,
     net::SocketAddr,
+    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -112,6 +113,34 @@ impl Default for LimitSettings {
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
     pub http_address: SocketAddr,
+    #[serde(default = "get_default_max_weight_per_second")]
+    pub max_weight_per_second: NonZeroU32,
+    #[serde(default = "get_default_max_connections")]
+    pub max_http_connections: u32,
+    #[serde(default = "get_default_max_connections")]
+    pub max_websocket_connections: u32,
+    /// A secret key that the gateway publishes to every visitor.
+    pub demo_key_file: Option<PathBuf>,
+}
+
+impl GatewaySettings {
+    pub fn new(http_address: SocketAddr) -> Self {
+        Self {
+            http_address,
+            max_weight_per_second: get_default_max_weight_per_second(),
+            max_http_connections: get_default_max_connections(),
+            max_websocket_connections: get_default_max_connections(),
+            demo_key_file: None,
+        }
+    }
+}
+
+fn get_default_max_weight_per_second() -> NonZeroU32 {
+    const { NonZeroU32::new(2_000).unwrap() }
+}
+
+fn get_default_max_connections() -> u32 {
+    20_000
 }
 
 fn get_default_clock_tolerance_us() -> u64 {
@@ -158,12 +187,14 @@ impl NodeConfig {
 
     /// Prefixes each relative path with `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
-        for path in [
+        let demo_key_file = self.gateway.as_mut().and_then(|table| table.demo_key_file.as_mut());
+        let paths = [
             &mut self.genesis_file,
             &mut self.genesis_snapshot_file,
             &mut self.key_directory,
             &mut self.data_directory,
-        ] {
+        ];
+        for path in paths.into_iter().chain(demo_key_file) {
             *path = base_directory.join(&*path);
         }
     }

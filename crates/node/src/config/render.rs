@@ -34,6 +34,10 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("client_thread_count", "Threads that serve clients. 0 selects by role and core count."),
     ("signature_thread_count", "Threads that verify signatures. 0 selects by core count."),
     ("http_address", "Serves the gateway's REST API, WebSocket and web page."),
+    ("max_weight_per_second", "The rate limit of one IP address. Most calls weigh 1, some 20."),
+    ("max_http_connections", "Further HTTP connections are closed at once."),
+    ("max_websocket_connections", "Further WebSocket upgrades are refused."),
+    ("demo_key_file", "A secret key that the gateway gives to EVERY visitor. Only for a demo."),
 ];
 
 impl NodeConfig {

@@ -51,7 +51,7 @@ fn errors_name_the_invalid_key() {
 fn rendered_file_comments_each_key_and_loads_unchanged() {
     let mut config = load_text(MINIMAL_CONFIG).unwrap();
     config.role = NodeRole::Gateway;
-    config.gateway = Some(GatewaySettings { http_address: config.peer_listen_address });
+    config.gateway = Some(GatewaySettings::new(config.peer_listen_address));
     config.metrics_address = Some(config.peer_listen_address);
     config
         .order_log

@@ -1,0 +1,151 @@
+//! Balances and orders.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use bexley_types::{
+    AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
+    client_protocol::{AccountSelector, OrderStatus, Query as NodeQuery, Response},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::JsonResult;
+use crate::{
+    error::ApiError,
+    model::{Account, DemoKey, Encoded, OrderList, OrderLookup, Uint64},
+    state::{SharedState, query_follower},
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AccountParameters {
+    /// Waits up to two seconds for this settlement height, such as a transaction's `height`.
+    min_height: Option<Uint64>,
+    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
+    min_log_height: Option<Uint64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OrderParameters {
+    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
+    min_log_height: Option<Uint64>,
+}
+
+fn to_height(height: Option<Uint64>) -> BlockHeight {
+    BlockHeight(height.unwrap_or_default().0)
+}
+
+async fn read_account(
+    state: &SharedState,
+    selector: AccountSelector,
+    parameters: AccountParameters,
+) -> JsonResult<Account> {
+    let min_height = to_height(parameters.min_height);
+    let query = NodeQuery::GetAccount { selector, min_height };
+    let (height, view) =
+        query_follower!(state, query, Response::Account { height, account } => (height, account));
+    let view = view.ok_or_else(|| match selector {
+        AccountSelector::Id(account) => ApiError::for_missing(format!("account {account}")),
+        AccountSelector::OwnerKey(key) => ApiError::for_missing(format!("the account of {key}")),
+    })?;
+    state.wait_for_matchers(min_height).await?;
+    let min_log_height = to_height(parameters.min_log_height);
+    let (position, trading) = state.get_trading_account(view.account, min_log_height).await?;
+    Ok(Json(Account::new((height, &view), (position, trading.as_deref()))))
+}
+
+/// An account's balances, keys and nonce
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}", tag = "accounts",
+    params(("account" = u32, Path), AccountParameters), responses((status = OK, body = Account))
+)]
+pub async fn get_account(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+    Query(parameters): Query<AccountParameters>,
+) -> JsonResult<Account> {
+    read_account(&state, AccountSelector::Id(AccountId(account)), parameters).await
+}
+
+/// The account of an owner's public key
+#[utoipa::path(
+    get, path = "/v1/owners/{owner_key}", tag = "accounts",
+    params(("owner_key" = String, Path, description = "Hexadecimal"), AccountParameters),
+    responses((status = OK, body = Account))
+)]
+pub async fn get_account_by_owner(
+    State(state): State<SharedState>,
+    Path(owner_key): Path<Ed25519PublicKey>,
+    Query(parameters): Query<AccountParameters>,
+) -> JsonResult<Account> {
+    read_account(&state, AccountSelector::OwnerKey(owner_key), parameters).await
+}
+
+/// An account's resting orders
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/orders", tag = "accounts",
+    params(("account" = u32, Path), OrderParameters), responses((status = OK, body = OrderList))
+)]
+pub async fn list_open_orders(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
+) -> JsonResult<OrderList> {
+    let account = AccountId(account);
+    let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
+    let view = view.ok_or_else(|| ApiError::for_missing(format!("account {account}")))?;
+    Ok(Json(OrderList::new(account, &position, view.open_orders)))
+}
+
+/// A resting or recently closed order
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/orders/{client_order_id}", tag = "accounts",
+    params(("account" = u32, Path), ("client_order_id" = Uint64, Path), OrderParameters),
+    responses((status = OK, body = OrderLookup))
+)]
+pub async fn get_order(
+    State(state): State<SharedState>,
+    Path((account, Uint64(id))): Path<(u32, Uint64)>,
+    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
+) -> JsonResult<OrderLookup> {
+    let (account, client_order_id) = (AccountId(account), ClientOrderId(id));
+    let min_log_height = to_height(min_log_height);
+    let query = NodeQuery::GetOrder { account, client_order_id, min_log_height };
+    let (position, view) =
+        query_follower!(state, query, Response::Order { position, order } => (position, order));
+    let find_closed_order = || {
+        let view = state.feeds.orders.lock().find_order(account, client_order_id);
+        view.filter(|view| view.status != OrderStatus::Resting)
+    };
+    Ok(Json(OrderLookup {
+        sequence: Uint64(position.log_height.0),
+        time_us: Uint64(position.log_time.0),
+        order: view.map(|view| *view).or_else(find_closed_order).map(Into::into),
+    }))
+}
+
+/// The `BalanceProof` of an account at the last published checkpoint
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/proof", tag = "proofs", params(("account" = u32, Path)),
+    responses((status = OK, body = Encoded))
+)]
+pub async fn get_balance_proof(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+) -> JsonResult<Encoded> {
+    let query = NodeQuery::GetBalanceProof { account: AccountId(account) };
+    Ok(Json(query_follower!(state, query, Response::BalanceProof(proof) => Encoded::new(&*proof))))
+}
+
+/// The key of the public demo account, or null unless `demo_key_file` is configured
+#[utoipa::path(
+    get, path = "/v1/demo-key", tag = "accounts", responses((status = OK, body = Option<DemoKey>))
+)]
+pub async fn get_demo_key(State(state): State<SharedState>) -> Json<Option<DemoKey>> {
+    Json(state.demo_key.clone())
+}

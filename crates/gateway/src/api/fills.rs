@@ -1,0 +1,139 @@
+//! Fill history, by market and by account.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use bexley_types::AccountId;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    JsonResult,
+    paging::{check_limit, select_range},
+};
+use crate::{
+    error::{ApiError, ApiResult, ErrorCode},
+    index::{FillRecord, FillScope, PageRange},
+    model::{Fill, FillId, FillPage},
+    state::SharedState,
+};
+
+/// The cursor before every fill.
+const START_CURSOR: &str = "start";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageParameters {
+    /// Returns the oldest fills after this final fill's ID, or after `start`.
+    after: Option<String>,
+    /// Returns the newest fills before this final fill's ID.
+    before: Option<FillId>,
+    /// 1 to 1000; the default is 100.
+    limit: Option<u32>,
+}
+
+/// Returns the final fill that `cursor` names, or `None` for the start.
+pub async fn resolve_fill_cursor(
+    state: &SharedState,
+    scope: FillScope,
+    cursor: &str,
+) -> ApiResult<Option<FillRecord>> {
+    if cursor == START_CURSOR {
+        return Ok(None);
+    }
+    let FillId(id) = cursor.parse().map_err(ApiError::for_argument)?;
+    if matches!(scope, FillScope::Market(market) if market != id.market) {
+        return Err(ApiError::for_argument(format!("cursor {cursor} is of another market")));
+    }
+    let record = state.read_index(move |index| index.find_fill(id)).await?;
+    record.map(Some).ok_or_else(|| {
+        let message = format!("cursor {cursor} is not a fill that is final on this gateway");
+        ApiError::new(ErrorCode::UnknownCursor, message)
+    })
+}
+
+async fn read_page(
+    state: &SharedState,
+    scope: FillScope,
+    parameters: PageParameters,
+) -> JsonResult<FillPage> {
+    let limit = check_limit(parameters.limit)?;
+    let mut certified = Vec::new();
+    let range = match select_range(parameters.after, parameters.before.map(|id| id.to_string()))? {
+        PageRange::After(Some(id)) => {
+            PageRange::After(resolve_fill_cursor(state, scope, &id).await?)
+        }
+        PageRange::Before(Some(id)) => {
+            PageRange::Before(resolve_fill_cursor(state, scope, &id).await?)
+        }
+        _ => {
+            certified = state.feeds.fills.list_certified(limit, |record| scope.contains(record));
+            PageRange::Before(None)
+        }
+    };
+    let page = state.read_index(move |index| index.list_fills(scope, range, limit)).await?;
+    let last_position = page.items.last().map_or(0, |record| record.position);
+    certified.retain(|record| record.position > last_position);
+    Ok(Json(FillPage {
+        fills: page.items.iter().map(Fill::from).collect(),
+        next_cursor: page.next_cursor.map(FillId),
+        certified: certified.iter().map(Fill::from).collect(),
+    }))
+}
+
+/// A page of a market's fills; the newest without a cursor
+#[utoipa::path(
+    get, path = "/v1/markets/{market}/trades", tag = "fills",
+    params(("market" = u16, Path), PageParameters), responses((status = OK, body = FillPage))
+)]
+pub async fn list_trades(
+    State(state): State<SharedState>,
+    Path(market): Path<u16>,
+    Query(parameters): Query<PageParameters>,
+) -> JsonResult<FillPage> {
+    read_page(&state, FillScope::Market(state.check_market(market).await?), parameters).await
+}
+
+/// A page of an account's fills; the newest without a cursor
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/fills", tag = "fills",
+    params(("account" = u32, Path), PageParameters), responses((status = OK, body = FillPage))
+)]
+pub async fn list_account_fills(
+    State(state): State<SharedState>,
+    Path(account): Path<u32>,
+    Query(parameters): Query<PageParameters>,
+) -> JsonResult<FillPage> {
+    read_page(&state, FillScope::Account(AccountId(account), None), parameters).await
+}
+
+/// A page of an account's fills in one market. A short page may still have a `next_cursor`
+#[utoipa::path(
+    get, path = "/v1/accounts/{account}/markets/{market}/fills", tag = "fills",
+    params(("account" = u32, Path), ("market" = u16, Path), PageParameters),
+    responses((status = OK, body = FillPage))
+)]
+pub async fn list_account_market_fills(
+    State(state): State<SharedState>,
+    Path((account, market)): Path<(u32, u16)>,
+    Query(parameters): Query<PageParameters>,
+) -> JsonResult<FillPage> {
+    let scope = FillScope::Account(AccountId(account), Some(state.check_market(market).await?));
+    read_page(&state, scope, parameters).await
+}
+
+/// One certified or final fill
+#[utoipa::path(
+    get, path = "/v1/fills/{id}", tag = "fills", params(("id" = FillId, Path)),
+    responses((status = OK, body = Fill))
+)]
+pub async fn get_fill(
+    State(state): State<SharedState>,
+    Path(id): Path<FillId>,
+) -> JsonResult<Fill> {
+    let certified = state.feeds.fills.list_certified(1, |record| record.id == id.0).pop();
+    let record = state.read_index(move |index| index.find_fill(id.0)).await?.or(certified);
+    Ok(Json((&record.ok_or_else(|| ApiError::for_missing(format!("fill {id}")))?).into()))
+}

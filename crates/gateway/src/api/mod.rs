@@ -1,0 +1,102 @@
+//! The REST API. Each handler's annotation and types generate its part of `/openapi.json`.
+
+mod accounts;
+mod chain;
+mod fills;
+mod markets;
+mod middleware;
+mod paging;
+mod receipts;
+mod relay;
+
+use axum::{Json, Router, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get};
+use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
+pub use fills::resolve_fill_cursor;
+pub use markets::MAX_BOOK_DEPTH;
+pub use middleware::ClientAddress;
+use utoipa::{
+    OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    error::{ApiError, ApiResult},
+    feeds::{ClientMessage, ServerMessage},
+    model::{FillId, Uint64},
+    state::SharedState,
+    web::create_web_router,
+};
+
+/// Hexadecimal doubles the largest frame that a node accepts.
+const MAX_BODY_BYTES: usize = 2 * MAX_CLIENT_FRAME_BYTES;
+
+type JsonResult<T> = ApiResult<Json<T>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Bexley gateway",
+        description = "Market data, history, proofs and relay. Integers wider than 32 bits are \
+                       decimal strings. The gateway is untrusted: verify proofs against your own \
+                       copy of the genesis header."
+    ),
+    components(schemas(ApiError, ClientMessage, ServerMessage, FillId, Uint64))
+)]
+struct ApiDocument;
+
+fn create_api() -> (Router<SharedState>, openapi::OpenApi) {
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(chain::get_status))
+        .routes(routes!(chain::get_genesis))
+        .routes(routes!(chain::list_validators))
+        .routes(routes!(chain::list_epochs))
+        .routes(routes!(chain::list_blocks))
+        .routes(routes!(chain::get_block))
+        .routes(routes!(markets::list_assets))
+        .routes(routes!(markets::list_markets))
+        .routes(routes!(markets::convert_units))
+        .routes(routes!(markets::get_book))
+        .routes(routes!(markets::list_candles))
+        .routes(routes!(markets::get_ticker))
+        .routes(routes!(markets::list_tickers))
+        .routes(routes!(fills::list_trades))
+        .routes(routes!(fills::list_account_fills))
+        .routes(routes!(fills::list_account_market_fills))
+        .routes(routes!(fills::get_fill))
+        .routes(routes!(receipts::get_receipt))
+        .routes(routes!(receipts::get_fill_proof))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_account_by_owner))
+        .routes(routes!(accounts::list_open_orders))
+        .routes(routes!(accounts::get_order))
+        .routes(routes!(accounts::get_balance_proof))
+        .routes(routes!(accounts::get_demo_key))
+        .routes(routes!(relay::submit_request))
+        .routes(routes!(relay::submit_transaction))
+        .routes(routes!(relay::open_stream))
+        .split_for_parts();
+    let error_content = Content::new(Some(Ref::from_schema_name("ApiError")));
+    let error_response =
+        ResponseBuilder::new().description("A failure").content("application/json", error_content);
+    let error_response = error_response.build();
+    for item in document.paths.paths.values_mut() {
+        for operation in item.get.iter_mut().chain(&mut item.post) {
+            operation.responses.responses.insert("default".into(), error_response.clone().into());
+        }
+    }
+    (router, document)
+}
+
+pub fn create_openapi_document() -> serde_json::Value {
+    serde_json::to_value(create_api().1).expect("the document has a JSON form")
+}
+
+pub fn create_router(state: SharedState) -> Router {
+    let document = Json(create_openapi_document());
+    (create_api().0.with_state(state.clone()))
+        .route("/openapi.json", get(async move || document))
+        .merge(create_web_router())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(state, middleware::guard_request))
+}

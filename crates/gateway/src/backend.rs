@@ -1,0 +1,120 @@
+//! The gateway's access to its own follower node and to the cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_client::{Client, ClientError, FinalTransaction};
+use bexley_node::NodeHandle;
+use bexley_types::{
+    BlockHeight, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier, Transaction,
+    client_protocol::{CallError, NodeStatus, Query, Response},
+    decode_value,
+};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use tokio::sync::SetOnce;
+
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// How long a relayed call waits for the first connection to the cluster.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Tests and benchmarks implement it without a cluster.
+pub trait Backend: Send + Sync {
+    fn get_genesis(&self) -> Arc<GenesisHeader>;
+
+    fn get_status(&self) -> NodeStatus;
+
+    fn query(&self, query: Query) -> BoxFuture<'_, Response>;
+
+    /// Returns a block that the follower still stores. It blocks.
+    fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock>;
+
+    /// Streams verified blocks from other nodes. It never ends.
+    fn stream_archived_blocks(
+        &self,
+        from_height: BlockHeight,
+    ) -> BoxStream<'_, Arc<SettlementBlock>>;
+
+    fn submit_request(
+        &self,
+        request: SignedRequest,
+    ) -> BoxFuture<'_, Result<RequestAck, ClientError>>;
+
+    fn submit_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>>;
+}
+
+pub struct NodeBackend {
+    node: NodeHandle,
+    client: SetOnce<Client>,
+}
+
+impl NodeBackend {
+    pub fn new(node: NodeHandle) -> Self {
+        Self { node, client: SetOnce::new() }
+    }
+
+    /// Retries until a node answers, because a gateway may start before the cluster.
+    pub async fn connect_client(self: Arc<Self>) {
+        while !self.client.initialized() {
+            match Client::connect((*self.node.get_genesis()).clone()).await {
+                Ok(client) => drop(self.client.set(client)),
+                Err(error) => tracing::warn!(%error, "cannot connect to the cluster; retrying"),
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn get_client(&self) -> Result<&Client, CallError> {
+        tokio::time::timeout(CONNECT_TIMEOUT, self.client.wait()).await.map_err(|_| {
+            CallError::Unavailable { reason: "the gateway cannot reach the cluster".into() }
+        })
+    }
+}
+
+impl Backend for NodeBackend {
+    fn get_genesis(&self) -> Arc<GenesisHeader> {
+        self.node.get_genesis()
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        self.node.get_status()
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'_, Response> {
+        self.node.query(query).boxed()
+    }
+
+    fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock> {
+        decode_value(&self.node.get_store().read_block(Tier::Settlement, height)?).ok()
+    }
+
+    fn stream_archived_blocks(
+        &self,
+        from_height: BlockHeight,
+    ) -> BoxStream<'_, Arc<SettlementBlock>> {
+        let open_stream = async move {
+            let blocks = self.client.wait().await.stream_blocks(from_height);
+            stream::unfold(blocks, |mut blocks| async { Some((blocks.recv().await, blocks)) })
+        };
+        open_stream.flatten_stream().boxed()
+    }
+
+    fn submit_request(
+        &self,
+        request: SignedRequest,
+    ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
+        async { Ok(self.get_client().await?.submit_request(request).await?) }.boxed()
+    }
+
+    fn submit_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
+        async { self.get_client().await?.submit_transaction(transaction).await }.boxed()
+    }
+}

@@ -1,0 +1,200 @@
+//! One WebSocket client: its subscriptions, their replay, and its writes.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    net::IpAddr,
+    time::Duration,
+};
+
+use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
+use futures_util::SinkExt;
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    time::{Instant, interval_at, timeout, timeout_at},
+};
+
+use super::{
+    hub::{Delivery, MAX_LAG},
+    protocol::{ClientMessage, Item, MessageBody, Topic},
+    replay::read_replay_page,
+};
+use crate::{
+    error::{ApiError, ApiResult, ErrorCode},
+    state::SharedState,
+};
+
+const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
+const MAX_DELIVERIES_PER_WRITE: usize = 256;
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Closure {
+    Disconnected,
+    /// A message was not written within `MAX_LAG` of its publication.
+    SlowClient,
+}
+
+struct Connection {
+    state: SharedState,
+    address: IpAddr,
+    socket: WebSocket,
+    queue: UnboundedSender<Delivery>,
+    /// Each subscription's last sent position, or `None` while it is in `replays`.
+    positions: HashMap<Topic, Option<u64>>,
+    replays: VecDeque<Replay>,
+}
+
+struct Replay {
+    topic: Topic,
+    after: Option<String>,
+    needs_confirmation: bool,
+}
+
+pub async fn serve_connection(state: SharedState, address: IpAddr, socket: WebSocket) {
+    let (queue, deliveries) = unbounded_channel();
+    let (positions, replays) = Default::default();
+    let mut connection = Connection { state, address, socket, queue, positions, replays };
+    let Err(closure) = connection.run_loop(deliveries).await;
+    for &topic in connection.positions.keys() {
+        connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
+    }
+    if matches!(closure, Closure::SlowClient) {
+        tracing::debug!(%address, "dropping a slow WebSocket client");
+        let frame = CloseFrame { code: close_code::POLICY, reason: "slow_client".into() };
+        let _ = timeout(CLOSE_TIMEOUT, connection.socket.send(Message::Close(Some(frame)))).await;
+    }
+}
+
+impl Connection {
+    async fn run_loop(
+        &mut self,
+        mut queue: UnboundedReceiver<Delivery>,
+    ) -> Result<std::convert::Infallible, Closure> {
+        let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
+        let mut deliveries = Vec::new();
+        loop {
+            tokio::select! {
+                _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE) => {
+                    self.send_deliveries(&mut deliveries).await?;
+                }
+                message = self.socket.recv() => match message {
+                    Some(Ok(message)) => self.handle_message(message).await?,
+                    _ => return Err(Closure::Disconnected),
+                },
+                () = std::future::ready(()), if !self.replays.is_empty() => {
+                    self.replay_page().await?;
+                }
+                _ = ping_timer.tick() => {
+                    let ping = Message::Ping(Default::default());
+                    self.write_messages([ping], Instant::now() + MAX_LAG).await?;
+                }
+            }
+        }
+    }
+
+    async fn handle_message(&mut self, message: Message) -> Result<(), Closure> {
+        let (Message::Text(_) | Message::Binary(_)) = message else { return Ok(()) };
+        let (topic, result) = match serde_json::from_slice(&message.into_data()) {
+            Ok(ClientMessage::Subscribe { topic, after }) => match self.subscribe(topic.0, after) {
+                Ok(()) => return Ok(()),
+                Err(error) => (Some(topic.0), Err(error)),
+            },
+            Ok(ClientMessage::Unsubscribe { topic }) => (Some(topic.0), Ok(())),
+            Err(error) => (None, Err(ApiError::for_argument(error))),
+        };
+        self.end_subscription(topic, result).await
+    }
+
+    fn subscribe(&mut self, topic: Topic, after: Option<String>) -> ApiResult<()> {
+        self.state.check_rate_limit(self.address, 1)?;
+        self.remove_subscription(topic);
+        if self.positions.len() == MAX_SUBSCRIPTION_COUNT {
+            let message = format!("a connection has at most {MAX_SUBSCRIPTION_COUNT} topics");
+            return Err(ApiError::new(ErrorCode::TooManySubscriptions, message));
+        }
+        self.state.feeds.hub.add_subscriber(topic, self.queue.clone());
+        self.positions.insert(topic, None);
+        self.replays.push_back(Replay { topic, after, needs_confirmation: true });
+        Ok(())
+    }
+
+    fn remove_subscription(&mut self, topic: Topic) {
+        if self.positions.remove(&topic).is_some() {
+            self.state.feeds.hub.remove_subscriber(topic, &self.queue);
+            self.replays.retain(|replay| replay.topic != topic);
+        }
+    }
+
+    async fn end_subscription(
+        &mut self,
+        topic: Option<Topic>,
+        result: ApiResult<()>,
+    ) -> Result<(), Closure> {
+        topic.inspect(|topic| self.remove_subscription(*topic));
+        let body = result.map_or_else(MessageBody::Error, |()| MessageBody::Unsubscribed);
+        self.write_items([Item::for_notice(topic, body)]).await
+    }
+
+    /// Sends one page, so that a long replay does not hold up the other subscriptions.
+    async fn replay_page(&mut self) -> Result<(), Closure> {
+        let Replay { topic, after, needs_confirmation } =
+            self.replays.pop_front().expect("the caller checks for a replay");
+        let page = match read_replay_page(&self.state, topic, after.as_deref()).await {
+            Ok(page) => page,
+            Err(error) => return self.end_subscription(Some(topic), Err(error)).await,
+        };
+        if page.next_cursor.is_some() {
+            let after = page.next_cursor;
+            self.replays.push_back(Replay { topic, after, needs_confirmation: false });
+        } else {
+            let position = page.items.last().map_or(page.start_position, |item| item.position);
+            self.positions.insert(topic, Some(position));
+        }
+        let confirmation =
+            needs_confirmation.then(|| Item::for_notice(Some(topic), MessageBody::Subscribed));
+        self.write_items(confirmation.into_iter().chain(page.items)).await
+    }
+
+    async fn send_deliveries(&mut self, deliveries: &mut Vec<Delivery>) -> Result<(), Closure> {
+        let (deadline, mut messages) = (deliveries[0].deadline, Vec::new());
+        for Delivery { topic, items, .. } in deliveries.drain(..) {
+            // A pending replay reads these items from the history.
+            let Some(Some(position)) = self.positions.get_mut(&topic) else { continue };
+            let Some(items) = items else {
+                self.positions.insert(topic, None);
+                self.replays.push_back(Replay { topic, after: None, needs_confirmation: false });
+                continue;
+            };
+            for item in items.iter() {
+                if item.position > *position {
+                    messages.push(Message::Text(item.text.clone()));
+                    *position = if item.has_cursor { item.position } else { *position };
+                }
+            }
+        }
+        self.write_messages(messages, deadline).await
+    }
+
+    async fn write_items(&mut self, items: impl IntoIterator<Item = Item>) -> Result<(), Closure> {
+        let messages: Vec<_> = items.into_iter().map(|item| Message::Text(item.text)).collect();
+        self.write_messages(messages, Instant::now() + MAX_LAG).await
+    }
+
+    async fn write_messages(
+        &mut self,
+        messages: impl IntoIterator<Item = Message>,
+        deadline: Instant,
+    ) -> Result<(), Closure> {
+        let write = async {
+            for message in messages {
+                self.socket.feed(message).await?;
+            }
+            self.socket.flush().await
+        };
+        match timeout_at(deadline, write).await {
+            Ok(Ok(())) if Instant::now() < deadline => Ok(()),
+            Ok(Err(_)) => Err(Closure::Disconnected),
+            _ => Err(Closure::SlowClient),
+        }
+    }
+}

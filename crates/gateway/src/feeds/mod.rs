@@ -1,0 +1,31 @@
+//! WebSocket feeds.
+//!
+//! A feed first stores an item in its history, and then publishes it. A connection first
+//! subscribes, then reads the history, and skips each published item that the history covered.
+//! So a subscription has no gap and no duplicate. Publishing never waits for a connection.
+
+mod books;
+mod connection;
+mod fills;
+mod hub;
+mod order_log;
+mod orders;
+mod protocol;
+mod replay;
+mod settlement;
+mod throughput;
+
+pub use connection::serve_connection;
+pub use order_log::follow_order_log;
+use parking_lot::Mutex;
+pub use protocol::{ClientMessage, ServerMessage};
+pub use settlement::follow_settlement;
+
+#[derive(Default)]
+pub struct Feeds {
+    hub: hub::Hub,
+    books: Mutex<books::BookHistory>,
+    pub orders: Mutex<orders::OrderHistory>,
+    pub fills: fills::FillFeed,
+    pub throughput: Mutex<throughput::Throughput>,
+}

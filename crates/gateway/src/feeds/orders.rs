@@ -1,0 +1,85 @@
+//! The most recent order changes of all accounts, linked by account.
+
+use std::collections::{HashMap, VecDeque};
+
+use bexley_types::{
+    AccountId, ClientOrderId,
+    client_protocol::{LogPosition, OrderView},
+};
+
+use super::protocol::{Item, MessageBody, Topic};
+use crate::model::OrderList;
+
+/// About four seconds at 60,000 fills a second, in 64 MB.
+const RETAINED_CHANGE_COUNT: usize = 1 << 19;
+/// Bounds the time for which one reader holds the history's lock.
+const MAX_READ_COUNT: usize = 10_000;
+
+#[derive(Clone, Copy)]
+pub struct OrderChange {
+    pub account: AccountId,
+    pub position: LogPosition,
+    pub order: OrderView,
+}
+
+#[derive(Default)]
+pub struct OrderHistory {
+    /// Every change after this log height is retained; `None` before the first block.
+    start_height: Option<u64>,
+    /// Each change with the index of its account's previous one.
+    changes: VecDeque<(OrderChange, Option<u64>)>,
+    /// The index of `changes[0]`.
+    first_index: u64,
+    last_indexes: HashMap<AccountId, u64>,
+}
+
+impl OrderHistory {
+    pub fn new(start_height: u64) -> Self {
+        Self { start_height: Some(start_height), ..Self::default() }
+    }
+
+    pub fn append_change(&mut self, change: OrderChange) {
+        if self.changes.len() == RETAINED_CHANGE_COUNT {
+            let (oldest, _) = self.changes.pop_front().expect("the history is full");
+            if self.last_indexes[&oldest.account] == self.first_index {
+                self.last_indexes.remove(&oldest.account);
+            }
+            self.start_height = Some(oldest.position.log_height.0);
+            self.first_index += 1;
+        }
+        let index = self.first_index + self.changes.len() as u64;
+        self.changes.push_back((change, self.last_indexes.insert(change.account, index)));
+    }
+
+    /// Yields up to `MAX_READ_COUNT` changes, newest first.
+    pub fn iter_changes(&self, account: AccountId) -> impl Iterator<Item = &OrderChange> {
+        let get_entry =
+            |index: Option<u64>| self.changes.get(index?.checked_sub(self.first_index)? as usize);
+        let newest = get_entry(self.last_indexes.get(&account).copied());
+        let entries = std::iter::successors(newest, move |(_, previous)| get_entry(*previous));
+        entries.map(|(change, _)| change).take(MAX_READ_COUNT)
+    }
+
+    pub fn find_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
+        let mut orders = self.iter_changes(account).map(|change| change.order);
+        orders.find(|view| view.order.client_order_id == id)
+    }
+
+    /// Returns the changes after `sequence`, oldest first, or `None` if some may be missing.
+    pub fn list_changes(&self, account: AccountId, sequence: u64) -> Option<Vec<OrderChange>> {
+        let is_new = |change: &&OrderChange| change.position.log_height.0 > sequence;
+        let mut changes: Vec<_> = self.iter_changes(account).take_while(is_new).copied().collect();
+        changes.reverse();
+        (self.start_height? <= sequence && changes.len() < MAX_READ_COUNT).then_some(changes)
+    }
+}
+
+/// Encodes one account's `changes` as one item per log block.
+pub fn encode_changes(changes: &[OrderChange]) -> impl Iterator<Item = Item> {
+    changes.chunk_by(|left, right| left.position == right.position).map(|block_changes| {
+        let OrderChange { account, position, .. } = block_changes[0];
+        let orders = block_changes.iter().map(|change| change.order);
+        let body = MessageBody::OrdersUpdate(OrderList::new(account, &position, orders));
+        Item::for_height(Topic::Orders(account), position.log_height.0, body)
+    })
+}

@@ -1,0 +1,136 @@
+//! The WebSocket's messages.
+
+use std::{fmt, str::FromStr};
+
+use axum::extract::ws::Utf8Bytes;
+use bexley_types::{AccountId, MarketId};
+use serde::Deserialize;
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+use utoipa::ToSchema;
+
+use crate::{
+    error::ApiError,
+    model::{BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, json_types},
+};
+
+/// `book:MARKET`, `trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, SerializeDisplay, DeserializeFromStr, ToSchema,
+)]
+#[schema(value_type = String)]
+pub struct TopicName(pub Topic);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    Book(MarketId),
+    Trades(MarketId),
+    Orders(AccountId),
+    Fills(AccountId),
+    Blocks,
+}
+
+impl fmt::Display for TopicName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Topic::Book(market) => write!(formatter, "book:{market}"),
+            Topic::Trades(market) => write!(formatter, "trades:{market}"),
+            Topic::Orders(account) => write!(formatter, "orders:{account}"),
+            Topic::Fills(account) => write!(formatter, "fills:{account}"),
+            Topic::Blocks => formatter.write_str("blocks"),
+        }
+    }
+}
+
+impl FromStr for TopicName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let topic = match text.split_once(':') {
+            Some(("book", market)) => market.parse().ok().map(Topic::Book),
+            Some(("trades", market)) => market.parse().ok().map(Topic::Trades),
+            Some(("orders", account)) => account.parse().ok().map(Topic::Orders),
+            Some(("fills", account)) => account.parse().ok().map(Topic::Fills),
+            _ => (text == "blocks").then_some(Topic::Blocks),
+        };
+        topic.map(Self).ok_or_else(|| {
+            format!(
+                "topic {text:?} is not book:MARKET, trades:MARKET, orders:ACCOUNT, fills:ACCOUNT \
+                 or blocks"
+            )
+        })
+    }
+}
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ClientMessage {
+    /// Replaces any subscription to `topic`. `after` is the last `cursor` that the client saw.
+    Subscribe {
+        topic: TopicName,
+        after: Option<String>,
+    },
+    Unsubscribe {
+        topic: TopicName,
+    },
+}
+
+json_types! {
+    pub struct ServerMessage {
+        /// Null for an error that concerns no subscription.
+        pub topic: Option<TopicName>,
+        /// If not null, a subscription with this `after` continues with the next message.
+        pub cursor: Option<String>,
+        #[serde(flatten)]
+        pub body: MessageBody,
+    }
+
+    #[serde(tag = "type", content = "data")]
+    pub enum MessageBody {
+        Subscribed,
+        Unsubscribed,
+        /// It ends the subscription to `topic`.
+        Error(ApiError),
+        /// Replaces the client's book.
+        BookSnapshot(BookSnapshot),
+        BookUpdate(BookUpdate),
+        /// Replaces the client's open orders.
+        OrdersSnapshot(OrderList),
+        /// Each change in one order log block, in order.
+        OrdersUpdate(OrderList),
+        Fill(Fill),
+        Block(BlockSummary),
+    }
+}
+
+/// An encoded message, shared by every connection that sends it.
+#[derive(Clone)]
+pub struct Item {
+    pub text: Utf8Bytes,
+    /// Ascends among a topic's messages with a cursor. A subscription at or past it skips the item.
+    pub position: u64,
+    pub has_cursor: bool,
+}
+
+impl Item {
+    /// Creates an item that no subscription skips.
+    pub fn for_notice(topic: Option<Topic>, body: MessageBody) -> Self {
+        Self::new(topic, u64::MAX, None, body)
+    }
+
+    /// Creates an item whose cursor is its position: a height of either chain.
+    pub fn for_height(topic: Topic, height: u64, body: MessageBody) -> Self {
+        Self::new(Some(topic), height, Some(height.to_string()), body)
+    }
+
+    pub fn new(
+        topic: Option<Topic>,
+        position: u64,
+        cursor: Option<String>,
+        body: MessageBody,
+    ) -> Self {
+        let has_cursor = cursor.is_some();
+        let message = ServerMessage { topic: topic.map(TopicName), cursor, body };
+        let text = serde_json::to_string(&message).expect("a message has a JSON form");
+        Self { text: text.into(), position, has_cursor }
+    }
+}

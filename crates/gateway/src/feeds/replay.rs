@@ -1,0 +1,130 @@
+//! Reads what a subscription must send before it follows published items.
+
+use bexley_types::{AccountId, BlockHeight, MarketId};
+
+use super::{
+    fills::encode_fill,
+    orders::encode_changes,
+    protocol::{Item, MessageBody, Topic},
+    settlement::encode_block,
+};
+use crate::{
+    api::{MAX_BOOK_DEPTH, resolve_fill_cursor},
+    error::{ApiError, ApiResult},
+    index::{FillScope, PageRange},
+    model::OrderList,
+    state::SharedState,
+};
+
+const PAGE_SIZE: usize = 500;
+
+#[derive(Default)]
+pub struct ReplayPage {
+    /// The position of the cursor that the page follows.
+    pub start_position: u64,
+    pub items: Vec<Item>,
+    /// `None` if the page reaches the end of the history.
+    pub next_cursor: Option<String>,
+}
+
+pub async fn read_replay_page(
+    state: &SharedState,
+    topic: Topic,
+    after: Option<&str>,
+) -> ApiResult<ReplayPage> {
+    match topic {
+        Topic::Book(market) => replay_book(state, market, parse_height(after)?).await,
+        Topic::Orders(account) => replay_orders(state, account, parse_height(after)?).await,
+        Topic::Trades(market) => {
+            state.check_market(market.0).await?;
+            replay_fills(state, topic, FillScope::Market(market), after).await
+        }
+        Topic::Fills(account) => {
+            replay_fills(state, topic, FillScope::Account(account, None), after).await
+        }
+        Topic::Blocks => replay_blocks(state, parse_height(after)?).await,
+    }
+}
+
+fn parse_height(after: Option<&str>) -> ApiResult<Option<u64>> {
+    let describe_error = |text| ApiError::for_argument(format!("after {text:?} is not a height"));
+    after.map(|text| text.parse().map_err(|_| describe_error(text))).transpose()
+}
+
+/// A cursor above the follower's height would hide every update, so it takes the snapshot path,
+/// which waits for that height or fails.
+fn filter_reached(state: &SharedState, after: Option<u64>) -> Option<u64> {
+    after.filter(|sequence| {
+        let position = state.backend.get_status().log_position;
+        position.is_some_and(|position| *sequence <= position.log_height.0)
+    })
+}
+
+async fn replay_book(
+    state: &SharedState,
+    market: MarketId,
+    after: Option<u64>,
+) -> ApiResult<ReplayPage> {
+    state.check_market(market.0).await?;
+    if let Some(start_position) = filter_reached(state, after)
+        && let Some(items) = state.feeds.books.lock().list_updates(market, start_position)
+    {
+        return Ok(ReplayPage { start_position, items, next_cursor: None });
+    }
+    let book = state.get_book(market, MAX_BOOK_DEPTH, BlockHeight(after.unwrap_or(0))).await?;
+    let sequence = book.sequence.0;
+    let item = Item::for_height(Topic::Book(market), sequence, MessageBody::BookSnapshot(book));
+    Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })
+}
+
+async fn replay_orders(
+    state: &SharedState,
+    account: AccountId,
+    after: Option<u64>,
+) -> ApiResult<ReplayPage> {
+    if let Some(start_position) = filter_reached(state, after) {
+        let changes = state.feeds.orders.lock().list_changes(account, start_position);
+        if let Some(changes) = changes {
+            let items = encode_changes(&changes).collect();
+            return Ok(ReplayPage { start_position, items, next_cursor: None });
+        }
+    }
+    let min_log_height = BlockHeight(after.unwrap_or(0));
+    let (position, view) = state.get_trading_account(account, min_log_height).await?;
+    let orders = view.into_iter().flat_map(|view| view.open_orders);
+    let body = MessageBody::OrdersSnapshot(OrderList::new(account, &position, orders));
+    let item = Item::for_height(Topic::Orders(account), position.log_height.0, body);
+    Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })
+}
+
+async fn replay_fills(
+    state: &SharedState,
+    topic: Topic,
+    scope: FillScope,
+    after: Option<&str>,
+) -> ApiResult<ReplayPage> {
+    let Some(after) = after else {
+        return state.check_index_synced().map(|()| ReplayPage::default());
+    };
+    let cursor = resolve_fill_cursor(state, scope, after).await?;
+    let range = PageRange::After(cursor);
+    let page = state.read_index(move |index| index.list_fills(scope, range, PAGE_SIZE)).await?;
+    Ok(ReplayPage {
+        start_position: cursor.map_or(0, |record| record.position),
+        items: page.items.iter().map(|record| encode_fill(topic, record)).collect(),
+        next_cursor: page.next_cursor.map(|id| crate::model::FillId(id).to_string()),
+    })
+}
+
+async fn replay_blocks(state: &SharedState, after: Option<u64>) -> ApiResult<ReplayPage> {
+    let Some(start_position) = after else {
+        return state.check_index_synced().map(|()| ReplayPage::default());
+    };
+    let range = PageRange::After(Some(BlockHeight(start_position)));
+    let page = state.read_index(move |index| index.list_blocks(range, PAGE_SIZE)).await?;
+    Ok(ReplayPage {
+        start_position,
+        items: page.items.iter().map(encode_block).collect(),
+        next_cursor: page.next_cursor.map(|height| height.to_string()),
+    })
+}

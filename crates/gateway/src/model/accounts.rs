@@ -1,0 +1,224 @@
+//! Accounts, orders, and the results of relayed requests and transactions.
+
+use bexley_client::FinalTransaction;
+use bexley_types::{
+    self as types, AccountId, ActionEffect, BlockHeight, TransactionEffect,
+    client_protocol::{AccountView, LogPosition, OrderView, TradingAccountView},
+};
+
+use super::{OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types};
+use crate::error::get_variant_name;
+
+json_types! {
+    pub struct Account {
+        pub account: u32,
+        /// The settlement height of the ledger's fields.
+        pub height: Uint64,
+        /// The order log height of the matchers' fields.
+        pub log_height: Uint64,
+        pub owner_key: String,
+        pub next_nonce: Uint64,
+        /// On the ledger clock.
+        pub lock_deadline_us: Uint64,
+        pub trading_keys: Vec<TradingKey>,
+        pub balances: Vec<Balance>,
+        /// When the scheduled cancel-all runs, in log time.
+        pub cancel_all_time_us: Option<Uint64>,
+    }
+
+    pub struct TradingKey {
+        pub public_key: String,
+        pub expires_at_us: Option<Uint64>,
+    }
+
+    /// In atoms. `locked - reserved - pending` can back a new order.
+    pub struct Balance {
+        pub asset: u16,
+        pub available: Uint64,
+        pub locked: Uint64,
+        /// The part of `locked` that open orders hold.
+        pub reserved: Uint64,
+        /// The part of `locked` that unsettled receipts will debit.
+        pub pending: Uint64,
+    }
+
+    pub struct Order {
+        pub client_order_id: Uint64,
+        pub market: u16,
+        pub side: Side,
+        pub time_in_force: TimeInForce,
+        /// Set for `good_till_time`.
+        pub expires_at_us: Option<Uint64>,
+        pub self_trade_mode: SelfTradeMode,
+        pub price_ticks: Uint64,
+        /// The filled plus the remaining quantity, as of the last place or amend.
+        pub quantity_lots: Uint64,
+        /// Matched, whether or not it has settled.
+        pub filled_lots: Uint64,
+        pub resting_lots: Uint64,
+        pub status: OrderStatus,
+    }
+
+    /// Orders of one account, as of an order log block.
+    pub struct OrderList {
+        pub account: u32,
+        /// The order log height.
+        pub sequence: Uint64,
+        pub time_us: Uint64,
+        pub orders: Vec<Order>,
+    }
+
+    pub struct OrderLookup {
+        /// The order log height.
+        pub sequence: Uint64,
+        pub time_us: Uint64,
+        /// Null is definite for a request once `time_us` is past its `expires_at`, and until
+        /// `result_retention_us` after that.
+        pub order: Option<Order>,
+    }
+
+    /// One matcher's claim that the request is final in the order log.
+    pub struct RequestAck {
+        pub log_height: Uint64,
+        /// One per action.
+        pub results: Vec<ActionResult>,
+    }
+
+    #[serde(tag = "type")]
+    pub enum ActionResult {
+        /// A place or an amend. Its fills start at `first_fill_sequence` of its market.
+        Order {
+            filled_lots: Uint64,
+            resting_lots: Uint64,
+            first_fill_sequence: Uint64,
+            fill_count: u32,
+        },
+        Cancelled { order_count: u32 },
+        CancelScheduled,
+        UnlockIssued { receipt_sequence: Uint64 },
+        /// The action changed nothing. `reason` is stable, such as `insufficient_funds`.
+        Error { reason: String, message: String },
+    }
+
+    pub struct TransactionResult {
+        /// The final block that holds the transaction.
+        pub height: Uint64,
+        /// Set for a deposit.
+        pub account: Option<u32>,
+        /// Set for a listing of an asset.
+        pub asset: Option<u16>,
+        /// Set for a listing of a market.
+        pub market: Option<u16>,
+    }
+
+    pub struct DemoKey {
+        /// The Ed25519 seed of a funded account, in hexadecimal.
+        pub seed: String,
+    }
+}
+
+impl Account {
+    pub fn new(
+        (height, view): (BlockHeight, &AccountView),
+        (position, trading): (LogPosition, Option<&TradingAccountView>),
+    ) -> Self {
+        let funds = trading.map_or(&[][..], |trading| &trading.funds);
+        let balances = view.balances.iter().map(|balance| {
+            let claims = funds.iter().find(|funds| funds.asset == balance.asset);
+            Balance {
+                asset: balance.asset.0,
+                available: Uint64(balance.available.0),
+                locked: Uint64(claims.map_or(balance.locked, |claims| claims.locked).0),
+                reserved: Uint64(claims.map_or(0, |claims| claims.reserved.0)),
+                pending: Uint64(claims.map_or(0, |claims| claims.pending.0)),
+            }
+        });
+        let trading_keys = view.trading_keys.iter().map(|key| TradingKey {
+            public_key: key.public_key.to_string(),
+            expires_at_us: key.expires_at.map(|time| Uint64(time.0)),
+        });
+        let trigger_at = trading.and_then(|trading| trading.cancel_all_trigger_at);
+        Self {
+            account: view.account.0,
+            height: Uint64(height.0),
+            log_height: Uint64(position.log_height.0),
+            owner_key: view.owner_key.to_string(),
+            next_nonce: Uint64(view.next_nonce),
+            lock_deadline_us: Uint64(view.lock_deadline.0),
+            trading_keys: trading_keys.collect(),
+            balances: balances.collect(),
+            cancel_all_time_us: trigger_at.map(|time| Uint64(time.0)),
+        }
+    }
+}
+
+impl From<OrderView> for Order {
+    fn from(view: OrderView) -> Self {
+        let order = view.order;
+        Self {
+            client_order_id: Uint64(order.client_order_id.0),
+            market: order.market.0,
+            side: order.side.into(),
+            time_in_force: order.time_in_force.into(),
+            expires_at_us: match order.time_in_force {
+                types::TimeInForce::GoodTillTime { expires_at } => Some(Uint64(expires_at.0)),
+                _ => None,
+            },
+            self_trade_mode: order.self_trade_mode.into(),
+            price_ticks: Uint64(order.price_ticks),
+            quantity_lots: Uint64(order.quantity_lots),
+            filled_lots: Uint64(view.filled_lots),
+            resting_lots: Uint64(view.resting_lots),
+            status: view.status.into(),
+        }
+    }
+}
+
+impl OrderList {
+    pub fn new(
+        account: AccountId,
+        position: &LogPosition,
+        orders: impl IntoIterator<Item = OrderView>,
+    ) -> Self {
+        Self {
+            account: account.0,
+            sequence: Uint64(position.log_height.0),
+            time_us: Uint64(position.log_time.0),
+            orders: orders.into_iter().map(Order::from).collect(),
+        }
+    }
+}
+
+impl From<types::RequestAck> for RequestAck {
+    fn from(ack: types::RequestAck) -> Self {
+        let results = ack.results.into_iter().map(|result| match result {
+            Ok(ActionEffect::Order(effect)) => ActionResult::Order {
+                filled_lots: Uint64(effect.filled_lots),
+                resting_lots: Uint64(effect.resting_lots),
+                first_fill_sequence: Uint64(effect.first_fill_sequence),
+                fill_count: effect.fill_count,
+            },
+            Ok(ActionEffect::Cancelled { order_count }) => ActionResult::Cancelled { order_count },
+            Ok(ActionEffect::CancelScheduled) => ActionResult::CancelScheduled,
+            Ok(ActionEffect::UnlockIssued { receipt_sequence }) => {
+                ActionResult::UnlockIssued { receipt_sequence: Uint64(receipt_sequence) }
+            }
+            Err(error) => {
+                ActionResult::Error { reason: get_variant_name(&error), message: error.to_string() }
+            }
+        });
+        Self { log_height: Uint64(ack.log_height.0), results: results.collect() }
+    }
+}
+
+impl From<FinalTransaction> for TransactionResult {
+    fn from(FinalTransaction { height, effect }: FinalTransaction) -> Self {
+        let result = Self { height: Uint64(height.0), account: None, asset: None, market: None };
+        match effect {
+            TransactionEffect::Applied => result,
+            TransactionEffect::Deposited { account } => Self { account: Some(account.0), ..result },
+            TransactionEffect::AssetListed { asset } => Self { asset: Some(asset.0), ..result },
+            TransactionEffect::MarketListed { market } => Self { market: Some(market.0), ..result },
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Fills, receipts and proofs.
+
+use bexley_types::{self as types, ReceiptOutcome, encode_value};
+use borsh::BorshSerialize;
+use serde::Serialize;
+
+use super::{FillId, Side, Uint64, json_types};
+use crate::{
+    error::get_variant_name,
+    index::{FillRecord, FillState},
+};
+
+json_types! {
+    /// Only `settled` moved funds, and only `certified` can change.
+    #[derive(Copy)]
+    pub enum FillStatus {
+        Certified,
+        Settled,
+        Expired,
+        Rejected,
+        Void,
+    }
+
+    pub struct Fill {
+        pub id: FillId,
+        pub market: u16,
+        pub fill_sequence: Uint64,
+        pub status: FillStatus,
+        /// Set for `rejected`.
+        pub rejection_reason: Option<String>,
+        /// The log time at which the fill's batch closed. Many fills share one.
+        pub time_us: Uint64,
+        pub price_ticks: Uint64,
+        pub quantity_lots: Uint64,
+        pub taker_side: Side,
+        pub maker_account: u32,
+        pub maker_client_order_id: Uint64,
+        pub taker_account: u32,
+        pub taker_client_order_id: Uint64,
+        /// Each side pays its rate on the atoms that it receives, rounded up.
+        pub maker_fee_ppm: u32,
+        pub taker_fee_ppm: u32,
+        pub epoch: Uint64,
+        pub receipt_sequence: Uint64,
+        /// The settlement block. Null for `certified` and `void`.
+        pub height: Option<Uint64>,
+    }
+
+    pub struct FillPage {
+        /// Final fills in match order.
+        pub fills: Vec<Fill>,
+        /// Pass it as the same parameter (`before` if there was none) for the next page. Null if
+        /// there is no further fill now.
+        pub next_cursor: Option<FillId>,
+        /// On a page without a cursor: the newest fills that are certified and not yet final.
+        pub certified: Vec<Fill>,
+    }
+
+    /// An aggregate BLS signature.
+    pub struct Certificate {
+        /// Indexes into the committee's members.
+        pub signers: Vec<u16>,
+        pub signature: String,
+    }
+
+    pub struct Receipt {
+        /// 65535 for an unlock.
+        pub market: u16,
+        pub sequence: Uint64,
+        pub epoch: Uint64,
+        pub status: FillStatus,
+        pub rejection_reason: Option<String>,
+        pub height: Uint64,
+        pub batch_sequence: Uint64,
+        pub batch_digest: String,
+        /// On the ledger clock.
+        pub deadline_us: Uint64,
+        /// The batch whose header `certificate` signs. It is this one or a hash-chain descendant.
+        pub certified_batch_digest: String,
+        pub certificate: Certificate,
+        pub fills: Vec<Fill>,
+        pub unlock: Option<Unlock>,
+    }
+
+    pub struct Unlock {
+        pub account: u32,
+        pub asset: u16,
+        pub amount: Uint64,
+    }
+
+    /// A protocol structure in both of its encodings.
+    pub struct Encoded {
+        /// The format of the command line's files, in which integers other than amounts are
+        /// JSON numbers.
+        #[schema(value_type = Object)]
+        pub json: serde_json::Value,
+        /// Hexadecimal.
+        pub borsh: String,
+    }
+}
+
+impl FillStatus {
+    /// Returns the status and the rejection reason.
+    pub fn describe_outcome(outcome: ReceiptOutcome) -> (Self, Option<String>) {
+        match outcome {
+            ReceiptOutcome::Settled => (Self::Settled, None),
+            ReceiptOutcome::Expired => (Self::Expired, None),
+            ReceiptOutcome::Rejected(reason) => (Self::Rejected, Some(get_variant_name(&reason))),
+        }
+    }
+}
+
+impl From<&FillRecord> for Fill {
+    fn from(record: &FillRecord) -> Self {
+        let ((status, rejection_reason), height) = match record.state {
+            FillState::Certified => ((FillStatus::Certified, None), None),
+            FillState::Void => ((FillStatus::Void, None), None),
+            FillState::Final { height, outcome } => {
+                (FillStatus::describe_outcome(outcome), Some(Uint64(height.0)))
+            }
+        };
+        Self {
+            id: FillId(record.id),
+            market: record.id.market.0,
+            fill_sequence: Uint64(record.id.fill_sequence),
+            status,
+            rejection_reason,
+            time_us: Uint64(record.log_time.0),
+            price_ticks: Uint64(record.fill.price_ticks),
+            quantity_lots: Uint64(record.fill.quantity_lots),
+            taker_side: record.fill.taker_side.into(),
+            maker_account: record.fill.maker_account.0,
+            maker_client_order_id: Uint64(record.fill.maker_client_order_id.0),
+            taker_account: record.fill.taker_account.0,
+            taker_client_order_id: Uint64(record.fill.taker_client_order_id.0),
+            maker_fee_ppm: record.fee_rates.maker_ppm,
+            taker_fee_ppm: record.fee_rates.taker_ppm,
+            epoch: Uint64(record.epoch.0),
+            receipt_sequence: Uint64(record.receipt_sequence),
+            height,
+        }
+    }
+}
+
+impl From<&types::AggregateCertificate> for Certificate {
+    fn from(certificate: &types::AggregateCertificate) -> Self {
+        Self {
+            signers: certificate.signers.iter().map(|member| member.0).collect(),
+            signature: certificate.signature.to_string(),
+        }
+    }
+}
+
+impl Encoded {
+    pub fn new(value: &(impl Serialize + BorshSerialize)) -> Self {
+        let json = serde_json::to_value(value).expect("protocol structures have a JSON form");
+        Self { json, borsh: hex::encode(encode_value(value)) }
+    }
+}

@@ -1,0 +1,168 @@
+//! Assets, markets, books, candles and tickers.
+
+use bexley_types::{
+    self as types, SECOND_US,
+    client_protocol::{AssetView, LogPosition, OrderBookView, PriceLevelView},
+};
+
+use super::{MarketStatus, Uint64, json_types};
+use crate::{index::CandleRecord, units::UnitSize};
+
+json_types! {
+    pub struct Asset {
+        pub asset: u16,
+        pub symbol: String,
+        /// One unit is `10^decimals` atoms.
+        pub decimals: u8,
+        pub issuer_key: String,
+        /// Atoms in all accounts: deposits less withdrawals.
+        pub supply: Uint64,
+        pub next_deposit_sequence: Uint64,
+    }
+
+    pub struct Market {
+        pub market: u16,
+        /// `BASE/QUOTE`. Two markets may have the same symbol.
+        pub symbol: String,
+        pub base_asset: u16,
+        pub quote_asset: u16,
+        pub base_atoms_per_lot: Uint64,
+        pub quote_atoms_per_tick_lot: Uint64,
+        /// Quote units per base unit for one tick; null if that has no finite decimal form.
+        pub tick_size: Option<String>,
+        /// Base units per lot.
+        pub lot_size: String,
+        pub max_price_ticks: Uint64,
+        pub max_quantity_lots: Uint64,
+        pub maker_fee_ppm: u32,
+        pub taker_fee_ppm: u32,
+        pub status: MarketStatus,
+    }
+
+    /// `[price_ticks, quantity_lots]`. In an update, a quantity of 0 removes the level.
+    #[derive(Copy)]
+    pub struct Level(pub [Uint64; 2]);
+
+    pub struct BookSnapshot {
+        pub market: u16,
+        /// The order log height that the book includes.
+        pub sequence: Uint64,
+        pub time_us: Uint64,
+        /// Best price first, like `asks`.
+        pub bids: Vec<Level>,
+        pub asks: Vec<Level>,
+    }
+
+    /// The new total of each level that changed after `previous_sequence`, up to `sequence`.
+    pub struct BookUpdate {
+        pub market: u16,
+        pub previous_sequence: Uint64,
+        pub sequence: Uint64,
+        /// The log time of the oldest change in the update.
+        pub first_time_us: Uint64,
+        /// The log time at `sequence`.
+        pub time_us: Uint64,
+        pub bids: Vec<Level>,
+        pub asks: Vec<Level>,
+    }
+
+    /// Settled fills only.
+    pub struct Candle {
+        pub start_time_us: Uint64,
+        pub open_ticks: Uint64,
+        pub high_ticks: Uint64,
+        pub low_ticks: Uint64,
+        pub close_ticks: Uint64,
+        /// Up to 128 bits, like `turnover_tick_lots`.
+        pub volume_lots: String,
+        /// The sum of `price_ticks * quantity_lots`.
+        pub turnover_tick_lots: String,
+        pub fill_count: Uint64,
+    }
+
+    pub struct Ticker {
+        pub market: u16,
+        pub time_us: Uint64,
+        pub best_bid: Option<Level>,
+        pub best_ask: Option<Level>,
+        /// The last settled fill's price, however old.
+        pub last_price_ticks: Option<Uint64>,
+        /// The last 24 hours, in steps of five minutes; null if they have no fill.
+        pub day: Option<Candle>,
+    }
+
+    pub struct OrderUnits {
+        pub price_ticks: Uint64,
+        pub quantity_lots: Uint64,
+    }
+}
+
+impl Asset {
+    pub fn new(asset: u16, view: &AssetView) -> Self {
+        Self {
+            asset,
+            symbol: view.asset.symbol.clone(),
+            decimals: view.asset.decimals,
+            issuer_key: view.asset.issuer_key.to_string(),
+            supply: Uint64(view.supply.0),
+            next_deposit_sequence: Uint64(view.next_deposit_sequence),
+        }
+    }
+}
+
+impl Market {
+    pub fn new(market: u16, listing: &types::Market, assets: &[AssetView]) -> Self {
+        let (base_asset, quote_asset) = (listing.base_asset.0, listing.quote_asset.0);
+        let get_symbol = |asset| &assets[usize::from(asset)].asset.symbol;
+        let (tick_size, lot_size) = UnitSize::for_market(listing, assets);
+        Self {
+            market,
+            symbol: format!("{}/{}", get_symbol(base_asset), get_symbol(quote_asset)),
+            base_asset,
+            quote_asset,
+            base_atoms_per_lot: Uint64(listing.base_atoms_per_lot),
+            quote_atoms_per_tick_lot: Uint64(listing.quote_atoms_per_tick_lot),
+            tick_size: tick_size.format_decimal(),
+            lot_size: lot_size.format_decimal().expect("a lot is a whole number of atoms"),
+            max_price_ticks: Uint64(listing.max_price_ticks),
+            max_quantity_lots: Uint64(listing.max_quantity_lots),
+            maker_fee_ppm: listing.fee_rates.maker_ppm,
+            taker_fee_ppm: listing.fee_rates.taker_ppm,
+            status: listing.status.into(),
+        }
+    }
+}
+
+impl Level {
+    pub fn new(price_ticks: u64, quantity_lots: u64) -> Self {
+        Self([Uint64(price_ticks), Uint64(quantity_lots)])
+    }
+}
+
+impl BookSnapshot {
+    pub fn new(position: &LogPosition, book: &OrderBookView) -> Self {
+        let convert = |level: &PriceLevelView| Level::new(level.price_ticks, level.quantity_lots);
+        Self {
+            market: book.market.0,
+            sequence: Uint64(position.log_height.0),
+            time_us: Uint64(position.log_time.0),
+            bids: book.bids.iter().map(convert).collect(),
+            asks: book.asks.iter().map(convert).collect(),
+        }
+    }
+}
+
+impl From<CandleRecord> for Candle {
+    fn from(record: CandleRecord) -> Self {
+        Self {
+            start_time_us: Uint64(record.start_s * SECOND_US),
+            open_ticks: Uint64(record.open_ticks),
+            high_ticks: Uint64(record.high_ticks),
+            low_ticks: Uint64(record.low_ticks),
+            close_ticks: Uint64(record.close_ticks),
+            volume_lots: record.volume_lots.to_string(),
+            turnover_tick_lots: record.turnover_tick_lots.to_string(),
+            fill_count: Uint64(record.fill_count),
+        }
+    }
+}

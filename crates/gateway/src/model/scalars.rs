@@ -1,0 +1,78 @@
+//! Values that JSON carries as strings.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use bexley_types::{self as types, BookGeneration, MarketId};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+use utoipa::ToSchema;
+
+/// An unsigned 64-bit integer in decimal. JSON numbers lose precision above 2^53.
+#[derive(Clone, Copy, Debug, Default, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$")]
+pub struct Uint64(pub u64);
+
+impl fmt::Display for Uint64 {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for Uint64 {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// `GENERATION-MARKET-SEQUENCE`. It is the same in every stream, query and proof.
+#[derive(Clone, Copy, Debug, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]+-[0-9]+-[0-9]+$")]
+pub struct FillId(pub types::FillId);
+
+impl fmt::Display for FillId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let types::FillId { book_generation, market, fill_sequence } = self.0;
+        write!(formatter, "{book_generation}-{market}-{fill_sequence}")
+    }
+}
+
+impl FromStr for FillId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_id = || {
+            let mut parts = text.splitn(3, '-');
+            Some(types::FillId {
+                book_generation: BookGeneration(parts.next()?.parse().ok()?),
+                market: MarketId(parts.next()?.parse().ok()?),
+                fill_sequence: parts.next()?.parse().ok()?,
+            })
+        };
+        let describe_error = || format!("fill ID {text:?} is not GENERATION-MARKET-SEQUENCE");
+        parse_id().map(Self).ok_or_else(describe_error)
+    }
+}
+
+/// Defines a JSON enum with the same unit variants as a protocol enum.
+macro_rules! mirror_enums {
+    ($($name:ident($source:ty) { $($variant:ident),* })*) => {$(
+        super::json_types! { #[derive(Copy)] pub enum $name { $($variant),* } }
+
+        impl From<$source> for $name {
+            fn from(value: $source) -> Self {
+                type Source = $source;
+                match value { $(Source::$variant { .. } => Self::$variant),* }
+            }
+        }
+    )*};
+}
+
+mirror_enums! {
+    Side(types::Side) { Buy, Sell }
+    TimeInForce(types::TimeInForce) { Gtc, GoodTillTime, Ioc, Fok, PostOnly }
+    SelfTradeMode(types::SelfTradeMode) { CancelMaker, CancelTaker, CancelBoth }
+    OrderStatus(types::client_protocol::OrderStatus) { Resting, Filled, Cancelled, Expired, Rejected }
+    MarketStatus(types::MarketStatus) { Open, CancelOnly, Halted }
+    EpochStatus(types::EpochStatus) { Active, Sealed, Draining, Closed }
+}

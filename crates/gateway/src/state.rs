@@ -1,0 +1,184 @@
+//! What the handlers and the feeds share, with typed reads of the follower and the index.
+
+use std::{
+    net::IpAddr,
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bexley_types::{
+    AccountId, BlockHeight, ChainId, MarketId, SettlementBlock,
+    client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
+};
+use futures_util::StreamExt;
+use governor::DefaultKeyedRateLimiter;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Backend,
+    error::{ApiError, ApiResult, ErrorCode},
+    feeds::Feeds,
+    index::{Index, IndexError},
+    model::{BookSnapshot, DemoKey},
+};
+
+/// How long a read waits for the follower to reach `min_height` or `min_log_height`.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub type SharedState = Arc<GatewayState>;
+
+pub struct GatewayState {
+    pub backend: Arc<dyn Backend>,
+    pub chain_id: ChainId,
+    pub index: Index,
+    pub feeds: Feeds,
+    pub rate_limiter: DefaultKeyedRateLimiter<IpAddr>,
+    pub websocket_permits: Arc<Semaphore>,
+    pub demo_key: Option<DemoKey>,
+    /// A lower bound, which is valid because markets are never removed.
+    pub market_count: AtomicUsize,
+}
+
+/// Sends `$query` to the follower, and evaluates to `$value` from the matching response.
+macro_rules! query_follower {
+    ($state:expr, $query:expr, $pattern:pat => $value:expr) => {
+        match $state.query($query).await? {
+            $pattern => $value,
+            response => unreachable!("expected {}, found {response:?}", stringify!($pattern)),
+        }
+    };
+}
+pub(crate) use query_follower;
+
+impl GatewayState {
+    /// Takes `weight` units from the budget of `address`.
+    pub fn check_rate_limit(&self, address: IpAddr, weight: u32) -> ApiResult<()> {
+        let weight = NonZeroU32::new(weight).expect("every call has a positive weight");
+        match self.rate_limiter.check_key_n(&address, weight) {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(ApiError::new(
+                ErrorCode::RateLimited,
+                format!("{address} exceeds max_weight_per_second; retry in one second"),
+            )),
+        }
+    }
+
+    pub async fn query(&self, query: Query) -> ApiResult<Response> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        loop {
+            match self.backend.query(query.clone()).await {
+                Response::Error(CallError::Behind { .. }) if Instant::now() < deadline => {
+                    sleep(CATCH_UP_POLL_INTERVAL).await;
+                }
+                Response::Error(error) => return Err(error.into()),
+                response => return Ok(response),
+            }
+        }
+    }
+
+    /// Waits until the order log includes the settlement block `height`.
+    pub async fn wait_for_matchers(&self, height: BlockHeight) -> ApiResult<()> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        loop {
+            let position = self.backend.get_status().log_position;
+            let reached_height = position.map(|log| log.settlement_height).unwrap_or_default();
+            if reached_height >= height {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                return Err(CallError::Behind { height: reached_height }.into());
+            }
+            sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn get_ledger(&self) -> ApiResult<Box<LedgerView>> {
+        let query = Query::GetLedger { min_height: BlockHeight(0) };
+        let ledger = query_follower!(self, query, Response::Ledger(ledger) => ledger);
+        self.market_count.fetch_max(ledger.markets.len(), Relaxed);
+        Ok(ledger)
+    }
+
+    pub async fn check_market(&self, market: u16) -> ApiResult<MarketId> {
+        let index = usize::from(market);
+        if index < self.market_count.load(Relaxed) || index < self.get_ledger().await?.markets.len()
+        {
+            return Ok(MarketId(market));
+        }
+        Err(ApiError::for_missing(format!("market {market}")))
+    }
+
+    pub async fn get_book(
+        &self,
+        market: MarketId,
+        max_level_count: u32,
+        min_log_height: BlockHeight,
+    ) -> ApiResult<BookSnapshot> {
+        let query = Query::GetOrderBook { market, max_level_count, min_log_height };
+        let book = query_follower!(self, query, Response::OrderBook { position, book } => {
+            book.map(|book| BookSnapshot::new(&position, &book))
+        });
+        book.ok_or_else(|| ApiError::for_missing(format!("market {market}")))
+    }
+
+    pub async fn get_trading_account(
+        &self,
+        account: AccountId,
+        min_log_height: BlockHeight,
+    ) -> ApiResult<(LogPosition, Option<Box<TradingAccountView>>)> {
+        let query = Query::GetTradingAccount { account, min_log_height };
+        Ok(query_follower!(self, query, Response::TradingAccount { position, account } => {
+            (position, account)
+        }))
+    }
+
+    pub fn check_index_synced(&self) -> ApiResult<()> {
+        if self.feeds.fills.is_synced() {
+            return Ok(());
+        }
+        let message = format!("the index is rebuilding, at height {}", self.index.get_height());
+        Err(ApiError::new(ErrorCode::Syncing, message))
+    }
+
+    /// Runs `read` off the reactor threads, unless the index is rebuilding.
+    pub async fn read_index<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Index) -> Result<T, IndexError> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.check_index_synced()?;
+        Ok(self.run_blocking(|state| read(&state.index)).await??)
+    }
+
+    /// Reads an indexed block from the follower's disk, or else from an archive.
+    pub async fn read_block(
+        self: &Arc<Self>,
+        height: BlockHeight,
+    ) -> ApiResult<Arc<SettlementBlock>> {
+        let read_local_block = move |state: &Self| state.backend.read_local_block(height);
+        if let Some(block) = self.run_blocking(read_local_block).await? {
+            return Ok(Arc::new(block));
+        }
+        let mut blocks = self.backend.stream_archived_blocks(height);
+        timeout(ARCHIVE_TIMEOUT, blocks.next()).await.ok().flatten().ok_or_else(|| {
+            let message = format!("no archive supplied block {height} in {ARCHIVE_TIMEOUT:?}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let state = Arc::clone(self);
+        let result = tokio::task::spawn_blocking(move || work(&state)).await;
+        result.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+    }
+}
