@@ -1,0 +1,71 @@
+//! Peers that lie about blocks, history and snapshots.
+
+use bexley_replica::{ChainMessage, ProvenBlock};
+use bexley_types::{
+    Block, BlockHeight, Digest, FinalizedBlock, Payload, Vote, decode_value, encode_value,
+};
+
+use super::consensus::corrupt_certificate;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    pub(super) fn tamper_with_synchronization<P: Payload>(
+        &mut self,
+        message: &mut ChainMessage<P>,
+    ) -> Option<&'static str> {
+        let is_omission = self.random.draw_bool(30);
+        Some(match message {
+            ChainMessage::Announcement { block, .. } => {
+                self.forge_block(block);
+                "byzantine.false_announcement"
+            }
+            ChainMessage::History { encoded_blocks, .. } if is_omission => {
+                encoded_blocks.clear();
+                "byzantine.withheld_history"
+            }
+            ChainMessage::History { encoded_blocks, tip, .. } => {
+                let index = self.random.draw_index(encoded_blocks.len() + 1);
+                match encoded_blocks.get_mut(index) {
+                    Some(bytes) => self.forge_encoded_block::<P>(bytes),
+                    None => self.forge_block(tip.as_mut()?),
+                }
+                "byzantine.false_history"
+            }
+            ChainMessage::Manifest { chunk_digests, .. } => {
+                *chunk_digests.last_mut()? = Digest(self.random.draw_bytes());
+                "byzantine.false_manifest"
+            }
+            ChainMessage::Chunks { chunks, .. } => {
+                let index = self.random.draw_index(chunks.len().max(1));
+                *chunks.get_mut(index)?.last_mut()? ^= 1;
+                "byzantine.false_chunk"
+            }
+            ChainMessage::DurableEnd(height) => {
+                *height = BlockHeight(u64::MAX);
+                "byzantine.false_durable_end"
+            }
+            _ => return None,
+        })
+    }
+
+    fn forge_encoded_block<P: Payload>(&mut self, bytes: &mut Vec<u8>) {
+        let FinalizedBlock::<P> { block, proof, payloads } =
+            decode_value(bytes).expect("a replica stores valid blocks");
+        let mut proven = ProvenBlock { block, proof };
+        self.forge_block(&mut proven);
+        *bytes =
+            encode_value(&FinalizedBlock { block: proven.block, proof: proven.proof, payloads });
+    }
+
+    /// Keeps the block with a false proof, or replaces it with one to which the proof is linked.
+    fn forge_block(&mut self, proven: &mut ProvenBlock) {
+        if self.random.draw_bool(30) {
+            return corrupt_certificate(&mut proven.proof.certificate, false);
+        }
+        let mut header = proven.block.get_header().clone();
+        header.consensus_data.push(0);
+        proven.block = Block::new(header, proven.block.get_transactions().to_vec());
+        proven.proof.descendants.clear();
+        proven.proof.certificate.vote = Vote::Finalize(proven.block.get_reference());
+    }
+}

@@ -1,0 +1,278 @@
+//! A model of funds that shares no logic with the ledger. It refunds eagerly, predicts each
+//! outcome, and is compared with the ledger after every block.
+
+use std::collections::BTreeMap;
+
+use bexley_ledger::Ledger;
+use bexley_types::{
+    AccountId, AssetId, BlockHeight, ChainParameters, Ed25519PublicKey, ExecutedTransaction,
+    FeeRates, Fill, Market, OwnerCommand, OwnerOperation, ReceiptBody, ReceiptOutcome,
+    SettlementBlock, Side, Timestamp, Transaction,
+    client_protocol::{AccountSelector, AccountView},
+};
+
+use crate::{
+    Coverage,
+    report::{CheckResult, create_violation, require},
+};
+
+pub(crate) const ASSET_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Funds {
+    pub next_nonce: u64,
+    pub lock_deadline_us: u64,
+    pub available: [u64; ASSET_COUNT],
+    pub locked: [u64; ASSET_COUNT],
+}
+
+impl From<&AccountView> for Funds {
+    fn from(view: &AccountView) -> Self {
+        let (next_nonce, lock_deadline_us) = (view.next_nonce, view.lock_deadline.0);
+        let mut funds = Self { next_nonce, lock_deadline_us, ..Self::default() };
+        for balance in &view.balances {
+            funds.available[usize::from(balance.asset.0)] = balance.available.0;
+            funds.locked[usize::from(balance.asset.0)] = balance.locked.0;
+        }
+        funds
+    }
+}
+
+pub(crate) struct BalanceModel {
+    pub accounts: Vec<Funds>,
+    pub next_deposit_sequences: [u64; ASSET_COUNT],
+    pub clock_us: u64,
+    timestamp: Timestamp,
+    parameters: ChainParameters,
+    owners: BTreeMap<Ed25519PublicKey, usize>,
+    /// The genesis supply plus deposits, minus withdrawals.
+    supplies: [u64; ASSET_COUNT],
+    /// `accounts` after each block.
+    history: Vec<Vec<Funds>>,
+}
+
+fn list_accounts(ledger: &Ledger) -> impl Iterator<Item = AccountView> + '_ {
+    (0..).map_while(|account| ledger.get_account_view(AccountSelector::Id(AccountId(account))))
+}
+
+fn sum_balances(accounts: &[Funds]) -> [u64; ASSET_COUNT] {
+    std::array::from_fn(|asset| accounts.iter().map(|f| f.available[asset] + f.locked[asset]).sum())
+}
+
+/// Returns `false`, changing nothing, if `balance` is below `atoms`.
+fn debit_balance(balance: &mut u64, atoms: u64) -> bool {
+    balance.checked_sub(atoms).map(|remainder| *balance = remainder).is_some()
+}
+
+impl BalanceModel {
+    pub fn new(ledger: &Ledger) -> Self {
+        let accounts: Vec<_> = list_accounts(ledger).map(|view| Funds::from(&view)).collect();
+        Self {
+            next_deposit_sequences: [0; ASSET_COUNT],
+            clock_us: 0,
+            timestamp: ledger.get_timestamp(),
+            parameters: *ledger.get_parameters(),
+            owners: list_accounts(ledger).map(|view| view.owner_key).zip(0..).collect(),
+            supplies: sum_balances(&accounts),
+            history: vec![accounts.clone()],
+            accounts,
+        }
+    }
+
+    pub fn find_funds(&self, height: BlockHeight, account: AccountId) -> Option<Funds> {
+        self.history.get(height.0 as usize)?.get(account.0 as usize).copied()
+    }
+
+    /// `ledger` has applied `block`.
+    pub fn check_block(
+        &mut self,
+        block: &SettlementBlock,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> CheckResult {
+        self.advance_clock(block.block.get_header().timestamp, coverage);
+        for executed in block.block.get_transactions() {
+            self.check_transaction(executed, coverage)?;
+        }
+        for (batch, receipt, outcome) in block.iter_receipts() {
+            let deadline_us = batch.get_header().deadline.0;
+            let (expected, path) = match self.clock_us > deadline_us {
+                true => (ReceiptOutcome::Expired, "ledger.receipt_expired"),
+                false => (ReceiptOutcome::Settled, "ledger.receipt_settled"),
+            };
+            require!(
+                outcome == expected,
+                SettleOrRefund,
+                "{receipt:?} is {outcome:?}, not {expected:?}"
+            );
+            coverage.record_path(path);
+            if outcome == ReceiptOutcome::Settled {
+                let market = ledger.get_markets().get(usize::from(receipt.market.0));
+                self.settle_receipt(market, &receipt.body, coverage)?;
+            }
+        }
+        self.history.push(self.accounts.clone());
+        self.compare_with_ledger(ledger)
+    }
+
+    pub(super) fn compare_with_ledger(&self, ledger: &Ledger) -> CheckResult {
+        let actual: Vec<_> = list_accounts(ledger).map(|view| Funds::from(&view)).collect();
+        let (height, totals, expected) =
+            (ledger.get_height(), sum_balances(&actual), &self.accounts);
+        require!(
+            totals == self.supplies,
+            Supply,
+            "after block {height}, the balances sum to {totals:?} instead of {:?}",
+            self.supplies
+        );
+        require!(
+            actual == *expected,
+            SettleOrRefund,
+            "after block {height}, the ledger and the model differ: {:?}",
+            actual.iter().zip(expected).find(|(actual, expected)| actual != expected)
+        );
+        Ok(())
+    }
+
+    fn advance_clock(&mut self, timestamp: Timestamp, coverage: &mut Coverage) {
+        let elapsed_us = timestamp.0 - std::mem::replace(&mut self.timestamp, timestamp).0;
+        self.clock_us += elapsed_us.min(self.parameters.max_clock_step_us);
+        for funds in &mut self.accounts {
+            if self.clock_us > funds.lock_deadline_us && funds.locked != [0; ASSET_COUNT] {
+                coverage.record_path("ledger.refund");
+                let locked = std::mem::take(&mut funds.locked);
+                funds.available.iter_mut().zip(locked).for_each(|(total, atoms)| *total += atoms);
+            }
+        }
+    }
+
+    fn check_transaction(
+        &mut self,
+        ExecutedTransaction { transaction, outcome }: &ExecutedTransaction,
+        coverage: &mut Coverage,
+    ) -> CheckResult {
+        let (next_sequence, sequence) = match transaction {
+            Transaction::Deposit { deposit, .. } => (
+                &mut self.next_deposit_sequences[usize::from(deposit.asset.0)],
+                deposit.deposit_sequence,
+            ),
+            Transaction::Owner { command, .. } => {
+                (&mut self.accounts[command.account.0 as usize].next_nonce, command.nonce)
+            }
+            Transaction::Governance { .. } | Transaction::Seal { .. } => return Ok(()),
+        };
+        if *next_sequence != sequence {
+            require!(
+                outcome.is_err(),
+                AtMostOnce,
+                "{transaction:?} executes at sequence {next_sequence}"
+            );
+            return Ok(());
+        }
+        *next_sequence += 1;
+        let path = match transaction {
+            Transaction::Deposit { deposit, .. } => {
+                let index = *self.owners.entry(deposit.owner_key).or_insert_with(|| {
+                    self.accounts.push(Funds::default());
+                    self.accounts.len() - 1
+                });
+                self.accounts[index].available[usize::from(deposit.asset.0)] += deposit.amount.0;
+                self.supplies[usize::from(deposit.asset.0)] += deposit.amount.0;
+                Some("ledger.deposit")
+            }
+            Transaction::Owner { command, .. } => self.apply_command(command),
+            _ => None,
+        };
+        coverage.record_path(path.unwrap_or("ledger.insufficient_funds"));
+        require!(
+            path.is_some() == outcome.is_ok(),
+            SettleOrRefund,
+            "{transaction:?} gets {outcome:?}"
+        );
+        Ok(())
+    }
+
+    /// Returns the coverage path, or `None` if the funds are insufficient.
+    fn apply_command(&mut self, command: &OwnerCommand) -> Option<&'static str> {
+        let min_deadline_us = self.clock_us + self.parameters.receipt_ttl_us;
+        let funds = &mut self.accounts[command.account.0 as usize];
+        let mut debit_available = |asset: AssetId, atoms| {
+            let asset = usize::from(asset.0);
+            debit_balance(&mut funds.available[asset], atoms).then_some(asset)
+        };
+        Some(match command.operation {
+            OwnerOperation::Withdraw { asset, amount, .. } => {
+                self.supplies[debit_available(asset, amount.0)?] -= amount.0;
+                "ledger.withdrawal"
+            }
+            OwnerOperation::Transfer { recipient, asset, amount } => {
+                let asset = debit_available(asset, amount.0)?;
+                self.accounts[recipient.0 as usize].available[asset] += amount.0;
+                "ledger.transfer"
+            }
+            OwnerOperation::Lock { asset, amount, lock_deadline } => {
+                let asset = debit_available(asset, amount.0)?;
+                funds.locked[asset] += amount.0;
+                funds.lock_deadline_us =
+                    funds.lock_deadline_us.max(lock_deadline.0).max(min_deadline_us);
+                "ledger.lock"
+            }
+            OwnerOperation::SetLockDeadline { lock_deadline } => {
+                funds.lock_deadline_us = lock_deadline.0.max(min_deadline_us);
+                "ledger.lock_deadline_set"
+            }
+            OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {
+                "ledger.trading_key"
+            }
+        })
+    }
+
+    fn debit_locked(&mut self, account: AccountId, asset: AssetId, atoms: u64) -> CheckResult {
+        let funds = &mut self.accounts[account.0 as usize];
+        require!(
+            debit_balance(&mut funds.locked[usize::from(asset.0)], atoms),
+            SettleOrRefund,
+            "a receipt takes {atoms} locked atoms of asset {asset} from {funds:?}"
+        );
+        Ok(())
+    }
+
+    fn settle_receipt(
+        &mut self,
+        market: Option<&Market>,
+        body: &ReceiptBody,
+        coverage: &mut Coverage,
+    ) -> CheckResult {
+        match *body {
+            ReceiptBody::Unlock { account, asset, atoms } => {
+                coverage.record_path("ledger.unlock");
+                self.accounts[account.0 as usize].available[usize::from(asset.0)] += atoms;
+                self.debit_locked(account, asset, atoms)
+            }
+            ReceiptBody::Fills { fee_rates, ref fills, .. } => {
+                let market =
+                    market.ok_or_else(|| create_violation!(SettleOrRefund, "unknown market"))?;
+                fills.iter().try_for_each(|fill| self.settle_fill(market, fee_rates, fill))
+            }
+        }
+    }
+
+    fn settle_fill(&mut self, market: &Market, rates: FeeRates, fill: &Fill) -> CheckResult {
+        let base = (market.base_asset, fill.quantity_lots * market.base_atoms_per_lot);
+        let quote_atoms = fill.quantity_lots * fill.price_ticks * market.quote_atoms_per_tick_lot;
+        let quote = (market.quote_asset, quote_atoms);
+        let (to_taker, to_maker) =
+            if fill.taker_side == Side::Buy { (base, quote) } else { (quote, base) };
+        for (payer, payee, (asset, atoms), rate_ppm) in [
+            (fill.maker_account, fill.taker_account, to_taker, rates.taker_ppm),
+            (fill.taker_account, fill.maker_account, to_maker, rates.maker_ppm),
+        ] {
+            self.debit_locked(payer, asset, atoms)?;
+            let (asset, fee) =
+                (usize::from(asset.0), (atoms * u64::from(rate_ppm)).div_ceil(1_000_000));
+            self.accounts[payee.0 as usize].locked[asset] += atoms - fee;
+            self.accounts[self.parameters.fee_account.0 as usize].available[asset] += fee;
+        }
+        Ok(())
+    }
+}

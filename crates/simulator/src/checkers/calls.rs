@@ -1,0 +1,139 @@
+//! What clients get back: one response per query, equal to the final chains' state.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    AccountId, Action, ActionEffect, BalanceProof, BlockHeight, ClientOrderId, FillId, Request,
+    RequestAck, Tier, Transaction, TransactionOutcome,
+    client_protocol::{AccountSelector, Query, Response},
+};
+
+use super::{Checkers, balances::Funds};
+use crate::{
+    cluster::NodeId,
+    report::{CheckResult, create_violation, require},
+};
+
+#[derive(Default)]
+pub(crate) struct CallChecker {
+    pending: BTreeMap<(NodeId, u64), Query>,
+    call_count: u64,
+    /// The acked fills that have not reached the ledger yet, with their takers.
+    unresolved_fills: BTreeMap<FillId, (AccountId, ClientOrderId)>,
+}
+
+impl CallChecker {
+    /// Returns the call's ID.
+    pub fn record_call(&mut self, node: NodeId, query: Query) -> u64 {
+        self.call_count += 1;
+        self.pending.insert((node, self.call_count), query);
+        self.call_count
+    }
+
+    /// The connections to a process end with it.
+    pub fn abandon_calls(&mut self, node: NodeId) {
+        self.pending.retain(|(callee, _), _| *callee != node);
+    }
+
+    pub fn find_pending_call(&self) -> Option<(NodeId, &Query)> {
+        self.pending.first_key_value().map(|((node, _), query)| (*node, query))
+    }
+
+    fn record_acked_fills(&mut self, request: &Request, ack: &RequestAck) {
+        for (action, result) in request.actions.iter().zip(&ack.results) {
+            let (market, client_order_id) = match *action {
+                Action::Place(order) => (order.market, order.client_order_id),
+                Action::Amend { market, client_order_id, .. } => (market, client_order_id),
+                _ => continue,
+            };
+            let Ok(ActionEffect::Order(effect)) = result else { continue };
+            for fill_sequence in (effect.first_fill_sequence..).take(effect.fill_count as usize) {
+                let id = FillId { book_generation: request.book_generation, market, fill_sequence };
+                self.unresolved_fills.insert(id, (request.account, client_order_id));
+            }
+        }
+    }
+}
+
+impl Checkers {
+    /// Returns the query that `response` answers.
+    pub fn check_response(
+        &mut self,
+        node: NodeId,
+        call_id: u64,
+        response: &Response,
+    ) -> CheckResult<Query> {
+        let query = self.calls.pending.remove(&(node, call_id)).ok_or_else(|| {
+            create_violation!(OneResponse, "node {node} answers call {call_id} again: {response:?}")
+        })?;
+        let is_correct = match (&query, response) {
+            (_, Response::Error(_)) | (Query::SubmitRequest(_), Response::Request(Err(_))) => true,
+            (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
+                let expected = self.order_log.find_result(&signed.request);
+                require!(
+                    expected == Some(ack),
+                    AckedFills,
+                    "node {node} acks {ack:?}, but the order log's result is {expected:?}"
+                );
+                self.calls.record_acked_fills(&signed.request, ack);
+                true
+            }
+            (Query::SubmitTransaction(transaction), Response::Transaction { height, outcome }) => {
+                height.map_or(outcome.is_err(), |at| self.has_outcome(at, transaction, outcome))
+            }
+            (Query::SubmitBatch(_), Response::BatchAccepted) => true,
+            (
+                Query::GetAccount { selector: AccountSelector::Id(id), min_height },
+                Response::Account { height, account },
+            ) => {
+                let funds = account.as_deref().map(Funds::from);
+                height >= min_height && funds == self.balances.find_funds(*height, *id)
+            }
+            (Query::GetBalanceProof { .. }, Response::BalanceProof(proof)) => {
+                self.is_valid_proof(proof)
+            }
+            (Query::GetOrderBook { min_log_height, .. }, Response::OrderBook { position, .. }) => {
+                position.log_height >= *min_log_height
+                    && self.chains.has_block(Tier::OrderLog, position.log_height)
+            }
+            _ => false,
+        };
+        require!(is_correct, Reads, "node {node} answers {query:?} with {response:?}");
+        Ok(query)
+    }
+
+    fn has_outcome(
+        &self,
+        height: BlockHeight,
+        transaction: &Transaction,
+        outcome: &TransactionOutcome,
+    ) -> bool {
+        let block = self.chains.find_block(Tier::Settlement, height);
+        (block.iter().flat_map(|block| block.get_transactions()))
+            .any(|executed| executed.transaction == *transaction && executed.outcome == *outcome)
+    }
+
+    fn is_valid_proof(&self, proof: &BalanceProof) -> bool {
+        let validators = self.get_committee(Tier::Settlement, proof.header.epoch);
+        let root = proof.header.checkpoints.published.map(|checkpoint| checkpoint.root);
+        validators.verify_finality(&proof.header, &proof.proof).is_ok()
+            && proof.path.compute_root(&proof.chunk) == root
+    }
+
+    /// Returns an acked fill that is neither in the ledger nor void.
+    pub fn find_unresolved_fill(&mut self) -> CheckResult<Option<FillId>> {
+        while let Some((&id, &taker)) = self.calls.unresolved_fills.first_key_value() {
+            match self.receipts.find_fill(&id) {
+                Some((fill, _)) => require!(
+                    (fill.taker_account, fill.taker_client_order_id) == taker,
+                    AckedFills,
+                    "{id:?} was acked to {taker:?}, but the ledger has {fill:?}"
+                ),
+                None if id.book_generation < self.ledger.get_book_generation() => {}
+                None => return Ok(Some(id)),
+            }
+            self.calls.unresolved_fills.remove(&id);
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,161 @@
+//! The votes of honest nodes: durable before they leave, and never in conflict.
+//!
+//! The one exception is a rolled-back disk that no peer detects. Such a node resumes from its log
+//! only after views have stalled for two view durations, or at the start of an epoch.
+
+use std::collections::BTreeMap;
+
+use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
+use bexley_crypto::Committee;
+use bexley_replica::{ChainRecord, Record, ReplicaConfig};
+use bexley_types::{Digest, Epoch, NodeKey, View, Vote, decode_value};
+
+use crate::{
+    cluster::{Disk, NodeId},
+    report::{CheckResult, require},
+};
+
+/// What the checker needs of a vote log record. A node votes in one tier only.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RecordSummary {
+    Vote(Epoch, Vote),
+    Block(Digest),
+    Other,
+}
+
+impl RecordSummary {
+    pub fn decode(bytes: &[u8]) -> Self {
+        match decode_value(bytes).expect("a replica appends valid records") {
+            Record::Settlement(record) => Self::from_record(record),
+            Record::OrderLog(record) => Self::from_record(record),
+            _ => Self::Other,
+        }
+    }
+
+    fn from_record<P>(record: ChainRecord<P>) -> Self {
+        match record {
+            ChainRecord::Consensus { epoch, record: VoteRecord::Vote(vote) } => {
+                Self::Vote(epoch, vote)
+            }
+            ChainRecord::Block { block, .. } => Self::Block(block.get_digest()),
+            _ => Self::Other,
+        }
+    }
+}
+
+pub(crate) struct VoteSender<'a> {
+    pub node: NodeId,
+    pub key: NodeKey,
+    pub disk: &'a Disk,
+    pub now_us: u64,
+}
+
+#[derive(Default)]
+struct Voter {
+    votes: BTreeMap<(Epoch, View), Vec<Vote>>,
+    started_at_us: u64,
+    /// The last view that the node had signed when it last lost its disk.
+    lost_view: Option<(Epoch, View)>,
+    /// The same for the last rollback.
+    rolled_back_view: Option<(Epoch, View)>,
+}
+
+pub(crate) struct VoteChecker {
+    voters: BTreeMap<NodeId, Voter>,
+    /// Two view durations at their shortest, by tier.
+    min_stall_us: [u64; 2],
+}
+
+fn is_conflict(earlier: &Vote, later: &Vote) -> bool {
+    match (earlier, later) {
+        (Vote::Notarize(left), Vote::Notarize(right))
+        | (Vote::Finalize(left), Vote::Finalize(right)) => left != right,
+        (Vote::Finalize(_), Vote::Nullify(_)) | (Vote::Nullify(_), Vote::Finalize(_)) => true,
+        _ => false,
+    }
+}
+
+/// Returns the vote of `sender` that `message` reveals.
+fn find_own_vote(sender: &NodeKey, committee: &Committee, message: &Message) -> Option<Vote> {
+    match message {
+        Message::Vote(signed) => Some(signed.vote),
+        Message::VoteSum { vote, signers, .. } => {
+            signers.contains(committee.find_member(sender)?).then_some(*vote)
+        }
+        Message::Broadcast { content: Broadcast::Proposal(proposal), .. } => {
+            (committee.find_member(sender)? == proposal.block.get_header().proposer)
+                .then(|| Vote::Notarize(proposal.block.get_reference()))
+        }
+        _ => None,
+    }
+}
+
+impl VoteChecker {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let min_stall_us = [&config.settlement, &config.order_log]
+            .map(|chain| 2 * (chain.idle_block_interval_us + chain.min_view_timeout_us));
+        Self { voters: BTreeMap::new(), min_stall_us }
+    }
+
+    pub fn record_start(&mut self, node: NodeId, now_us: u64) {
+        self.voters.entry(node).or_default().started_at_us = now_us;
+    }
+
+    pub fn record_disk_loss(&mut self, node: NodeId, is_rollback: bool) {
+        let voter = self.voters.entry(node).or_default();
+        voter.lost_view = voter.votes.keys().next_back().copied();
+        if is_rollback {
+            voter.rolled_back_view = voter.lost_view;
+        }
+    }
+
+    /// Returns whether `message` holds a vote above those that the sender lost with a disk.
+    pub fn check_message(
+        &mut self,
+        sender: &VoteSender<'_>,
+        committee: &Committee,
+        message: &Message,
+    ) -> CheckResult<bool> {
+        let Some(vote) = find_own_vote(&sender.key, committee, message) else { return Ok(false) };
+        let (node, epoch, view) = (sender.node, committee.get_epoch(), vote.get_view());
+        let voter = self.voters.entry(node).or_default();
+        let earlier_votes = voter.votes.entry((epoch, view)).or_default();
+        if earlier_votes.contains(&vote) {
+            return Ok(false);
+        }
+        let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
+        let may_use_old_log = Some((epoch, view)) <= voter.rolled_back_view
+            && (sender.now_us - voter.started_at_us >= min_stall_us || view <= View(2));
+        let conflict = earlier_votes.iter().find(|earlier| is_conflict(earlier, &vote));
+        require!(
+            conflict.is_none() || may_use_old_log,
+            NoConflict,
+            "node {node} signs {vote:?} after {conflict:?} in epoch {epoch}"
+        );
+        earlier_votes.push(vote);
+        check_durability(sender, committee, vote)?;
+        Ok(Some((epoch, view)) > voter.lost_view)
+    }
+}
+
+/// Compaction keeps only the newest vote of each kind, and only the blocks that can still commit.
+fn check_durability(sender: &VoteSender<'_>, committee: &Committee, vote: Vote) -> CheckResult {
+    let (node, contents) = (sender.node, sender.disk.lock_contents());
+    let is_superseding = |logged: &Vote| {
+        VoteKind::from(logged) == VoteKind::from(&vote) && logged.get_view() > vote.get_view()
+    };
+    let is_logged = contents.iter_durable_records().any(|record| {
+        matches!(record, RecordSummary::Vote(epoch, logged)
+            if *epoch == committee.get_epoch() && (*logged == vote || is_superseding(logged)))
+    });
+    require!(is_logged, DurableVotes, "node {node} sends {vote:?} before it is durable");
+    if let Vote::Notarize(block) = vote {
+        require!(
+            contents.iter_durable_records().any(|r| *r == RecordSummary::Block(block.digest))
+                || contents.has_durable_state(committee.get_tier(), block.height),
+            DurableVotes,
+            "node {node} sends {vote:?} before the block is durable"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! An in-memory data directory with the weakest durability that the storage contract allows: a
+//! write survives a crash for certain only once a sync that was requested after it completes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bexley_types::{BlockHeight, Digest, Epoch, SnapshotId, Store, Tier, merkle::hash_leaf};
+use bytes::Bytes;
+
+use crate::{checkers::RecordSummary, random::Random};
+
+#[derive(Clone)]
+struct StoredRecord {
+    write_index: u64,
+    bytes: Bytes,
+    summary: RecordSummary,
+}
+
+#[derive(Clone)]
+struct StoredBlock {
+    write_index: u64,
+    bytes: Bytes,
+}
+
+#[derive(Clone)]
+struct Snapshot {
+    manifest: Vec<Digest>,
+    /// `None` for a damaged chunk.
+    chunks: Vec<Option<Bytes>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct DiskContents {
+    /// The epochs whose key has used only this vote log.
+    pub complete_epochs: BTreeSet<Epoch>,
+    /// The snapshots written since the driver last took them, with their manifests.
+    pub new_snapshots: Vec<(SnapshotId, Vec<Digest>)>,
+    /// Numbers the appends to all three logs.
+    write_count: u64,
+    /// The records and the blocks with a lower `write_index` are durable.
+    synced_record_end: u64,
+    synced_block_end: u64,
+    records: VecDeque<StoredRecord>,
+    /// Indexed by tier.
+    blocks: [BTreeMap<BlockHeight, StoredBlock>; 2],
+    snapshots: BTreeMap<SnapshotId, Snapshot>,
+}
+
+impl DiskContents {
+    pub fn get_write_count(&self) -> u64 {
+        self.write_count
+    }
+
+    /// Returns the write count after the append.
+    pub fn append_record(&mut self, bytes: Bytes, summary: RecordSummary) -> u64 {
+        self.records.push_back(StoredRecord { write_index: self.write_count, bytes, summary });
+        self.write_count += 1;
+        self.write_count
+    }
+
+    pub fn append_block(&mut self, tier: Tier, height: BlockHeight, bytes: Bytes) {
+        let blocks = &mut self.blocks[tier as usize];
+        while blocks.last_key_value().is_some_and(|(last, _)| *last >= height) {
+            blocks.pop_last();
+        }
+        blocks.insert(height, StoredBlock { write_index: self.write_count, bytes });
+        self.write_count += 1;
+    }
+
+    pub fn sync_records(&mut self, write_count: u64) {
+        self.synced_record_end = self.synced_record_end.max(write_count);
+    }
+
+    pub fn sync_blocks(&mut self, write_count: u64) {
+        self.synced_block_end = self.synced_block_end.max(write_count);
+    }
+
+    pub fn delete_records(&mut self, write_count: u64) {
+        while self.records.pop_front_if(|record| record.write_index < write_count).is_some() {}
+    }
+
+    /// Returns the deleted heights.
+    pub fn prune_blocks(&mut self, tier: Tier, end_height: BlockHeight) -> Vec<BlockHeight> {
+        let blocks = &mut self.blocks[tier as usize];
+        let retained = blocks.split_off(&end_height);
+        std::mem::replace(blocks, retained).into_keys().collect()
+    }
+
+    pub fn list_records(&self) -> Vec<Vec<u8>> {
+        self.records.iter().map(|record| record.bytes.to_vec()).collect()
+    }
+
+    /// Yields the newest first.
+    pub fn iter_durable_records(&self) -> impl Iterator<Item = &RecordSummary> {
+        let records = self.records.iter().rev();
+        records.filter(|record| record.write_index < self.synced_record_end).map(|r| &r.summary)
+    }
+
+    pub fn has_durable_block(&self, tier: Tier, height: BlockHeight) -> bool {
+        let block = self.blocks[tier as usize].get(&height);
+        block.is_some_and(|block| block.write_index < self.synced_block_end)
+    }
+
+    /// Returns whether a durable block or a snapshot is at or above `height`.
+    pub fn has_durable_state(&self, tier: Tier, height: BlockHeight) -> bool {
+        let mut blocks = self.blocks[tier as usize].range(height..);
+        blocks.any(|(_, block)| block.write_index < self.synced_block_end)
+            || self.snapshots.keys().any(|id| id.tier == tier && id.height >= height)
+    }
+
+    /// Keeps a random prefix of each log's unsynced writes. Returns how many writes are lost.
+    pub fn drop_unsynced_writes(&mut self, random: &mut Random) -> u64 {
+        let mut draw_end = |synced_end: u64| match random.draw_bool(50) {
+            true => synced_end,
+            false => random.draw_integer(synced_end..self.write_count + 1),
+        };
+        let mut lost_count = 0;
+        let record_end = draw_end(self.synced_record_end);
+        while self.records.pop_back_if(|record| record.write_index >= record_end).is_some() {
+            lost_count += 1;
+        }
+        for blocks in &mut self.blocks {
+            let (block_end, block_count) = (draw_end(self.synced_block_end), blocks.len());
+            blocks.retain(|_, block| block.write_index < block_end);
+            lost_count += (block_count - blocks.len()) as u64;
+        }
+        lost_count
+    }
+
+    /// Does what opening a directory with a damaged vote log does.
+    pub fn discard_vote_log(&mut self) {
+        self.records.clear();
+        self.complete_epochs.clear();
+    }
+
+    pub fn erase_all(&mut self) {
+        self.discard_vote_log();
+        self.blocks = Default::default();
+        self.snapshots.retain(|id, _| *id == SnapshotId::GENESIS);
+    }
+
+    /// Makes about one block of each log unreadable, and a chunk of some snapshots.
+    pub fn damage_stored_data(&mut self, random: &mut Random) {
+        for blocks in &mut self.blocks {
+            let block_count = blocks.len();
+            blocks.retain(|_, _| random.draw_index(block_count) > 0);
+        }
+        for (id, snapshot) in &mut self.snapshots {
+            if *id != SnapshotId::GENESIS && random.draw_bool(50) {
+                let chunk_index = random.draw_index(snapshot.chunks.len());
+                snapshot.chunks[chunk_index] = None;
+            }
+        }
+    }
+}
+
+pub(crate) struct Disk(Mutex<DiskContents>);
+
+impl Disk {
+    pub fn new_shared(genesis_chunks: &[Vec<u8>]) -> Arc<Self> {
+        let disk = Self(Mutex::default());
+        disk.write_snapshot(SnapshotId::GENESIS, &mut genesis_chunks.iter().cloned());
+        Arc::new(disk)
+    }
+
+    pub fn lock_contents(&self) -> MutexGuard<'_, DiskContents> {
+        self.0.lock().expect("no thread panics with the lock")
+    }
+}
+
+impl Store for Disk {
+    fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
+        Some(self.lock_contents().blocks[tier as usize].get(&height)?.bytes.to_vec())
+    }
+
+    fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
+        let mut ranges: Vec<Range<BlockHeight>> = Vec::new();
+        for &height in self.lock_contents().blocks[tier as usize].keys() {
+            match ranges.last_mut().filter(|last| last.end == height) {
+                Some(last) => last.end = height.next(),
+                None => ranges.push(height..height.next()),
+            }
+        }
+        ranges
+    }
+
+    fn get_durable_end(&self, tier: Tier) -> BlockHeight {
+        let contents = self.lock_contents();
+        let mut blocks = contents.blocks[tier as usize].iter();
+        let last_durable = blocks.rfind(|(_, block)| block.write_index < contents.synced_block_end);
+        last_durable.map_or(BlockHeight(0), |(height, _)| height.next())
+    }
+
+    fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        let contents = self.lock_contents();
+        let ids = contents.snapshots.keys();
+        ids.filter(|id| id.tier == tier && **id != SnapshotId::GENESIS)
+            .map(|id| id.height)
+            .collect()
+    }
+
+    fn read_snapshot_manifest(&self, id: SnapshotId) -> Option<Vec<Digest>> {
+        Some(self.lock_contents().snapshots.get(&id)?.manifest.clone())
+    }
+
+    fn read_snapshot_chunk(&self, id: SnapshotId, chunk_index: u32) -> Option<Vec<u8>> {
+        let contents = self.lock_contents();
+        Some(contents.snapshots.get(&id)?.chunks.get(chunk_index as usize)?.as_ref()?.to_vec())
+    }
+
+    fn write_snapshot(
+        &self,
+        id: SnapshotId,
+        chunks: &mut dyn Iterator<Item = Vec<u8>>,
+    ) -> Vec<Digest> {
+        let (manifest, chunks): (Vec<_>, _) =
+            chunks.map(|chunk| (hash_leaf(&chunk), Some(chunk.into()))).unzip();
+        let mut contents = self.lock_contents();
+        contents.new_snapshots.push((id, manifest.clone()));
+        contents.snapshots.insert(id, Snapshot { manifest: manifest.clone(), chunks });
+        manifest
+    }
+
+    fn delete_snapshot(&self, id: SnapshotId) {
+        self.lock_contents().snapshots.remove(&id);
+    }
+}

@@ -1,0 +1,147 @@
+//! Links between nodes, as the transport provides them: FIFO, dialed on demand if the address is
+//! known, and redialed if persistent. A link can stay open for a while after its path breaks.
+
+use bexley_replica::Input;
+use bexley_types::{MILLISECOND_US, NodeKey};
+use bytes::Bytes;
+
+use super::{NodeId, ProcessEvent};
+use crate::simulation::{Event, Simulation};
+
+const REDIAL_INTERVAL_US: u64 = 500 * MILLISECOND_US;
+
+/// One node's end of a link.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link {
+    has_address: bool,
+    is_persistent: bool,
+    is_open: bool,
+    /// The time at which the last input from the peer arrives.
+    last_arrival_us: u64,
+    next_failure_report_us: u64,
+}
+
+impl Simulation {
+    fn get_link(&mut self, node: NodeId, peer: NodeId) -> &mut Link {
+        let links = &mut self.nodes[node].links;
+        if links.len() <= peer {
+            links.resize(peer + 1, Link::default());
+        }
+        &mut links[peer]
+    }
+
+    fn list_key_holders(&self, key: &NodeKey) -> impl Iterator<Item = NodeId> + use<> {
+        let holders = self.nodes_by_key.get(key).map_or(&[][..], Vec::as_slice);
+        [holders.first().copied(), holders.get(1).copied()].into_iter().flatten()
+    }
+
+    fn has_path(&self, sender: NodeId, recipient: NodeId) -> bool {
+        let (sender, recipient) = (&self.nodes[sender], &self.nodes[recipient]);
+        let is_separated = match self.conditions.is_partition_one_way {
+            true => sender.partition_side < recipient.partition_side,
+            false => sender.partition_side != recipient.partition_side,
+        };
+        recipient.process.is_some()
+            && !(is_separated && self.get_now_us() < self.conditions.partition_until_us)
+    }
+
+    fn can_connect(&self, node: NodeId, peer: NodeId) -> bool {
+        self.has_path(node, peer) && self.has_path(peer, node)
+    }
+
+    /// Each peer exchanges frames with one of two twins, or with both.
+    fn is_paired(&self, node: NodeId, peer: NodeId) -> bool {
+        self.nodes[node].twin_index.is_none_or(|twin_index| {
+            let pairing = self.adversary.twin_pairing.rotate_right(peer as u32 * 5) % 3;
+            pairing == twin_index || pairing == 2
+        })
+    }
+
+    /// `input` arrives at `node` after everything that `peer` sent before.
+    fn deliver_in_order(&mut self, node: NodeId, peer: NodeId, input: Input) {
+        let (latency_us, now_us) = (self.scenario.latency_us, self.get_now_us());
+        let delay_us = self.random.draw_integer(latency_us / 2..latency_us)
+            + self.conditions.delay_us.draw_value(now_us, &mut self.random);
+        let link = self.get_link(node, peer);
+        link.last_arrival_us = link.last_arrival_us.max(now_us + delay_us);
+        let arrival_us = link.last_arrival_us;
+        self.schedule_process_event(node, arrival_us, ProcessEvent::Input(input));
+    }
+
+    fn set_link_state(&mut self, node: NodeId, peer: NodeId, is_connected: bool) {
+        self.get_link(node, peer).is_open = is_connected;
+        let input = Input::LinkChanged { peer: self.nodes[peer].key, is_connected };
+        self.deliver_in_order(node, peer, input);
+    }
+
+    /// Returns whether the link is open afterwards.
+    fn dial_peer(&mut self, node: NodeId, peer: NodeId) -> bool {
+        let (link, now_us) = (*self.get_link(node, peer), self.get_now_us());
+        if link.is_open || !link.has_address {
+            return link.is_open;
+        }
+        let is_connected = self.can_connect(node, peer);
+        if is_connected {
+            self.set_link_state(node, peer, true);
+            self.set_link_state(peer, node, true);
+        } else if now_us >= link.next_failure_report_us {
+            self.get_link(node, peer).next_failure_report_us = now_us + REDIAL_INTERVAL_US;
+            self.set_link_state(node, peer, false);
+        }
+        is_connected
+    }
+
+    pub(super) fn add_peer(&mut self, node: NodeId, key: &NodeKey, is_persistent: bool) {
+        for peer in self.list_key_holders(key) {
+            let link = self.get_link(node, peer);
+            (link.has_address, link.is_persistent) = (true, is_persistent);
+            if is_persistent {
+                self.dial_peer(node, peer);
+            }
+        }
+    }
+
+    pub fn transmit_frame(&mut self, sender: NodeId, recipient_key: &NodeKey, frame: &Bytes) {
+        let now_us = self.get_now_us();
+        for recipient in self.list_key_holders(recipient_key) {
+            if !self.dial_peer(sender, recipient)
+                || !self.has_path(sender, recipient)
+                || !self.is_paired(sender, recipient)
+                || !self.is_paired(recipient, sender)
+            {
+                continue;
+            }
+            let input =
+                Input::FrameReceived { sender: self.nodes[sender].key, frame: frame.clone() };
+            if self.conditions.loss_percent.draw_bool(now_us, &mut self.random) {
+                self.coverage.record_path("network.frame_lost");
+            } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
+                self.coverage.record_path("network.frame_reordered");
+                let arrival_us = now_us + self.random.draw_duration(0..400);
+                self.schedule_process_event(recipient, arrival_us, ProcessEvent::Input(input));
+            } else {
+                self.deliver_in_order(recipient, sender, input);
+            }
+        }
+    }
+
+    pub fn refresh_links(&mut self, node: NodeId) {
+        for peer in 0..self.nodes.len() {
+            for (local, remote) in [(node, peer), (peer, node)] {
+                let link = self.nodes[local].links.get(remote).copied().unwrap_or_default();
+                if link.is_open && !self.can_connect(local, remote) {
+                    self.set_link_state(local, remote, false);
+                } else if link.is_persistent {
+                    self.dial_peer(local, remote);
+                }
+            }
+        }
+    }
+
+    /// After a power loss, the peers notice only later.
+    pub(super) fn drop_links(&mut self, node: NodeId, is_power_loss: bool) {
+        self.nodes[node].links.clear();
+        let delay_us = if is_power_loss { self.random.draw_duration(300..3_000) } else { 0 };
+        self.events.schedule_after(delay_us, Event::RefreshLinks(Some(node)));
+    }
+}

@@ -1,0 +1,148 @@
+//! Liveness: after the faults heal, the cluster must reach each goal in turn within a time limit.
+
+use bexley_replica::Role;
+use bexley_types::{BlockHeight, EpochStatus, SECOND_US, Tier, client_protocol::ChainStatus};
+
+use crate::{Promise, Violation, cluster::NodeId, report::CheckResult, simulation::Simulation};
+
+/// For each goal. The view timeout can back off to 30 s during the faults.
+const GOAL_TIMEOUT_US: u64 = 90 * SECOND_US;
+const MIN_SETTLEMENT_VIEW_COUNT: u64 = 100;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Goal {
+    /// The operator's rotations are complete.
+    #[default]
+    Rotations,
+    /// A new trade is acked and settled, and a new transaction is final.
+    Probe,
+    ViewCount,
+    /// Every acked fill is resolved and every query answered.
+    Resolution,
+    /// Every honest node has caught up and votes where it is a member. Archives hold every block.
+    Nodes,
+}
+
+#[derive(Default)]
+pub(crate) struct Convergence {
+    pub is_complete: bool,
+    goal: Goal,
+    /// The time at which the previous goal was reached, and the tips of both chains at that time.
+    goal_set_at_us: u64,
+    required_heights: [BlockHeight; 2],
+}
+
+/// Why a goal is not reached yet.
+type Obstacle = (Promise, String);
+
+impl Simulation {
+    pub fn check_convergence(&mut self) -> CheckResult {
+        while self.is_healed() && !self.convergence.is_complete {
+            let now_us = self.get_now_us();
+            let Some((promise, obstacle)) = self.find_obstacle()? else {
+                self.advance_goal();
+                continue;
+            };
+            let since_us = self.convergence.goal_set_at_us.max(self.scenario.healing_at_us);
+            if now_us - since_us.max(self.operator.progress_at_us) <= GOAL_TIMEOUT_US {
+                break;
+            }
+            for node in self.list_nodes(|node| node.process.is_some()) {
+                let status = self.nodes[node].process.as_ref().map(|p| p.replica.get_status());
+                self.print_trace(format_args!("node {node} {status:?}"));
+            }
+            let detail = format!("{:?} timed out: {obstacle}", self.convergence.goal);
+            return Err(Violation { promise, detail });
+        }
+        Ok(())
+    }
+
+    fn advance_goal(&mut self) {
+        self.print_trace(format_args!("reached {:?}", self.convergence.goal));
+        self.convergence.goal_set_at_us = self.get_now_us();
+        self.convergence.required_heights = [Tier::Settlement, Tier::OrderLog]
+            .map(|tier| self.checkers.chains.get_tip(tier).height);
+        match self.convergence.goal {
+            Goal::Rotations => self.convergence.goal = Goal::Probe,
+            Goal::Probe => self.convergence.goal = Goal::ViewCount,
+            Goal::ViewCount => self.convergence.goal = Goal::Resolution,
+            Goal::Resolution => self.convergence.goal = Goal::Nodes,
+            Goal::Nodes => self.convergence.is_complete = true,
+        }
+        self.clients.is_stopped = true;
+    }
+
+    fn find_obstacle(&mut self) -> CheckResult<Option<Obstacle>> {
+        let obstacle = match self.convergence.goal {
+            Goal::Rotations => self.operator.describe_pending_step(),
+            Goal::Probe => self.run_probe(),
+            Goal::ViewCount => {
+                let view = self.checkers.chains.get_tip(Tier::Settlement).view;
+                (view.0 < MIN_SETTLEMENT_VIEW_COUNT).then(|| format!("the last view is {view}"))
+            }
+            Goal::Resolution => {
+                if let Some(id) = self.checkers.find_unresolved_fill()? {
+                    return Ok(Some((Promise::AckedFills, format!("{id:?} is unresolved"))));
+                }
+                let call = self.checkers.calls.find_pending_call();
+                return Ok(call.map(|(node, query)| {
+                    (Promise::OneResponse, format!("node {node} does not answer {query:?}"))
+                }));
+            }
+            Goal::Nodes => {
+                for node in self.list_nodes(|node| node.is_deployed && !node.is_byzantine) {
+                    if let Some(obstacle) = self.find_node_obstacle(node)? {
+                        return Ok(Some(obstacle));
+                    }
+                }
+                None
+            }
+        };
+        Ok(obstacle.map(|obstacle| (Promise::Liveness, obstacle)))
+    }
+
+    fn find_node_obstacle(&self, node: NodeId) -> CheckResult<Option<Obstacle>> {
+        let machine = &self.nodes[node];
+        let Some(status) = machine.process.as_ref().map(|process| process.replica.get_status())
+        else {
+            return Ok(Some((Promise::Liveness, format!("node {node} is down"))));
+        };
+        let last_epoch = self.checkers.get_last_epoch();
+        let is_active_matcher = last_epoch.status == EpochStatus::Active
+            && last_epoch.matcher_set.find_member(&machine.key).is_some();
+        let chains = [
+            (Tier::Settlement, Some(&status.settlement), machine.role == Role::Validator),
+            (Tier::OrderLog, status.order_log.as_ref(), is_active_matcher),
+        ];
+        for (tier, chain, is_member) in chains {
+            let Some(&ChainStatus { height, block_digest, is_voting, is_archive, .. }) = chain
+            else {
+                continue;
+            };
+            self.checkers.chains.check_claim(node, tier, height, block_digest)?;
+            if height <= self.convergence.required_heights[tier as usize] || is_voting != is_member
+            {
+                return Ok(Some((
+                    Promise::Liveness,
+                    format!("node {node} lags: {tier:?} {chain:?}"),
+                )));
+            }
+            if is_archive && let Some(height) = self.find_unarchived_height(node, tier) {
+                return Ok(Some((
+                    Promise::History,
+                    format!("archive {node} lacks {tier:?} {height}"),
+                )));
+            }
+        }
+        let is_serving = status.is_ready && status.accepts_requests == is_active_matcher;
+        Ok((!is_serving)
+            .then(|| (Promise::Liveness, format!("node {node} is not serving: {status:?}"))))
+    }
+
+    fn find_unarchived_height(&self, archive: NodeId, tier: Tier) -> Option<BlockHeight> {
+        let ranges = bexley_types::Store::list_block_ranges(&*self.nodes[archive].disk, tier);
+        let required_height = self.convergence.required_heights[tier as usize];
+        (self.checkers.chains.iter_headers(tier).map(|header| header.height))
+            .find(|height| *height <= required_height && !ranges.iter().any(|r| r.contains(height)))
+    }
+}

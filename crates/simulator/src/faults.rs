@@ -1,0 +1,341 @@
+//! Injects the faults that need no Byzantine member, and heals them.
+//!
+//! Any number of nodes may crash, pause or be cut off. A node with a lost or old disk counts
+//! against `f`, with the Byzantine members, until it votes above everything that it signed before.
+
+use bexley_consensus::Grid;
+use bexley_replica::{MatcherMessage, PeerMessage, Role};
+use bexley_types::{Epoch, Tier, Transaction, compute_fault_limit};
+
+use crate::{
+    cluster::NodeId,
+    random::Random,
+    simulation::{Event, Simulation},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Loss,
+    Delay,
+    Reordering,
+    Partition,
+    /// Receipt batches do not reach the validators, so that a backlog builds up or expires.
+    HeldReceipts,
+    ClockStep,
+    SlowDisks,
+    Pause,
+    Crash,
+    TotalPowerLoss,
+    /// A crash when a message of one step of the next handover is sent.
+    HandoverCrash,
+    EmptyDisk,
+    DamagedDisk,
+    RolledBackDisk,
+}
+
+impl Fault {
+    pub const ALL: [Self; 14] = [
+        Self::Loss,
+        Self::Delay,
+        Self::Reordering,
+        Self::Partition,
+        Self::HeldReceipts,
+        Self::ClockStep,
+        Self::SlowDisks,
+        Self::Pause,
+        Self::Crash,
+        Self::TotalPowerLoss,
+        Self::HandoverCrash,
+        Self::EmptyDisk,
+        Self::DamagedDisk,
+        Self::RolledBackDisk,
+    ];
+}
+
+/// The coverage paths of the crashes at the four steps of a handover.
+const HANDOVER_STEPS: [&str; 4] = [
+    "fault.crash_at_caught_up",
+    "fault.crash_at_ready_for_seal",
+    "fault.crash_at_seal_share",
+    "fault.crash_at_seal_submission",
+];
+
+/// A severity that applies until a time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Condition {
+    severity: u64,
+    until_us: u64,
+}
+
+impl Condition {
+    /// Returns a value below the severity, or 0 if the condition has ended.
+    pub fn draw_value(self, now_us: u64, random: &mut Random) -> u64 {
+        if now_us < self.until_us { random.draw_integer(0..self.severity) } else { 0 }
+    }
+
+    /// The severity is a percentage.
+    pub fn draw_bool(self, now_us: u64, random: &mut Random) -> bool {
+        now_us < self.until_us && random.draw_bool(self.severity)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Conditions {
+    pub loss_percent: Condition,
+    pub reordering_percent: Condition,
+    pub delay_us: Condition,
+    pub disk_delay_us: Condition,
+    pub partition_until_us: u64,
+    /// A side then still receives from the sides above it.
+    pub is_partition_one_way: bool,
+    receipts_held_until_us: u64,
+    /// An index into `HANDOVER_STEPS`.
+    crashing_handover_step: Option<usize>,
+}
+
+impl Simulation {
+    pub fn schedule_fault(&mut self) {
+        let gap_us = self.random.draw_integer(0..2 * self.scenario.mean_fault_gap_us);
+        if !self.scenario.faults.is_empty() {
+            self.events.schedule_after(gap_us, Event::InjectFault);
+        }
+    }
+
+    fn draw_fault_end(&mut self) -> u64 {
+        let max_duration_ms = self.random.choose_weighted(&[(3, 300), (5, 2_000), (2, 9_000)]);
+        let until_us = self.get_now_us() + self.random.draw_duration(1..max_duration_ms);
+        until_us.min(self.scenario.healing_at_us)
+    }
+
+    pub fn inject_fault(&mut self) {
+        if self.is_healed() {
+            return;
+        }
+        self.schedule_fault();
+        let (fault, until_us) =
+            (self.random.choose_item(&self.scenario.faults), self.draw_fault_end());
+        self.print_trace(format_args!("fault {fault:?} until_us={until_us}"));
+        if let Some(path) = self.apply_fault(fault, until_us) {
+            self.coverage.record_path(path);
+            self.coverage.record_path("fault.any");
+        }
+    }
+
+    /// Returns the coverage path, or `None` if the fault had no effect.
+    fn apply_fault(&mut self, fault: Fault, until_us: u64) -> Option<&'static str> {
+        let (conditions, random) = (&mut self.conditions, &mut self.random);
+        let mut draw_condition =
+            |range| Condition { severity: random.draw_integer(range), until_us };
+        Some(match fault {
+            Fault::Loss => {
+                conditions.loss_percent = draw_condition(1..50);
+                "fault.loss"
+            }
+            Fault::Delay => {
+                conditions.delay_us = draw_condition(20_000..700_000);
+                "fault.delay"
+            }
+            Fault::Reordering => {
+                conditions.reordering_percent = draw_condition(5..60);
+                "fault.reordering"
+            }
+            Fault::SlowDisks => {
+                conditions.disk_delay_us = draw_condition(20_000..500_000);
+                "fault.slow_disks"
+            }
+            Fault::HeldReceipts => {
+                conditions.receipts_held_until_us = conditions.receipts_held_until_us.max(until_us);
+                "fault.held_receipts"
+            }
+            Fault::HandoverCrash => {
+                conditions.crashing_handover_step = Some(random.draw_index(HANDOVER_STEPS.len()));
+                return None;
+            }
+            Fault::Partition => self.partition_network(until_us),
+            Fault::ClockStep => self.step_clocks(until_us),
+            Fault::Pause => {
+                for node in self.choose_victims() {
+                    self.nodes[node].paused_until_us =
+                        until_us.max(self.nodes[node].paused_until_us);
+                }
+                "fault.pause"
+            }
+            Fault::Crash => {
+                let victims = self.choose_victims();
+                self.crash_nodes(&victims);
+                "fault.crash"
+            }
+            Fault::TotalPowerLoss => {
+                (0..self.nodes.len()).for_each(|node| self.crash_node(node, true, until_us));
+                "fault.total_power_loss"
+            }
+            Fault::EmptyDisk | Fault::DamagedDisk | Fault::RolledBackDisk => {
+                let victims = self.choose_victims().into_iter();
+                return victims.filter_map(|node| self.fail_disk(node, fault, until_us)).max();
+            }
+        })
+    }
+
+    /// Returns one node, the leaders, some nodes of one role, a whole role, or a line of the grid.
+    fn choose_victims(&mut self) -> Vec<NodeId> {
+        let role = self.random.choose_item(&[Role::Validator, Role::Matcher]);
+        let nodes = self.list_nodes(|node| node.role == role && node.is_deployed);
+        let victims = match self.random.draw_index(10) {
+            0..4 => self.random.choose_several(nodes, 1),
+            4..6 => self.list_nodes(|node| {
+                let status = node.process.as_ref().map(|process| process.replica.get_status());
+                node.role == role
+                    && status.is_some_and(|s| s.order_log.unwrap_or(s.settlement).is_leader)
+            }),
+            6 if role == Role::Validator => self.choose_grid_line(),
+            6..9 => self.random.choose_subset(&nodes),
+            _ => nodes,
+        };
+        self.print_trace(format_args!("victims {victims:?}"));
+        victims
+    }
+
+    fn choose_grid_line(&mut self) -> Vec<NodeId> {
+        let grid = Grid::new(&self.checkers.get_committee(Tier::Settlement, Epoch(0)));
+        let member = self.random.choose_item(&grid.list_rows().concat());
+        let is_row = self.random.draw_bool(50);
+        let line = if is_row { grid.get_row(member).to_vec() } else { grid.list_column(member) };
+        line.into_iter().map(|member| usize::from(member.0)).collect()
+    }
+
+    fn partition_network(&mut self, until_us: u64) -> &'static str {
+        let side_count = self.random.choose_item(&[1, 1, 1, 2, 2, 3]);
+        for node in &mut self.nodes {
+            node.partition_side = self.random.draw_index(side_count) as u8 + 1;
+        }
+        if side_count == 1 {
+            let side = self.random.choose_item(&[0, 2]);
+            self.choose_victims()
+                .into_iter()
+                .for_each(|node| self.nodes[node].partition_side = side);
+        }
+        self.conditions.partition_until_us = until_us;
+        self.conditions.is_partition_one_way = self.random.draw_bool(25);
+        let sides: Vec<_> = self.nodes.iter().map(|node| node.partition_side).collect();
+        let is_one_way = self.conditions.is_partition_one_way;
+        self.print_trace(format_args!("sides {sides:?} is_one_way={is_one_way}"));
+        let detection_delay_us = self.random.draw_duration(0..3_000);
+        self.events.schedule_after(detection_delay_us, Event::RefreshLinks(None));
+        let redial_at_us = until_us + self.random.draw_duration(0..500);
+        self.events.schedule_at(redial_at_us, Event::RefreshLinks(None));
+        if is_one_way { "fault.one_way_partition" } else { "fault.partition" }
+    }
+
+    fn step_clocks(&mut self, until_us: u64) -> &'static str {
+        let step_us = self.random.draw_duration(0..12_000) as i64 - 6_000_000;
+        self.print_trace(format_args!("step_us={step_us}"));
+        for node in self.choose_victims() {
+            self.nodes[node].clock_step = (step_us, until_us);
+            self.checkers.chains.record_honest_clock(self.nodes[node].clock_skew_us + step_us);
+        }
+        "fault.clock_step"
+    }
+
+    pub fn crash_nodes(&mut self, nodes: &[NodeId]) {
+        let (is_power_loss, until_us) = (self.random.draw_bool(50), self.draw_fault_end());
+        if !self.is_healed() {
+            nodes.iter().for_each(|node| self.crash_node(*node, is_power_loss, until_us));
+        }
+    }
+
+    fn crash_node(&mut self, node: NodeId, is_power_loss: bool, until_us: u64) {
+        self.stop_node(node, is_power_loss);
+        self.nodes[node].down_until_us = until_us;
+        let start_at_us = until_us + self.random.draw_duration(0..200);
+        self.events.schedule_at(start_at_us, Event::StartNode(node));
+    }
+
+    /// Returns whether every current committee stays within `f` if `node` loses its disk.
+    fn can_lose_disk(&self, node: NodeId) -> bool {
+        let has_spare_fault = |epoch: Epoch, members: &[NodeId]| {
+            let others = members.iter().filter(|member| **member != node);
+            !members.contains(&node)
+                || others.filter(|member| self.is_faulty(**member, epoch)).count()
+                    < compute_fault_limit(members.len())
+        };
+        let tier = self.nodes[node].get_tier();
+        let validators: Vec<_> = (0..self.scenario.validator_count as usize).collect();
+        let last_epoch = self.checkers.get_last_epoch().matcher_set.epoch;
+        node != self.archives[&tier][0]
+            && has_spare_fault(Epoch(0), &validators)
+            && (self.operator.iter_proposed_sets())
+                .all(|(epoch, members)| epoch < last_epoch || has_spare_fault(epoch, members))
+    }
+
+    pub fn is_faulty(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.nodes[node].is_byzantine || self.nodes[node].unrecovered_epochs.contains(&epoch)
+    }
+
+    /// The first rollback of a node only takes the backup, and schedules another fault.
+    fn fail_disk(&mut self, node: NodeId, fault: Fault, until_us: u64) -> Option<&'static str> {
+        let disk = self.nodes[node].disk.clone();
+        if fault == Fault::RolledBackDisk && self.nodes[node].backup.is_none() {
+            self.nodes[node].backup = Some(disk.lock_contents().clone());
+            return None;
+        }
+        if !self.can_lose_disk(node) {
+            return None;
+        }
+        self.print_trace(format_args!("node {node} gets {fault:?}"));
+        self.crash_node(node, true, until_us);
+        let (machine, mut contents) = (&mut self.nodes[node], disk.lock_contents());
+        machine.unrecovered_epochs.extend(machine.keys.list_epochs());
+        self.checkers.votes.record_disk_loss(node, fault == Fault::RolledBackDisk);
+        Some(match (fault, &machine.backup) {
+            (Fault::RolledBackDisk, Some(backup)) => {
+                contents.clone_from(backup);
+                "fault.rolled_back_disk"
+            }
+            (Fault::DamagedDisk, _) => {
+                contents.damage_stored_data(&mut self.random);
+                if self.random.draw_bool(50) {
+                    contents.discard_vote_log();
+                }
+                "fault.damaged_disk"
+            }
+            _ => {
+                contents.erase_all();
+                "fault.empty_disk"
+            }
+        })
+    }
+
+    /// Returns whether `message` is transmitted.
+    pub fn apply_message_faults(&mut self, sender: NodeId, message: &PeerMessage) -> bool {
+        let step = match message {
+            PeerMessage::ReceiptBatch(_) => {
+                return self.get_now_us() >= self.conditions.receipts_held_until_us;
+            }
+            PeerMessage::Matcher(MatcherMessage::CaughtUp { .. }) => 0,
+            PeerMessage::Matcher(MatcherMessage::ReadyForSeal { .. }) => 1,
+            PeerMessage::Matcher(MatcherMessage::SealShare { .. }) => 2,
+            PeerMessage::Transactions(list) if matches!(list[..], [Transaction::Seal { .. }]) => 3,
+            _ => return true,
+        };
+        if self.conditions.crashing_handover_step.take_if(|chosen| *chosen == step).is_some()
+            && !self.is_healed()
+        {
+            self.coverage.record_path(HANDOVER_STEPS[step]);
+            let victims = match self.random.draw_index(4) {
+                0 => vec![sender],
+                1 => self.choose_victims(),
+                2 => self.list_nodes(|node| node.role == Role::Matcher),
+                _ => self.list_nodes(|_| true),
+            };
+            let delay_us = self.random.draw_integer(0..8 * self.scenario.latency_us + 20_000);
+            self.events.schedule_after(delay_us, Event::CrashNodes(victims));
+        }
+        true
+    }
+
+    /// Every other fault ends by its own timer, at the latest now. Byzantine members stay so.
+    pub fn heal_faults(&mut self) {
+        self.print_trace(format_args!("healing"));
+        self.events.schedule_after(0, Event::RefreshLinks(None));
+    }
+}

@@ -1,0 +1,47 @@
+//! Captures what the replicas log, so that an error fails the run and a trace shows the rest.
+
+use std::{
+    fmt::{Debug, Write},
+    sync::{Arc, Mutex},
+};
+
+use tracing::{Event, Level, Metadata, Subscriber, field::Field, span};
+
+#[derive(Clone, Default)]
+pub(crate) struct LogCapture(Arc<Mutex<Vec<(Level, String)>>>);
+
+impl LogCapture {
+    pub fn take_lines(&self) -> Vec<(Level, String)> {
+        std::mem::take(&mut self.0.lock().expect("no thread panics with the lock"))
+    }
+}
+
+impl Subscriber for LogCapture {
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        metadata.is_event()
+    }
+
+    fn event(&self, event: &Event<'_>) {
+        let mut line = String::new();
+        event.record(&mut |field: &Field, value: &dyn Debug| {
+            _ = match field.name() {
+                "message" => write!(line, "{value:?}"),
+                name => write!(line, " {name}={value:?}"),
+            };
+        });
+        let mut lines = self.0.lock().expect("no thread panics with the lock");
+        lines.push((*event.metadata().level(), line));
+    }
+
+    fn new_span(&self, _span: &span::Attributes<'_>) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _span: &span::Id, _values: &span::Record<'_>) {}
+
+    fn record_follows_from(&self, _span: &span::Id, _follows: &span::Id) {}
+
+    fn enter(&self, _span: &span::Id) {}
+
+    fn exit(&self, _span: &span::Id) {}
+}

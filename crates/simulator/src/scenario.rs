@@ -1,0 +1,125 @@
+//! Derives a cluster's size, parameters and fault mix from a seed.
+//!
+//! Each seed enables a random subset of the faults, which reaches rare combinations more often
+//! than enabling all of them would.
+
+use bexley_ledger::fixtures::TestConfig;
+use bexley_replica::{ChainConfig, ReplicaConfig, Role};
+use bexley_types::{Amount, ChainParameters, MILLISECOND_US};
+
+use crate::{byzantine::Behavior, faults::Fault, random::Random};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Overrides the seed's number of validators.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(4..=1_000))]
+    pub validators: Option<u64>,
+    /// Overrides the seed's number of matchers.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(4..=64))]
+    pub matchers: Option<u64>,
+    /// Runs the clients only: no fault, Byzantine member or rotation.
+    #[arg(long)]
+    pub no_faults: bool,
+    /// Prints faults, commits and log lines; twice, also every message.
+    #[arg(long, short, action = clap::ArgAction::Count)]
+    pub verbose: u8,
+}
+
+impl Options {
+    pub fn format_replay_command(&self) -> String {
+        let mut command =
+            format!("cargo run --release -p bexley-simulator -- -v --seed {}", self.seed);
+        for (flag, count) in [("validators", self.validators), ("matchers", self.matchers)] {
+            command.extend(count.map(|count| format!(" --{flag} {count}")));
+        }
+        command + if self.no_faults { " --no-faults" } else { "" }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub validator_count: u64,
+    pub matcher_count: u64,
+    pub parameters: ChainParameters,
+    /// Without its role and archives.
+    pub replica: ReplicaConfig,
+    /// The one-way delay of a healthy link is from half of this to all of it.
+    pub latency_us: u64,
+    /// Faults are injected until this time.
+    pub healing_at_us: u64,
+    pub mean_fault_gap_us: u64,
+    pub faults: Vec<Fault>,
+    /// Empty if every member is honest.
+    pub behaviors: Vec<Behavior>,
+    pub rotation_count: u64,
+}
+
+impl Scenario {
+    pub fn generate(options: &Options, random: &mut Random) -> Self {
+        let validator_counts = [(140, 4), (16, 5), (16, 6), (20, 7), (4, 10), (2, 21), (1, 30)];
+        let validator_count = random.choose_weighted(&validator_counts);
+        let matcher_count = random.choose_weighted(&[(74, 4), (8, 5), (8, 6), (8, 7), (2, 12)]);
+        let mut scenario = Self {
+            validator_count: options.validators.unwrap_or(validator_count),
+            matcher_count: options.matchers.unwrap_or(matcher_count),
+            parameters: generate_parameters(random),
+            replica: generate_replica_config(random),
+            latency_us: random.choose_item(&[300, 2_000, 2_000, 10_000, 25_000]),
+            healing_at_us: random.draw_duration(6_000..16_000),
+            mean_fault_gap_us: random.draw_duration(400..3_000),
+            faults: random.choose_subset(&Fault::ALL),
+            behaviors: random.choose_subset(&Behavior::ALL),
+            rotation_count: random.choose_weighted(&[(45, 0), (35, 1), (15, 2), (5, 3)]),
+        };
+        scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
+        if options.no_faults {
+            (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
+        }
+        scenario
+    }
+
+    pub fn create_genesis_config(&self) -> TestConfig {
+        TestConfig {
+            parameters: self.parameters,
+            validator_count: self.validator_count,
+            matcher_count: self.matcher_count,
+            account_count: crate::workload::GENESIS_ACCOUNT_COUNT,
+            // An order takes up to 1% of this, so that some exceed the spendable funds.
+            available: Amount(1_000_000),
+            locked: Amount(1_000_000),
+            ..TestConfig::default()
+        }
+    }
+}
+
+/// The periods are short, so that snapshots, pruning, expiry and refunds occur within seconds.
+fn generate_parameters(random: &mut Random) -> ChainParameters {
+    ChainParameters {
+        receipt_ttl_us: random.draw_duration(2_500..9_000),
+        max_clock_step_us: random.draw_duration(200..500),
+        receipt_batch_interval_us: random.draw_duration(5..100),
+        max_unresolved_receipts: random.choose_item(&[8, 1_000, 1_000]),
+        result_retention_us: random.draw_duration(500..5_000),
+        checkpoint_interval_us: random.draw_duration(1_000..5_000),
+        checkpoint_delay_us: random.draw_duration(100..900),
+        ..ChainParameters::default()
+    }
+}
+
+fn generate_replica_config(random: &mut Random) -> ReplicaConfig {
+    let mut generate_chain = |min_interval_ms, idle_interval_ms| ChainConfig {
+        min_block_interval_us: random.draw_duration(min_interval_ms),
+        idle_block_interval_us: random.draw_duration(idle_interval_ms),
+        min_view_timeout_us: random.draw_duration(150..300),
+        ..ChainConfig::for_settlement()
+    };
+    ReplicaConfig {
+        settlement: generate_chain(20..100, 120..220),
+        order_log: generate_chain(3..100, 150..300),
+        clock_tolerance_us: random.choose_item(&[1_000, 2_000]) * MILLISECOND_US,
+        ..ReplicaConfig::new(Role::Validator)
+    }
+}

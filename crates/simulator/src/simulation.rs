@@ -1,0 +1,166 @@
+//! The state of a run, and its event loop.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    hash::{DefaultHasher, Hasher},
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use bexley_crypto::FakeCrypto;
+use bexley_ledger::fixtures::TestGenesis;
+use bexley_types::{MILLISECOND_US, NodeKey, SECOND_US, Tier};
+
+use crate::{
+    Coverage, Options, Report,
+    byzantine::Adversary,
+    checkers::Checkers,
+    cluster::{Node, NodeId, ProcessEvent},
+    convergence::Convergence,
+    event_queue::EventQueue,
+    faults::Conditions,
+    log_capture::LogCapture,
+    random::Random,
+    report::{CheckResult, create_violation},
+    scenario::Scenario,
+    workload::{Clients, Operator},
+};
+
+/// The interval of the operator, the forger and the convergence check.
+const TICK_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+
+pub(crate) enum Event {
+    /// Dropped if the process has ended.
+    Process {
+        node: NodeId,
+        start_count: u32,
+        event: ProcessEvent,
+    },
+    StartNode(NodeId),
+    /// Closes broken links and redials persistent ones: those of one node, or of all.
+    RefreshLinks(Option<NodeId>),
+    InjectFault,
+    CrashNodes(Vec<NodeId>),
+    HealFaults,
+    RunClient,
+    Tick,
+}
+
+pub(crate) struct Simulation {
+    pub verbosity: u8,
+    pub scenario: Scenario,
+    pub genesis: TestGenesis,
+    pub random: Random,
+    pub events: EventQueue<Event>,
+    pub nodes: Vec<Node>,
+    /// A key with twins has two nodes.
+    pub nodes_by_key: BTreeMap<NodeKey, Vec<NodeId>>,
+    /// The first archive of each tier is honest and never loses its disk.
+    pub archives: BTreeMap<Tier, Vec<NodeId>>,
+    pub conditions: Conditions,
+    pub adversary: Adversary,
+    pub clients: Clients,
+    pub operator: Operator,
+    pub checkers: Checkers,
+    pub convergence: Convergence,
+    pub coverage: Coverage,
+    pub logs: LogCapture,
+    pub trace_hasher: DefaultHasher,
+}
+
+/// Runs `options.seed` until it converges or violates a promise.
+pub fn run_simulation(options: &Options) -> Report {
+    let mut simulation = Simulation::new(options);
+    let result = tracing::subscriber::with_default(simulation.logs.clone(), || {
+        catch_unwind(AssertUnwindSafe(|| simulation.run_events()))
+    });
+    let result = result.unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref().copied()).unwrap_or_default();
+        Err(create_violation!(NoInternalError, "panic: {message}"))
+    });
+    Report {
+        violation: result.err(),
+        simulated_us: simulation.get_now_us(),
+        settlement_view_count: simulation.checkers.chains.get_tip(Tier::Settlement).view.0,
+        trace_hash: simulation.trace_hasher.finish(),
+        coverage: simulation.coverage,
+    }
+}
+
+impl Simulation {
+    fn new(options: &Options) -> Self {
+        let mut random = Random::new(options.seed);
+        let scenario = Scenario::generate(options, &mut random);
+        let genesis = TestGenesis::new(FakeCrypto::new_shared(), scenario.create_genesis_config());
+        Self {
+            verbosity: options.verbose,
+            checkers: Checkers::new(&genesis, &scenario.replica),
+            operator: Operator::new(&scenario, &mut random),
+            scenario,
+            genesis,
+            random,
+            events: EventQueue::new(),
+            nodes: Vec::new(),
+            nodes_by_key: BTreeMap::new(),
+            archives: BTreeMap::new(),
+            conditions: Conditions::default(),
+            adversary: Adversary::default(),
+            clients: Clients::default(),
+            convergence: Convergence::default(),
+            coverage: Coverage::default(),
+            logs: LogCapture::default(),
+            trace_hasher: DefaultHasher::new(),
+        }
+    }
+
+    fn run_events(&mut self) -> CheckResult {
+        self.print_trace(format_args!("{:?}", self.scenario));
+        self.create_cluster();
+        self.schedule_fault();
+        self.events.schedule_at(self.scenario.healing_at_us, Event::HealFaults);
+        self.events.schedule_at(0, Event::RunClient);
+        self.events.schedule_at(0, Event::Tick);
+        while !self.convergence.is_complete {
+            let event = self.events.pop_event().expect("each tick schedules the next");
+            self.handle_event(event)?;
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) -> CheckResult {
+        match event {
+            Event::Process { node, start_count, event } => {
+                self.handle_process_event(node, start_count, event)?;
+            }
+            Event::StartNode(node) => self.start_node(node)?,
+            Event::RefreshLinks(Some(node)) => self.refresh_links(node),
+            Event::RefreshLinks(None) => (0..self.nodes.len()).for_each(|n| self.refresh_links(n)),
+            Event::InjectFault => self.inject_fault(),
+            Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
+            Event::HealFaults => self.heal_faults(),
+            Event::RunClient => self.run_client(),
+            Event::Tick => {
+                self.events.schedule_after(TICK_INTERVAL_US, Event::Tick);
+                self.run_operator();
+                self.run_forger();
+                self.check_convergence()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_now_us(&self) -> u64 {
+        self.events.get_now_us()
+    }
+
+    pub fn is_healed(&self) -> bool {
+        self.get_now_us() >= self.scenario.healing_at_us
+    }
+
+    pub fn print_trace(&self, line: fmt::Arguments<'_>) {
+        if self.verbosity > 0 {
+            println!("{:9.4} {line}", self.get_now_us() as f64 / SECOND_US as f64);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Traders and the issuer: orders, retries, deposits, locks, unlocks, withdrawals and reads.
+
+use bexley_replica::{Caller, Input, Role};
+use bexley_types::{
+    AccountId, Action, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, LedgerTime, MarketId,
+    NewOrder, OwnerCommand, OwnerOperation, Request, SelfTradeMode, Side, SignedRequest,
+    TimeInForce, Transaction,
+    client_protocol::{AccountSelector, Query, Response},
+};
+
+use super::{FIRST_TRADER_ACCOUNT, probe::Probe};
+use crate::{
+    checkers::ASSET_COUNT,
+    cluster::{NodeId, ProcessEvent},
+    report::CheckResult,
+    simulation::{Event, Simulation},
+};
+
+const MAX_ACCOUNT_COUNT: usize = 10;
+/// A retry repeats one of this many last calls, or any earlier one.
+const RECENT_CALL_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    pub is_stopped: bool,
+    pub(super) probe: Probe,
+    /// Numbers the requests and the orders.
+    last_id: u64,
+    submissions: Vec<Query>,
+    orders: Vec<(AccountId, NewOrder)>,
+    /// The greatest heights that a response has shown.
+    seen_height: BlockHeight,
+    seen_log_height: BlockHeight,
+}
+
+impl Simulation {
+    pub fn run_client(&mut self) {
+        if self.clients.is_stopped {
+            return;
+        }
+        // One call in four is part of a burst.
+        let max_delay_ms = self.random.choose_item(&[2, 250, 250, 250]);
+        let delay_us = self.random.draw_duration(0..max_delay_ms);
+        self.events.schedule_after(delay_us, Event::RunClient);
+        let query = match self.random.draw_index(100) {
+            0..45 => Query::SubmitRequest(self.generate_request()),
+            45..65 => Query::SubmitTransaction(Box::new(self.generate_transaction())),
+            65..85 => return self.retry_submission(),
+            _ => {
+                let query = self.generate_read();
+                return self.send_query(query);
+            }
+        };
+        self.clients.submissions.push(query.clone());
+        self.send_query(query);
+    }
+
+    fn retry_submission(&mut self) {
+        let count = self.clients.submissions.len();
+        if count > 0 {
+            let window = self.random.choose_item(&[RECENT_CALL_COUNT.min(count), count]);
+            let query =
+                self.clients.submissions[count - 1 - self.random.draw_index(window)].clone();
+            self.send_query(query);
+        }
+    }
+
+    /// Most requests go to a member of the last epoch.
+    pub fn send_query(&mut self, query: Query) {
+        let role = match query {
+            Query::SubmitRequest(_) | Query::GetOrderBook { .. } => Some(Role::Matcher),
+            Query::SubmitTransaction(_) | Query::SubmitBatch(_) => Some(Role::Validator),
+            _ => None,
+        };
+        let needs_member = role == Some(Role::Matcher) && self.random.draw_bool(90);
+        let set = &self.checkers.get_last_epoch().matcher_set;
+        let candidates = self.list_nodes(|node| {
+            node.process.is_some()
+                && !node.is_byzantine
+                && role.is_none_or(|role| node.role == role)
+                && (!needs_member || set.find_member(&node.key).is_some())
+        });
+        if let Some(node) = self.random.choose_optional(&candidates) {
+            let call_id = self.checkers.calls.record_call(node, query.clone());
+            let caller = Caller { connection_id: self.random.draw_integer(0..4), call_id };
+            let event = ProcessEvent::Input(Input::QueryReceived { caller, query });
+            self.schedule_process_event(node, self.get_now_us(), event);
+        }
+    }
+
+    pub fn receive_response(
+        &mut self,
+        node: NodeId,
+        caller: Caller,
+        response: Response,
+    ) -> CheckResult {
+        if self.verbosity > 1 {
+            self.print_trace(format_args!("node {node} answers {caller:?}: {response:?}"));
+        }
+        let query = self.checkers.check_response(node, caller.call_id, &response)?;
+        let clients = &mut self.clients;
+        match (query, response) {
+            (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
+                self.coverage.record_path("client.ack");
+                clients.seen_log_height = clients.seen_log_height.max(ack.log_height);
+                clients.probe.record_ack(&signed.request, &ack);
+            }
+            (
+                _,
+                Response::Account { height, .. }
+                | Response::Transaction { height: Some(height), .. },
+            ) => {
+                clients.seen_height = clients.seen_height.max(height);
+            }
+            (_, Response::BalanceProof(_)) => self.coverage.record_path("client.balance_proof"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn draw_trader(&mut self) -> AccountId {
+        let account_count = self.checkers.balances.accounts.len() as u64;
+        AccountId(self.random.draw_integer(FIRST_TRADER_ACCOUNT.into()..account_count) as u32)
+    }
+
+    fn draw_funds(&mut self) -> (AssetId, Amount) {
+        let asset = AssetId(self.random.draw_index(ASSET_COUNT) as u16);
+        (asset, Amount(self.random.draw_integer(1..700_000)))
+    }
+
+    fn generate_read(&mut self) -> Query {
+        let (account, clients) = (self.draw_trader(), &self.clients);
+        match self.random.draw_index(4) {
+            0 => Query::GetBalanceProof { account },
+            1 => Query::GetOrderBook {
+                market: MarketId(0),
+                max_level_count: 10,
+                min_log_height: clients.seen_log_height,
+            },
+            _ => Query::GetAccount {
+                selector: AccountSelector::Id(account),
+                min_height: self.random.choose_item(&[BlockHeight(0), clients.seen_height]),
+            },
+        }
+    }
+
+    pub(super) fn create_order(
+        &mut self,
+        market: MarketId,
+        side: Side,
+        price_ticks: u64,
+    ) -> NewOrder {
+        self.clients.last_id += 1;
+        NewOrder {
+            client_order_id: ClientOrderId(self.clients.last_id),
+            market,
+            side,
+            time_in_force: TimeInForce::Gtc,
+            self_trade_mode: SelfTradeMode::default(),
+            price_ticks,
+            quantity_lots: 1,
+        }
+    }
+
+    pub(super) fn sign_request(
+        &mut self,
+        account: AccountId,
+        actions: Vec<Action>,
+    ) -> SignedRequest {
+        self.clients.last_id += 1;
+        let owner = self.genesis.create_owner(account);
+        let request = Request {
+            book_generation: self.checkers.ledger.get_book_generation(),
+            account,
+            public_key: owner.get_public_key(),
+            request_id: self.clients.last_id,
+            expires_at: self.get_wall_time().add_us(self.random.draw_duration(500..10_000)),
+            actions,
+        };
+        let signature = owner.sign_message(&request.create_signing_message(&self.genesis.chain_id));
+        SignedRequest { request, signature }
+    }
+
+    fn generate_request(&mut self) -> SignedRequest {
+        let (account, action_count) = (self.draw_trader(), self.random.draw_integer(1..4));
+        let actions = (0..action_count).map(|_| self.generate_action(account)).collect();
+        let mut signed = self.sign_request(account, actions);
+        signed.signature.0[0] ^= u8::from(self.random.draw_bool(2)) << 1;
+        signed
+    }
+
+    fn generate_action(&mut self, account: AccountId) -> Action {
+        let price_ticks = self.random.draw_integer(995..1_005);
+        let quantity_lots = self.random.draw_integer(1..200);
+        let own_order = self.clients.orders.iter().rfind(|(owner, _)| *owner == account);
+        match (self.random.draw_index(20), own_order.map(|(_, order)| *order)) {
+            (0, _) => {
+                let (asset, amount) = self.draw_funds();
+                Action::Unlock { asset, amount }
+            }
+            (1, _) => Action::CancelAll { market: None },
+            (2, Some(NewOrder { client_order_id, market, .. })) => {
+                Action::Cancel { client_order_id, market }
+            }
+            (3, Some(NewOrder { client_order_id, market, .. })) => {
+                Action::Amend { client_order_id, market, price_ticks, quantity_lots }
+            }
+            _ => {
+                let market = MarketId(self.random.draw_index(2) as u16);
+                let side = self.random.choose_item(&[Side::Buy, Side::Sell]);
+                let expires_at = self.get_wall_time().add_us(self.random.draw_duration(0..3_000));
+                let time_in_force = self.random.choose_weighted(&[
+                    (6, TimeInForce::Gtc),
+                    (2, TimeInForce::GoodTillTime { expires_at }),
+                    (2, TimeInForce::Ioc),
+                    (1, TimeInForce::Fok),
+                ]);
+                let order = self.create_order(market, side, price_ticks);
+                let order = NewOrder { time_in_force, quantity_lots, ..order };
+                self.clients.orders.push((account, order));
+                Action::Place(order)
+            }
+        }
+    }
+
+    fn generate_transaction(&mut self) -> Transaction {
+        let (account, (asset, amount)) = (self.draw_trader(), self.draw_funds());
+        let lock_duration_us =
+            self.genesis.header.parameters.receipt_ttl_us * self.random.draw_integer(0..12) / 4;
+        let lock_deadline = LedgerTime(self.checkers.balances.clock_us + lock_duration_us);
+        let operation = match self.random.draw_index(10) {
+            0..2 => return self.generate_deposit(asset, amount),
+            2..4 => OwnerOperation::Withdraw { asset, amount, destination: "bank".to_owned() },
+            4 => OwnerOperation::Transfer { recipient: AccountId(0), asset, amount },
+            5..7 => OwnerOperation::SetLockDeadline { lock_deadline },
+            _ => OwnerOperation::Lock { asset, amount, lock_deadline },
+        };
+        let next_nonce = self.checkers.balances.accounts[account.0 as usize].next_nonce;
+        let nonce = next_nonce + u64::from(self.random.draw_bool(10));
+        self.genesis.sign_command(OwnerCommand { account, nonce, operation })
+    }
+
+    /// Only asset 0 opens accounts, so that its sequence orders them as `create_owner` expects.
+    fn generate_deposit(&mut self, asset: AssetId, amount: Amount) -> Transaction {
+        let account_count = self.checkers.balances.accounts.len();
+        let account = match asset == AssetId(0) && account_count < MAX_ACCOUNT_COUNT {
+            true => AccountId(account_count as u32),
+            false => self.draw_trader(),
+        };
+        let deposit_sequence = self.checkers.balances.next_deposit_sequences[usize::from(asset.0)];
+        let owner_key = self.genesis.create_owner(account).get_public_key();
+        self.genesis.sign_deposit(Deposit { asset, deposit_sequence, owner_key, amount })
+    }
+}

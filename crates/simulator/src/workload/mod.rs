@@ -1,0 +1,12 @@
+//! The clients and the operator. They read nonces and epochs from the final chains, and send each
+//! call to a random honest node, whatever its state.
+
+mod clients;
+mod operator;
+mod probe;
+
+pub(crate) use self::{clients::Clients, operator::Operator};
+
+/// Account 0 collects the fees, accounts 1 and 2 trade the probe, and the others trade at random.
+pub(crate) const GENESIS_ACCOUNT_COUNT: u32 = 7;
+const FIRST_TRADER_ACCOUNT: u32 = 3;

@@ -1,0 +1,261 @@
+//! The operator: rotates the matcher set, closes epochs by force, and starts and stops nodes.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bexley_ledger::fixtures::TestCommittee;
+use bexley_replica::Role;
+use bexley_types::{
+    Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, client_protocol::Query,
+    compute_fault_limit,
+};
+
+use crate::{cluster::NodeId, random::Random, scenario::Scenario, simulation::Simulation};
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    WaitUntil {
+        time_us: u64,
+    },
+    /// The members that are new start only if `is_deployed`.
+    ScheduleSet {
+        is_deployed: bool,
+    },
+    /// Continues after a random delay, and stops the scheduled set's new members.
+    AbandonSchedule,
+    /// Stops more than `f` active members for good.
+    DestroyQuorum,
+    CloseEpoch,
+    WaitForProposal,
+    WaitForActivation,
+    /// Stops the nodes that are in no current set, or leaves them running as standbys.
+    RetireNodes,
+}
+
+pub(crate) struct Operator {
+    /// The time at which the last step completed.
+    pub progress_at_us: u64,
+    steps: VecDeque<Step>,
+    proposal: Option<GovernanceProposal>,
+    /// Every set that was proposed, with its members' nodes.
+    proposed_sets: Vec<(TestCommittee, Vec<NodeId>)>,
+    destroyed_nodes: BTreeSet<NodeId>,
+}
+
+impl Operator {
+    pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
+        use Step::*;
+        let mut steps = VecDeque::new();
+        for _ in 0..scenario.rotation_count {
+            // A time that has passed makes two rotations back to back.
+            steps.push_back(WaitUntil {
+                time_us: random.draw_integer(0..scenario.healing_at_us * 3 / 4),
+            });
+            let preparations: [(u32, &[Step]); 5] = [
+                (12, &[]),
+                (2, &[ScheduleSet { is_deployed: false }, WaitForProposal, AbandonSchedule]),
+                (2, &[ScheduleSet { is_deployed: true }, WaitForProposal, AbandonSchedule]),
+                (2, &[DestroyQuorum, CloseEpoch, WaitForProposal]),
+                (2, &[CloseEpoch, WaitForProposal]),
+            ];
+            steps.extend(random.choose_weighted(&preparations));
+            steps.extend([
+                ScheduleSet { is_deployed: true },
+                WaitForProposal,
+                WaitForActivation,
+                RetireNodes,
+            ]);
+        }
+        let (proposed_sets, destroyed_nodes) = Default::default();
+        Self { progress_at_us: 0, steps, proposal: None, proposed_sets, destroyed_nodes }
+    }
+
+    pub fn record_proposed_set(&mut self, committee: TestCommittee, members: Vec<NodeId>) {
+        self.proposed_sets.push((committee, members));
+    }
+
+    pub fn iter_proposed_sets(&self) -> impl Iterator<Item = (Epoch, &[NodeId])> {
+        self.proposed_sets.iter().map(|(committee, members)| (committee.set.epoch, &members[..]))
+    }
+
+    /// Returns the secret keys and the nodes of a set that the ledger holds.
+    pub fn get_proposed_set(
+        &self,
+        set: &bexley_types::MatcherSet,
+    ) -> &(TestCommittee, Vec<NodeId>) {
+        let proposed = self.proposed_sets.iter().find(|(committee, _)| committee.set == *set);
+        proposed.expect("only the operator proposes sets")
+    }
+
+    pub fn describe_pending_step(&self) -> Option<String> {
+        self.steps.front().map(|step| format!("the operator is at {step:?}"))
+    }
+}
+
+impl Simulation {
+    pub fn run_operator(&mut self) {
+        // A set that was abandoned too late is active, and must run after all.
+        if self.checkers.get_last_epoch().status == EpochStatus::Active {
+            self.deploy_members(&self.list_active_members());
+        }
+        while let Some(step) = self.operator.steps.pop_front() {
+            if !self.run_step(step) {
+                return self.operator.steps.push_front(step);
+            }
+            self.operator.progress_at_us = self.get_now_us();
+            self.print_trace(format_args!("the operator completes {step:?}"));
+        }
+    }
+
+    fn list_active_members(&self) -> Vec<NodeId> {
+        self.operator.get_proposed_set(&self.checkers.get_last_epoch().matcher_set).1.clone()
+    }
+
+    fn deploy_members(&mut self, members: &[NodeId]) {
+        for member in members {
+            if !self.operator.destroyed_nodes.contains(member) {
+                let holders = self.nodes_by_key[&self.nodes[*member].key].clone();
+                holders.into_iter().for_each(|node| self.deploy_node(node));
+            }
+        }
+    }
+
+    fn retire_node(&mut self, member: NodeId) {
+        for node in self.nodes_by_key[&self.nodes[member].key].clone() {
+            self.nodes[node].is_deployed = false;
+            self.stop_node(node, false);
+        }
+    }
+
+    /// Returns whether `step` is complete.
+    fn run_step(&mut self, step: Step) -> bool {
+        match step {
+            Step::WaitUntil { time_us } => return self.get_now_us() >= time_us,
+            Step::ScheduleSet { is_deployed } => self.propose_set(is_deployed),
+            Step::AbandonSchedule if self.random.draw_bool(70) => return false,
+            Step::AbandonSchedule => {
+                self.coverage.record_path("epoch.schedule_replaced");
+                self.retire_inactive_nodes();
+            }
+            Step::DestroyQuorum => self.destroy_quorum(),
+            Step::CloseEpoch => self.propose_closure(),
+            Step::WaitForProposal => return self.submit_proposal(),
+            Step::WaitForActivation => {
+                return self.checkers.ledger.get_scheduled_set().is_none()
+                    && self.checkers.get_last_epoch().status == EpochStatus::Active;
+            }
+            Step::RetireNodes if self.random.draw_bool(30) => {}
+            Step::RetireNodes => self.retire_inactive_nodes(),
+        }
+        true
+    }
+
+    fn retire_inactive_nodes(&mut self) {
+        let active_members = self.list_active_members();
+        for node in self.list_nodes(|node| node.role == Role::Matcher && node.twin_index != Some(1))
+        {
+            if !active_members.contains(&node) && !self.is_archive(node) {
+                self.retire_node(node);
+            }
+        }
+    }
+
+    fn destroy_quorum(&mut self) {
+        self.coverage.record_path("epoch.quorum_destroyed");
+        let mut members = self.list_active_members();
+        let min_count = compute_fault_limit(members.len()) + 1;
+        members.retain(|member| !self.is_archive(*member));
+        let count = self.random.choose_item(&[min_count, members.len()]);
+        for node in self.random.choose_several(members, count) {
+            self.operator.destroyed_nodes.insert(node);
+            self.retire_node(node);
+        }
+    }
+
+    fn set_proposal(&mut self, operation: GovernanceOperation) {
+        let nonce = self.checkers.ledger.get_view().next_governance_nonce;
+        self.operator.proposal = Some(GovernanceProposal { nonce, operation });
+    }
+
+    /// Returns whether the proposal has executed.
+    fn submit_proposal(&mut self) -> bool {
+        let next_nonce = self.checkers.ledger.get_view().next_governance_nonce;
+        self.operator.proposal.take_if(|proposal| proposal.nonce < next_nonce);
+        let Some(proposal) = self.operator.proposal.clone() else { return true };
+        self.send_query(Query::SubmitTransaction(Box::new(self.genesis.sign_proposal(proposal))));
+        false
+    }
+
+    /// Closes the active epoch, or else the sealed one before it, which voids the active one.
+    fn propose_closure(&mut self) {
+        let epochs = self.checkers.ledger.get_epochs();
+        let previous = epochs.iter().nth_back(1).filter(|view| view.status == EpochStatus::Sealed);
+        let view = previous
+            .filter(|_| self.random.draw_bool(40))
+            .unwrap_or(self.checkers.get_last_epoch());
+        let (epoch, expected_status) = (view.matcher_set.epoch, view.status);
+        let max_drain_us =
+            self.random.choose_item(&[0, self.genesis.header.parameters.receipt_ttl_us / 2]);
+        let drain_period_us = self.random.draw_integer(0..max_drain_us + 1);
+        self.coverage.record_path(match expected_status {
+            EpochStatus::Sealed => "epoch.sealed_epoch_closed",
+            _ => "epoch.active_epoch_closed",
+        });
+        self.set_proposal(GovernanceOperation::CloseEpoch {
+            epoch,
+            expected_status,
+            drain_period_us,
+        });
+    }
+
+    fn propose_set(&mut self, is_deployed: bool) {
+        let epoch = self.checkers.get_last_epoch().matcher_set.epoch.next();
+        let members = self.choose_members(epoch, is_deployed);
+        let mut committee = self.genesis.create_matchers(epoch, 0..0);
+        for member in &members {
+            let (key, key_index) = (self.nodes[*member].key, self.nodes[*member].key_index);
+            let single = self.genesis.create_matchers(epoch, key_index..key_index + 1);
+            for holder in &self.nodes_by_key[&key] {
+                self.nodes[*holder].keys.generate_key(epoch, single.bls_signers[0].clone());
+            }
+            committee.set.members.extend(single.set.members);
+            committee.node_signers.extend(single.node_signers);
+            committee.bls_signers.extend(single.bls_signers);
+        }
+        self.print_trace(format_args!("the operator proposes {members:?} for epoch {epoch}"));
+        match is_deployed {
+            true => self.deploy_members(&members),
+            false => self.coverage.record_path("epoch.set_never_started"),
+        }
+        self.set_proposal(GovernanceOperation::ScheduleMatchers(committee.set.clone()));
+        self.operator.record_proposed_set(committee, members);
+    }
+
+    /// Keeps none, some or all of the active members, within `f` faulty ones, and adds new nodes.
+    fn choose_members(&mut self, epoch: Epoch, may_overlap: bool) -> Vec<NodeId> {
+        let mut active_members = self.list_active_members();
+        let other_size = 4 + self.random.draw_index(4);
+        let size = self.random.choose_weighted(&[(3, active_members.len()), (1, other_size)]);
+        if size != active_members.len() {
+            self.coverage.record_path("epoch.other_size");
+        }
+        active_members
+            .retain(|member| may_overlap && !self.operator.destroyed_nodes.contains(member));
+        let kept_count = self.random.choose_item(&[0, 1, size / 2, size - 1, size]);
+        let mut members = self.random.choose_several(active_members, kept_count);
+        let mut spare_fault_count = compute_fault_limit(size);
+        members.retain(|member| {
+            let remainder = spare_fault_count.checked_sub(self.is_faulty(*member, epoch).into());
+            remainder.map(|remainder| spare_fault_count = remainder).is_some()
+        });
+        self.coverage.record_path(if members.is_empty() {
+            "epoch.disjoint_set"
+        } else {
+            "epoch.overlapping_set"
+        });
+        let add_matcher = |_| self.add_node(Role::Matcher, self.nodes.len() as u64);
+        let new_members: Vec<_> = (members.len()..size).map(add_matcher).collect();
+        self.corrupt_members(&new_members, spare_fault_count);
+        members.extend(new_members);
+        self.random.choose_several(members, size)
+    }
+}
