@@ -15,12 +15,11 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     pub(crate) directory: Arc<Directory>,
-    verifier: Arc<Verifier>,
     submissions: SubmissionQueue,
 }
 
 impl Client {
-    /// Returns once a node has supplied the current matcher set.
+    /// Returns once a node has proven the current matcher set.
     pub async fn connect(genesis: GenesisHeader) -> Result<Self, ClientError> {
         Self::connect_with_options(genesis, ClientOptions::default()).await
     }
@@ -29,13 +28,13 @@ impl Client {
         genesis: GenesisHeader,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        let directory = Arc::new(Directory::new(genesis, options));
-        let source = directory.clone();
-        let create_verifier =
-            move || Verifier::with_crypto(&source.genesis, source.options.crypto.clone());
-        let verifier = Arc::new(run_blocking(create_verifier).await?);
-        directory.read_ledger().await?;
-        Ok(Self { submissions: SubmissionQueue::start(directory.clone()), directory, verifier })
+        let create_directory = move || {
+            let verifier = Verifier::with_crypto(&genesis, options.crypto.clone());
+            verifier.map(|verifier| Directory::new(genesis, options, verifier))
+        };
+        let directory = Arc::new(run_blocking(create_directory).await?);
+        directory.read_initial_ledger().await?;
+        Ok(Self { submissions: SubmissionQueue::start(directory.clone()), directory })
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {
@@ -47,7 +46,7 @@ impl Client {
     }
 
     pub fn get_verifier(&self) -> &Arc<Verifier> {
-        &self.verifier
+        &self.directory.verifier
     }
 
     /// Returns the newest set that the client has read from the ledger.
@@ -88,7 +87,7 @@ impl Client {
         &self,
         verify: impl FnOnce(&Verifier) -> Result<T, VerificationError> + Send + 'static,
     ) -> Result<T, VerificationError> {
-        let verifier = self.verifier.clone();
+        let verifier = self.directory.verifier.clone();
         run_blocking(move || verify(&verifier)).await
     }
 
@@ -104,7 +103,9 @@ impl Client {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

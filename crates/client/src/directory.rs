@@ -1,6 +1,6 @@
 //! What a client knows about the cluster, and failover for single calls.
 //!
-//! The heights that the client has seen never decrease, and every read carries one as its minimum.
+//! `evidence.rs` holds the rules by which it changes.
 
 use std::{
     collections::HashMap,
@@ -8,26 +8,23 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use bexley_types::{
-    BlockHeight, ChainId, GenesisHeader, MAX_MATCHER_COUNT, MIN_COMMITTEE_SIZE, MatcherSet, Member,
-    client_protocol::{CallError, LedgerView, Query, Response},
+    ChainId, GenesisHeader, MatcherSet, Member,
+    client_protocol::{LedgerView, Query, Response},
 };
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
-    ClientError, ClientOptions, NodeConnection, NodeEndpoint, error::match_response,
+    ClientError, ClientOptions, NodeConnection, NodeEndpoint, Verifier,
+    heights::{AckedHeights, SeenHeight},
     options::compute_failover_delay,
 };
-
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The nodes that can serve a call, in order of preference.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,40 +35,20 @@ pub(crate) enum NodeGroup {
     MatchersThenValidators,
 }
 
-/// The highest height seen on one chain.
-#[derive(Default)]
-pub(crate) struct SeenHeight(AtomicU64);
-
-impl SeenHeight {
-    pub fn get(&self) -> BlockHeight {
-        BlockHeight(self.0.load(Relaxed))
-    }
-
-    pub fn raise_to(&self, height: BlockHeight) {
-        self.0.fetch_max(height.0, Relaxed);
-    }
-
-    /// Records a response's `height`, which a node may not put below the call's `min_height`.
-    pub fn record_read(
-        &self,
-        min_height: BlockHeight,
-        height: BlockHeight,
-    ) -> Result<(), CallError> {
-        self.raise_to(height);
-        if height < min_height { Err(CallError::Behind { height }) } else { Ok(()) }
-    }
-}
-
 pub(crate) struct Directory {
     pub genesis: GenesisHeader,
     pub chain_id: ChainId,
     pub options: ClientOptions,
     pub settlement_height: SeenHeight,
     pub log_height: SeenHeight,
+    pub acked_heights: AckedHeights,
+    pub verifier: Arc<Verifier>,
     pub matcher_set: watch::Sender<Arc<MatcherSet>>,
     /// Asks `follow_ledger` to read the ledger now.
     pub refresh_signal: Notify,
-    ledger: Mutex<Option<Arc<LedgerView>>>,
+    pub ledger: Mutex<Option<Arc<LedgerView>>>,
+    /// The newest timestamp of a header that proved a `ledger`, in microseconds.
+    pub ledger_timestamp: AtomicU64,
     /// Spreads clients over the nodes.
     node_offset: usize,
     /// The current index of each `NodeGroup`.
@@ -80,7 +57,7 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(genesis: GenesisHeader, options: ClientOptions) -> Self {
+    pub fn new(genesis: GenesisHeader, options: ClientOptions, verifier: Verifier) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
             matcher_set: watch::Sender::new(Arc::new(genesis.matchers.clone())),
@@ -88,6 +65,9 @@ impl Directory {
             options,
             settlement_height: SeenHeight::default(),
             log_height: SeenHeight::default(),
+            acked_heights: AckedHeights::default(),
+            verifier: Arc::new(verifier),
+            ledger_timestamp: AtomicU64::new(0),
             refresh_signal: Notify::new(),
             ledger: Mutex::default(),
             node_offset: rand::random::<u16>().into(),
@@ -167,65 +147,12 @@ impl Directory {
         Err(ClientError::Unavailable { timeout, last_error: Box::new(last_error) })
     }
 
-    /// Sends `query` to successive nodes until `parse` accepts a response.
-    pub async fn query_with_failover<T>(
+    /// Sends `query` to `node`, and waits for at most `attempt_timeout`.
+    pub async fn query_node(
         &self,
-        group: NodeGroup,
+        node: &NodeConnection,
         query: Query,
-        parse: impl Fn(Response) -> Result<T, ClientError>,
-    ) -> Result<T, ClientError> {
-        let (query, parse, timeout) = (&query, &parse, self.options.attempt_timeout);
-        self.call_with_failover(group, |node| async move {
-            parse(node.run_with_timeout(timeout, node.query(query.clone())).await?)
-        })
-        .await
-    }
-
-    /// Reads the ledger, and adopts its newest matcher set.
-    pub async fn read_ledger(&self) -> Result<Arc<LedgerView>, ClientError> {
-        let min_height = self.settlement_height.get();
-        let query = Query::GetLedger { min_height };
-        self.query_with_failover(NodeGroup::ValidatorsThenMatchers, query, |response| {
-            let view: Arc<LedgerView> = match_response!(response, Response::Ledger(v) => v.into())?;
-            let set = self.get_newest_set(&view)?;
-            self.settlement_height.record_read(min_height, view.height)?;
-            let mut ledger = self.ledger.lock();
-            if ledger.as_ref().is_none_or(|cached| cached.height <= view.height) {
-                *ledger = Some(view.clone());
-                if *self.get_matcher_set() != *set {
-                    self.matcher_set.send_replace(Arc::new(set.clone()));
-                }
-            }
-            Ok(view)
-        })
-        .await
-    }
-
-    fn get_newest_set<'a>(&self, view: &'a LedgerView) -> Result<&'a MatcherSet, ClientError> {
-        let sizes = MIN_COMMITTEE_SIZE..=MAX_MATCHER_COUNT;
-        (view.epochs.last().map(|epoch| &epoch.matcher_set))
-            .filter(|set| sizes.contains(&set.members.len()))
-            .filter(|set| set.epoch.0 > 0 || **set == self.genesis.matchers)
-            .ok_or(ClientError::UnexpectedResponse { expected: "a ledger with a matcher set" })
-    }
-
-    /// Reads the ledger periodically and on `refresh_signal`, forever.
-    pub async fn follow_ledger(&self) {
-        let mut advanced_at = Instant::now();
-        loop {
-            sleep(MIN_REFRESH_INTERVAL).await;
-            timeout(MAX_REFRESH_INTERVAL, self.refresh_signal.notified()).await.ok();
-            let previous_height = self.get_cached_ledger().height;
-            match self.read_ledger().await {
-                Ok(view) if view.height > previous_height => advanced_at = Instant::now(),
-                // A partitioned node answers, but would hide a rotation.
-                Ok(_) if advanced_at.elapsed() > self.options.attempt_timeout => {
-                    self.skip_node(NodeGroup::ValidatorsThenMatchers);
-                    advanced_at = Instant::now();
-                }
-                Ok(_) => {}
-                Err(error) => tracing::warn!(%error, "cannot refresh the matcher set"),
-            }
-        }
+    ) -> Result<Response, ClientError> {
+        node.run_with_timeout(self.options.attempt_timeout, node.query(query)).await
     }
 }

@@ -8,6 +8,8 @@ mod client;
 mod connection;
 mod directory;
 mod error;
+mod evidence;
+mod heights;
 mod options;
 mod queries;
 mod signing;

@@ -1,20 +1,23 @@
-//! Reads. None returns a state older than one that this client saw before the call.
+//! Reads. None returns a state older than one that was proven to this client before the call.
 
 use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId,
+    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId, Tier,
     client_protocol::{
         AccountSelector, AccountView, LedgerView, LogPosition, OrderBookView, OrderView, Query,
         Response, TradingAccountView,
     },
     compute_quorum_size,
 };
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Client, ClientError, NodeConnection, NodeEndpoint, Verifier, directory::NodeGroup,
-    error::match_response, options::compute_failover_delay,
+    error::match_response, evidence::check_min_height, options::compute_failover_delay,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,15 +35,17 @@ impl Client {
         selector: AccountSelector,
     ) -> Result<Option<AccountView>, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        let query = Query::GetAccount { selector, min_height };
-        let parse = |response| {
+        let attempt = |node| async move {
+            let query = Query::GetAccount { selector, min_height };
             let (height, account) = match_response!(
-                response, Response::Account { height, account } => (height, account)
+                self.directory.query_node(&node, query).await?,
+                Response::Account { height, account } => (height, account)
             )?;
-            self.directory.settlement_height.record_read(min_height, height)?;
+            check_min_height(height, min_height)?;
+            self.directory.confirm_height(&node, Tier::Settlement, height).await?;
             Ok(account.map(|view| *view))
         };
-        self.directory.query_with_failover(NodeGroup::ValidatorsThenMatchers, query, parse).await
+        self.directory.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
     }
 
     pub async fn get_trading_account(&self, account: AccountId) -> LogRead<TradingAccountView> {
@@ -85,20 +90,39 @@ impl Client {
         .await
     }
 
+    /// Waits only for a while for the height of an ack that has no proof.
     async fn read_log<T>(
         &self,
-        create_query: impl FnOnce(BlockHeight) -> Query,
+        create_query: impl Fn(BlockHeight) -> Query,
         parse: impl Fn(Response) -> LogRead<Box<T>>,
     ) -> LogRead<T> {
-        let min_height = self.directory.log_height.get();
-        let parse = |response| {
-            let (position, view) = parse(response)?;
-            self.directory.log_height.record_read(min_height, position.log_height)?;
-            self.directory.settlement_height.raise_to(position.settlement_height);
-            Ok((position, view.map(|view| *view)))
+        let (directory, create_query, parse) = (&*self.directory, &create_query, &parse);
+        let read_from = |min_height| {
+            directory.call_with_failover(NodeGroup::Matchers, move |node| async move {
+                let response = directory.query_node(&node, create_query(min_height)).await?;
+                let (position, view) = parse(response)?;
+                check_min_height(position.log_height, min_height)?;
+                tokio::try_join!(
+                    directory.confirm_height(&node, Tier::OrderLog, position.log_height),
+                    directory.confirm_height(&node, Tier::Settlement, position.settlement_height),
+                )?;
+                Ok((position, view.map(|view| *view)))
+            })
         };
-        let query = create_query(min_height);
-        self.directory.query_with_failover(NodeGroup::Matchers, query, parse).await
+        let acked_height = directory.acked_heights.get_highest();
+        if acked_height <= directory.log_height.get() {
+            return read_from(directory.log_height.get()).await;
+        }
+        // One silent node takes an `attempt_timeout` by itself.
+        let ack_timeout = directory.options.attempt_timeout.saturating_mul(2);
+        if let Ok(Ok(result)) = timeout(ack_timeout, read_from(acked_height)).await {
+            return Ok(result);
+        }
+        let (position, view) = read_from(directory.log_height.get()).await?;
+        if position.log_height < acked_height {
+            directory.acked_heights.discard_from(acked_height);
+        }
+        Ok((position, view))
     }
 
     /// Returns a verified proof of `account` at a recent checkpoint, which lags the ledger.
@@ -106,10 +130,9 @@ impl Client {
         if self.get_account(AccountSelector::Id(account)).await?.is_none() {
             return Err(ClientError::NotFound(format!("account {account}")));
         }
-        let timeout = self.directory.options.attempt_timeout;
         let attempt = |node: NodeConnection| async move {
-            let query = node.query(Query::GetBalanceProof { account });
-            let response = node.run_with_timeout(timeout, query).await?;
+            let query = Query::GetBalanceProof { account };
+            let response = self.directory.query_node(&node, query).await?;
             let proof = match_response!(response, Response::BalanceProof(proof) => *proof)?;
             // The proof must hold for the requested account, whichever one the node named.
             let proof = BalanceProof { account, ..proof };

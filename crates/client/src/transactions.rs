@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bexley_types::{
-    BlockHeight, ExecutedTransaction, Transaction, TransactionEffect, TransactionError,
+    BlockHeight, ExecutedTransaction, Tier, Transaction, TransactionEffect, TransactionError,
     TransactionOutcome,
     client_protocol::{CallError, MAX_CLIENT_FRAME_BYTES, Query, Response},
     encode_value,
@@ -44,7 +44,6 @@ impl Client {
             answer = answer.map_err(unknown);
         }
         let (height, outcome) = answer?;
-        self.directory.settlement_height.raise_to(height.unwrap_or_default());
         let effect = outcome.map_err(|error| ClientError::TransactionFailed { height, error })?;
         let missing_height =
             ClientError::UnexpectedResponse { expected: "a success with a height" };
@@ -68,12 +67,14 @@ impl Client {
         let query = node.query(Query::SubmitTransaction(Box::new(transaction.clone())));
         let response = node.run_with_timeout(timeout, query).await;
         // After any other error, such as `Unavailable`, the validator may have forwarded it.
-        if let Ok(Response::Transaction { .. })
-        | Err(ClientError::Call(CallError::Syncing | CallError::Overloaded)) = response
-        {
+        if let Err(ClientError::Call(CallError::Syncing | CallError::Overloaded)) = response {
             unanswered_count.fetch_sub(1, Relaxed);
         }
-        match_response!(response?, Response::Transaction { height, outcome } => (height, outcome))
+        let (height, outcome) = match_response!(response?, Response::Transaction { height, outcome } => (height, outcome))?;
+        // An answer at a height that the node cannot prove counts as no answer.
+        self.directory.confirm_height(&node, Tier::Settlement, height.unwrap_or_default()).await?;
+        unanswered_count.fetch_sub(1, Relaxed);
+        Ok((height, outcome))
     }
 
     /// Finds `transaction`, or another that used its sequence, in the blocks after `height`.

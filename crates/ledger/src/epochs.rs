@@ -11,6 +11,7 @@ use bexley_types::{
     BatchHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochSeal, EpochStatus, LedgerTime,
     MatcherSet, TransactionError,
     client_protocol::{EpochStart, EpochView},
+    hash_matcher_sets,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -19,6 +20,8 @@ use crate::{BatchError, ReplayPosition, error::require_argument};
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EpochRegistry {
     pub epochs: Vec<EpochView>,
+    /// `hash_matcher_sets` of `epochs`.
+    pub matcher_sets_digest: Digest,
     pub scheduled_set: Option<MatcherSet>,
     pub book_generation: BookGeneration,
     generation_first_epoch: Epoch,
@@ -46,6 +49,7 @@ impl EpochRegistry {
         let book_generation = BookGeneration(0);
         let start = EpochStart::EmptyBooks { settlement_height: BlockHeight(0), book_generation };
         Self {
+            matcher_sets_digest: hash_matcher_sets([&matcher_set]),
             epochs: vec![EpochView { matcher_set, status: EpochStatus::Active, start }],
             scheduled_set: None,
             book_generation,
@@ -163,6 +167,8 @@ impl EpochRegistry {
     fn activate_scheduled_set(&mut self, start: EpochStart) {
         if let Some(matcher_set) = self.scheduled_set.take() {
             self.epochs.push(EpochView { matcher_set, status: EpochStatus::Active, start });
+            self.matcher_sets_digest =
+                hash_matcher_sets(self.epochs.iter().map(|view| &view.matcher_set));
         }
     }
 

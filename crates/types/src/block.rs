@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     AggregateCertificate, BlockHeight, BlockReference, BookGeneration, Digest, Epoch,
     ExecutedTransaction, GenesisHeader, HashDomain, LedgerTime, MemberIndex, ReceiptOutcome, Tier,
-    Timestamp, View, hash_transactions, hash_value, wire_types,
+    Timestamp, View, hash_matcher_sets, hash_transactions, hash_value, wire_types,
 };
 
 pub const MAX_PAYLOADS_PER_BLOCK: usize = 1_024;
@@ -71,6 +71,8 @@ wire_types! {
         pub state_digest: Digest,
         /// The newest epoch that has been active.
         pub matcher_epoch: Epoch,
+        /// [`hash_matcher_sets`] of the epochs up to `matcher_epoch`.
+        pub matcher_sets_digest: Digest,
         /// An older generation's receipts that are unresolved after this block are void.
         pub book_generation: BookGeneration,
     }
@@ -112,6 +114,7 @@ impl BlockHeader {
             ledger_clock: LedgerTime(0),
             state_digest: genesis.state_root,
             matcher_epoch: Epoch(0),
+            matcher_sets_digest: hash_matcher_sets([&genesis.matchers]),
             book_generation: BookGeneration(0),
         });
         let parent_digest = Digest(genesis.compute_chain_id().0);

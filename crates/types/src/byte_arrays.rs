@@ -60,3 +60,9 @@ byte_arrays! {
 
 /// A node's transport identity.
 pub type NodeKey = Ed25519PublicKey;
+
+impl Default for Digest {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}

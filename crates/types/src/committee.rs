@@ -60,6 +60,12 @@ impl MatcherSet {
     }
 }
 
+/// Commits to `sets`, which are those of every epoch that has been active, ascending.
+pub fn hash_matcher_sets<'a>(sets: impl IntoIterator<Item = &'a MatcherSet>) -> Digest {
+    let digests: Vec<_> = sets.into_iter().map(MatcherSet::compute_digest).collect();
+    hash_value(HashDomain::MatcherSetList, &digests)
+}
+
 /// Binds `bls_key` to a chain, a tier, an epoch and its owner. Genesis members sign before the
 /// chain ID exists, so they pass [`crate::compute_genesis_registration_id`] as `chain_id`.
 pub fn create_possession_message(

@@ -43,6 +43,7 @@ pub enum HashDomain {
     EpochSeal = 9,
     StateDigest = 10,
     MerkleRoot = 11,
+    MatcherSetList = 12,
 }
 
 pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {

@@ -51,5 +51,19 @@ wire_types! {
         #[serde(with = "hex")]
         pub chunk: Vec<u8>,
         pub path: MerklePath,
+        /// Gives the checkpoint's ledger clock. It is `None` only at height 0, where the clock is 0.
+        pub checkpoint_header: Option<CheckpointHeader>,
+    }
+
+    /// Chunk 0 of a checkpoint: the header of the block at the checkpoint's height.
+    pub struct CheckpointHeader {
+        pub header: BlockHeader,
+        pub path: MerklePath,
+    }
+
+    /// Proves that a chain has reached `header`.
+    pub struct FinalHeader {
+        pub header: BlockHeader,
+        pub proof: FinalityProof,
     }
 }

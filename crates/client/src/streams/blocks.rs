@@ -8,9 +8,7 @@ use bexley_types::{
 };
 
 use super::{EventStream, subscriber::Subscriber};
-use crate::{
-    Client, ClientError, VerificationError, Verifier, directory::NodeGroup, error::match_response,
-};
+use crate::{Client, ClientError, VerificationError, Verifier, error::match_response};
 
 const BLOCK_QUEUE_CAPACITY: usize = 16;
 /// The genesis block is implicit.
@@ -130,7 +128,7 @@ impl Client {
         })
     }
 
-    /// Returns the cached ledger's set of `epoch`, which is one node's claim.
+    /// Returns the set of `epoch`, if a final header has proven it.
     pub(super) fn find_matcher_set(&self, epoch: Epoch) -> Option<MatcherSet> {
         let ledger = self.directory.get_cached_ledger();
         let genesis_set = std::iter::once(&self.get_genesis().matchers);
@@ -146,9 +144,6 @@ impl Client {
             self.directory.settlement_height.raise_to(header.height);
             self.directory.read_ledger().await?;
             result = self.verify_with_cached_sets(item.clone()).await;
-        }
-        if let Err(VerificationError::UnknownMatcherSet { .. }) = result {
-            self.directory.skip_node(NodeGroup::ValidatorsThenMatchers);
         }
         result?;
         self.directory.settlement_height.raise_to(header.height);

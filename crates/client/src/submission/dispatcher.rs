@@ -155,7 +155,12 @@ impl<'a> Dispatcher<'a> {
         pending.record_answer(index);
         match Answer::from(response) {
             Answer::Result(result) => {
-                if result.is_ok() {
+                if let Ok(ack) = &result {
+                    let Directory { acked_heights, log_height, options, .. } =
+                        self.router.directory;
+                    if !options.requires_ack_quorum {
+                        acked_heights.record_ack(index, ack.log_height, log_height.get());
+                    }
                     self.router.links[index].record_ack();
                 }
                 match pending.record_result(index, result, self.router.thresholds) {
@@ -188,9 +193,11 @@ impl<'a> Dispatcher<'a> {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
         let directory = self.router.directory;
         match &outcome {
-            Ok(ack) => directory.log_height.raise_to(ack.log_height),
+            Ok(ack) if directory.options.requires_ack_quorum => {
+                directory.log_height.raise_to(ack.log_height);
+            }
             Err(SubmitError::OutcomeUnknown { .. }) => directory.refresh_signal.notify_one(),
-            Err(_) => {}
+            _ => {}
         }
         self.router.release_route(&pending);
         self.free_slot_count.fetch_add(1, Relaxed);

@@ -10,9 +10,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use bexley_crypto::{CertificateError, Committee, CommitteeError, NativeCrypto, SharedCrypto};
 use bexley_types::{
-    AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, CertifiedExtract,
-    Digest, Epoch, FillId, FinalityProof, GenesisHeader, MatcherSet, PROTOCOL_VERSION,
-    SettlementBlock, SettlementContent,
+    AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, BlockHeight,
+    CertifiedExtract, Digest, Epoch, FillId, FinalHeader, FinalityProof, GenesisHeader, MatcherSet,
+    PROTOCOL_VERSION, SettlementBlock, SettlementContent,
 };
 use parking_lot::Mutex;
 pub(crate) use proofs::{FinalReceipt, iter_final_receipts};
@@ -32,6 +32,10 @@ pub enum VerificationError {
     InvalidBatchCertificate { epoch: Epoch, error: CertificateError },
     #[error("the matcher set of epoch {epoch} with digest {digest} was not supplied")]
     UnknownMatcherSet { epoch: Epoch, digest: Digest },
+    #[error("the node reports height {claimed}, but proves only height {proven}")]
+    UnprovenHeight { claimed: BlockHeight, proven: BlockHeight },
+    #[error("the view's matcher sets or book_generation differ from those of block {height}")]
+    LedgerViewMismatch { height: BlockHeight },
     #[error("the batches differ from the header's payload_digests or batch_runs")]
     BatchListMismatch,
     #[error("batch {batch_sequence} has the wrong chain_id, epoch, batch_sequence or parent")]
@@ -106,6 +110,25 @@ impl Verifier {
         (self.load_committee(matcher_set)?)
             .verify_batch_certificate(&header.compute_digest(), &extract.certificate)
             .map_err(|error| VerificationError::InvalidBatchCertificate { epoch, error })
+    }
+
+    /// Checks that the validators finalized a settlement header.
+    pub fn verify_settlement_header(
+        &self,
+        final_header: &FinalHeader,
+    ) -> Result<(), VerificationError> {
+        self.verify_finality(&final_header.header, &final_header.proof).map(drop)
+    }
+
+    /// Checks that `matcher_set`, for which the caller vouches, finalized an order log header.
+    pub fn verify_order_log_header(
+        &self,
+        final_header: &FinalHeader,
+        matcher_set: &MatcherSet,
+    ) -> Result<(), VerificationError> {
+        (self.load_committee(matcher_set)?)
+            .verify_finality(&final_header.header, &final_header.proof)
+            .map_err(VerificationError::InvalidFinality)
     }
 
     fn verify_finality<'a>(

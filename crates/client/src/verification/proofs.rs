@@ -4,8 +4,9 @@ use std::slice;
 
 use bexley_ledger::decode_account_from_chunk;
 use bexley_types::{
-    BalanceProof, BatchHeader, BlockExtract, BlockHeight, Digest, Epoch, Fill, FillId, FillProof,
-    LedgerTime, Receipt, ReceiptOutcome, RejectionReason, Timestamp, client_protocol::AccountView,
+    BalanceProof, BatchHeader, BlockExtract, BlockHeight, Checkpoint, CheckpointHeader, Digest,
+    Epoch, Fill, FillId, FillProof, LedgerTime, Receipt, ReceiptOutcome, RejectionReason,
+    Timestamp, client_protocol::AccountView, encode_value,
 };
 
 use super::{VerificationError, Verifier, check_version};
@@ -34,8 +35,7 @@ pub struct VerifiedFill {
 pub struct VerifiedBalance {
     /// The checkpoint's height.
     pub height: BlockHeight,
-    /// The account as stored. The proof does not hold the checkpoint's ledger clock, so `locked`
-    /// includes funds whose `lock_deadline` has passed.
+    /// If `lock_deadline` had passed at the checkpoint, it shows the refund.
     pub account: AccountView,
 }
 
@@ -107,9 +107,25 @@ impl Verifier {
         let checkpoint = (proof.header.checkpoints.published)
             .filter(|checkpoint| proof.path.compute_root(&proof.chunk) == Some(checkpoint.root))
             .ok_or(VerificationError::InvalidChunkPath)?;
-        // The header's clock is after the checkpoint, and the lock may have been extended since.
-        let account = decode_account_from_chunk(&proof.chunk, proof.account, LedgerTime(0))
+        // The publishing header's clock would not do: the lock may have been extended since.
+        let clock = get_checkpoint_clock(checkpoint, proof.checkpoint_header.as_ref())
+            .ok_or(VerificationError::InvalidChunkPath)?;
+        let account = decode_account_from_chunk(&proof.chunk, proof.account, clock)
             .ok_or(VerificationError::MissingAccount(proof.account))?;
         Ok(VerifiedBalance { height: checkpoint.height, account })
     }
+}
+
+/// Returns `None` unless `proven` is chunk 0 of `checkpoint`.
+fn get_checkpoint_clock(
+    checkpoint: Checkpoint,
+    proven: Option<&CheckpointHeader>,
+) -> Option<LedgerTime> {
+    let Some(CheckpointHeader { header, path }) = proven else {
+        return (checkpoint.height == BlockHeight(0)).then_some(LedgerTime(0));
+    };
+    let is_first_chunk = path.leaf_index == 0
+        && header.height == checkpoint.height
+        && path.compute_root(&encode_value(header)) == Some(checkpoint.root);
+    header.as_settlement().filter(|_| is_first_chunk).map(|content| content.ledger_clock)
 }

@@ -48,7 +48,8 @@ async fn never_reads_an_account_older_than_its_own_transaction() {
 #[tokio::test]
 async fn fails_an_order_lookup_when_every_matcher_is_behind_the_ack() {
     let cluster = MockCluster::start().await;
-    let client = cluster.connect_with(create_short_timeout_options()).await;
+    let options = ClientOptions { requires_ack_quorum: true, ..create_short_timeout_options() };
+    let client = cluster.connect_with(options).await;
     client.submit_request(create_request(0, 0)).await.unwrap();
     cluster.set_fault(MATCHERS, Fault::Stale);
     let result = client.get_order(AccountId(0), ClientOrderId(0)).await;

@@ -1,6 +1,7 @@
 //! Tests the SDK against mock nodes on loopback, which serve a real ledger's signed blocks.
 
 mod connection;
+mod evidence;
 mod fill_stream;
 mod ledger;
 mod mock;

@@ -166,7 +166,8 @@ fn describe_fill_proof(chain_id: &ChainId, verifier: &Verifier, proof: &FillProo
 }
 
 /// Takes a checkpoint after the last block, and publishes it in a further one.
-fn create_balance_proof(chain: &mut TestChain) -> BalanceProof {
+pub fn create_balance_proof(chain: &mut TestChain) -> BalanceProof {
+    let header = chain.header.clone();
     let chunks: Vec<_> = [encode_value(&chain.header)]
         .into_iter()
         .chain(chain.ledger.clone().into_chunks())
@@ -183,6 +184,7 @@ fn create_balance_proof(chain: &mut TestChain) -> BalanceProof {
         proof: block.proof,
         chunk: chunks[chunk_index as usize].clone(),
         path: tree.create_path(chunk_index),
+        checkpoint_header: Some(CheckpointHeader { header, path: tree.create_path(0) }),
     }
 }
 

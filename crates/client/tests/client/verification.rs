@@ -9,13 +9,14 @@ use bexley_ledger::{
     get_account_chunk_index,
 };
 use bexley_types::{
-    AccountId, BalanceProof, BatchRun, BlockHeight, BookGeneration, CertifiedExtract, Epoch,
-    FillId, FillProof, MarketId, PROTOCOL_VERSION, Payload, ReceiptBatch, ReceiptOutcome,
-    SettlementBlock, create_batch_message,
+    AccountId, Amount, BalanceProof, BatchRun, BlockHeight, BookGeneration, CertifiedExtract,
+    Epoch, FillId, FillProof, LedgerTime, MarketId, OwnerOperation, PROTOCOL_VERSION, Payload,
+    ReceiptBatch, ReceiptOutcome, SettlementBlock, create_batch_message,
     merkle::{MerkleTree, hash_leaf},
 };
 
 use crate::mock::{create_receipt, extract_batch, extract_block};
+use crate::protocol_vectors::create_balance_proof;
 
 const MARKET: MarketId = MarketId(0);
 
@@ -182,6 +183,7 @@ fn verifies_a_balance_under_the_published_checkpoint() {
         proof: block.proof,
         chunk: chunks[chunk_index as usize].clone(),
         path: tree.create_path(chunk_index),
+        checkpoint_header: None,
     };
     let balance = verifier.verify_balance_proof(&proof).unwrap();
     assert_eq!((balance.height, balance.account), (BlockHeight(0), chain.get_account(account)));
@@ -196,4 +198,26 @@ fn verifies_a_balance_under_the_published_checkpoint() {
     proof.header.height.0 += 1;
     let result = verifier.verify_balance_proof(&proof);
     assert!(matches!(result, Err(VerificationError::InvalidFinality(_))));
+}
+
+#[test]
+fn balance_proof_shows_an_expired_lock_as_refunded() {
+    let config = TestConfig { account_count: 3, ..TestConfig::default() };
+    let mut chain = TestChain::new(NativeCrypto::new_shared(), config);
+    let (verifier, account) = (Verifier::new(&chain.genesis.header).unwrap(), AccountId(1));
+    let ttl_us = chain.ledger.get_parameters().receipt_ttl_us;
+    let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+    chain.commit_transaction(chain.create_command(account, operation)).unwrap();
+    let locked_proof = create_balance_proof(&mut chain);
+    chain.advance_clock(ttl_us);
+    let proof = create_balance_proof(&mut chain);
+    let locked_amounts = [&locked_proof, &proof]
+        .map(|proof| verifier.verify_balance_proof(proof).unwrap().account.balances[0].locked);
+    assert!(locked_amounts[0] > Amount::ZERO && locked_amounts[1] == Amount::ZERO);
+    assert_eq!(verifier.verify_balance_proof(&proof).unwrap().account, chain.get_account(account));
+    for checkpoint_header in [None, locked_proof.checkpoint_header] {
+        let result =
+            verifier.verify_balance_proof(&BalanceProof { checkpoint_header, ..proof.clone() });
+        assert_eq!(result, Err(VerificationError::InvalidChunkPath));
+    }
 }

@@ -139,6 +139,7 @@ impl Ledger {
             ledger_clock: self.globals.clock,
             state_digest: self.globals.state_digest,
             matcher_epoch: registry.get_last_epoch().matcher_set.epoch,
+            matcher_sets_digest: registry.matcher_sets_digest,
             book_generation: registry.book_generation,
         };
         Ok(BlockResult { content, outcomes, fill_count })

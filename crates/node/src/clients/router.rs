@@ -145,6 +145,7 @@ fn estimate_cost(query: &Query) -> usize {
     match query {
         Query::SubmitRequest(signed) => 1 + signed.request.actions.len() / 16,
         Query::GetStatus | Query::GetAccount { .. } | Query::GetOrder { .. } => 1,
+        Query::GetFinalHeader { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),
         Query::GetLedger { .. } | Query::GetTradingAccount { .. } | Query::GetOrderBook { .. } => {

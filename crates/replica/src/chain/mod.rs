@@ -21,8 +21,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use application::*;
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, Digest, FinalityProof, FinalizedBlock, MonotonicTime, NodeKey,
-    client_protocol::{CallError, ChainStatus},
+    Block, BlockHeader, BlockHeight, Digest, FinalHeader, FinalityProof, FinalizedBlock,
+    MonotonicTime, NodeKey,
+    client_protocol::{CallError, ChainStatus, Response},
 };
 pub(crate) use checkpoint::{load_genesis_state, load_newest_snapshot};
 
@@ -147,6 +148,12 @@ impl<A: Application> Chain<A> {
             (true, false) => Err(CallError::Behind { height }),
             (true, true) => Ok(()),
         }
+    }
+
+    pub fn answer_header_query(&self) -> Result<Response, CallError> {
+        let tip = self.get_tip().ok_or(CallError::Syncing)?;
+        let (header, proof) = (tip.block.get_header().clone(), tip.proof.clone());
+        Ok(Response::FinalHeader(Box::new(FinalHeader { header, proof })))
     }
 
     pub fn get_status(&self) -> ChainStatus {

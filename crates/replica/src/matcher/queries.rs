@@ -1,7 +1,7 @@
 //! Answers clients on a matcher.
 
 use bexley_types::{
-    RequestError, SECOND_US, SignedRequest,
+    RequestError, SECOND_US, SignedRequest, Tier,
     client_protocol::{CallError, Query, Response},
 };
 
@@ -88,6 +88,9 @@ impl Matcher {
                     position,
                     book: engine.get_order_book(market, level_count).map(Box::new),
                 }
+            }
+            Query::GetFinalHeader { tier: Tier::OrderLog } => {
+                self.order_log.answer_header_query()?
             }
             query => return answer_ledger_query(context, &self.settlement, caller, query),
         };

@@ -2,8 +2,10 @@
 
 use bexley_ledger::get_account_chunk_index;
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, PROTOCOL_VERSION, SnapshotId, Store, Tier,
+    AccountId, BalanceProof, BlockHeight, CheckpointHeader, PROTOCOL_VERSION, SnapshotId, Store,
+    Tier,
     client_protocol::{CallError, Query, Response},
+    decode_value,
     merkle::MerkleTree,
 };
 
@@ -50,6 +52,7 @@ pub(crate) fn answer_ledger_query(
             });
             Ok(None)
         }
+        Query::GetFinalHeader { tier: Tier::Settlement } => chain.answer_header_query().map(Some),
         _ => Err(CallError::Unsupported),
     }
 }
@@ -68,13 +71,20 @@ fn read_balance_proof(
         account,
         header.as_settlement()?.ledger_clock,
     )?;
-    let path = MerkleTree::new(store.read_snapshot_manifest(id)?).create_path(chunk_index);
+    let tree = MerkleTree::new(store.read_snapshot_manifest(id)?);
+    let checkpoint_header = if id == SnapshotId::GENESIS {
+        None
+    } else {
+        let header = decode_value(&store.read_snapshot_chunk(id, 0)?).ok()?;
+        Some(CheckpointHeader { header, path: tree.create_path(0) })
+    };
     Some(BalanceProof {
         protocol_version: PROTOCOL_VERSION,
         account,
         header,
         proof: tip.proof,
         chunk,
-        path,
+        path: tree.create_path(chunk_index),
+        checkpoint_header,
     })
 }

@@ -9,8 +9,8 @@ pub use views::*;
 
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
-    ClientOrderId, Ed25519PublicKey, MarketId, OrderLogBlock, RequestResult, SettlementBlock,
-    SignedRequest, Transaction, TransactionOutcome, wire_types,
+    ClientOrderId, Ed25519PublicKey, FinalHeader, MarketId, OrderLogBlock, RequestResult,
+    SettlementBlock, SignedRequest, Tier, Transaction, TransactionOutcome, wire_types,
 };
 
 /// Fits a full receipt batch, which is the largest request.
@@ -78,6 +78,10 @@ pub enum Query {
         max_level_count: u32,
         min_log_height: BlockHeight,
     },
+    /// The node's newest block of `tier`, which is the evidence for a height that it reported.
+    GetFinalHeader {
+        tier: Tier,
+    },
 }
 
 /// The calls that a node answers from its stored chains and its event feed.
@@ -129,6 +133,7 @@ pub enum Response {
     BlockExtract(Arc<BlockExtract>),
     CertifiedExtract(Arc<CertifiedExtract>),
     OrderLogBlock(Arc<OrderLogBlock>),
+    FinalHeader(Box<FinalHeader>),
 }
 
 wire_types! {

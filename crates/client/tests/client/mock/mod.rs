@@ -1,5 +1,6 @@
 //! A mock cluster. Every address that a client can learn belongs to a listener of this module.
 
+mod forgery;
 mod server;
 mod state;
 

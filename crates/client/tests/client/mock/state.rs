@@ -4,10 +4,11 @@ use std::{ops::Range, sync::Arc};
 
 use bexley_ledger::fixtures::{TestChain, create_fill};
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionError, BatchExtract, Block, BlockExtract, BlockHeight,
-    CertifiedExtract, FeeRates, MarketId, OrderEffect, ProvenReceipt, Receipt, ReceiptBatch,
-    ReceiptBody, Request, RequestAck, RequestError, SettlementBlock, Transaction,
-    TransactionOutcome,
+    AccountId, Action, ActionEffect, ActionError, BatchExtract, Block, BlockExtract, BlockHeader,
+    BlockHeight, CertifiedExtract, FeeRates, FinalHeader, FinalityProof, MarketId, MemberIndex,
+    OrderEffect, ProvenReceipt, QuorumSignature, Receipt, ReceiptBatch, ReceiptBody, Request,
+    RequestAck, RequestError, SettlementBlock, SignerBitmap, Tier, Transaction, TransactionOutcome,
+    Vote, VoteCertificate,
     client_protocol::{
         CallError, ChainStatus, LogPosition, NodeStatus, Query, Response, Subscription,
     },
@@ -16,6 +17,7 @@ use bexley_types::{
 use super::{ALL_NODES, MATCHERS, STANDBY_MATCHERS};
 
 pub const ACK_LOG_HEIGHT: BlockHeight = BlockHeight(77);
+pub const FALSE_HEIGHT: BlockHeight = BlockHeight(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -35,6 +37,15 @@ pub enum Fault {
     PrunedBelow(u64),
     OmitsReceiptsAt(u64),
     ForgesBlocks,
+    /// Reports `FALSE_HEIGHT` in each ack, read and transaction response.
+    InflatesHeights,
+    /// Like `InflatesHeights`, and in its final headers too.
+    ForgesHeaders,
+    /// Reports the members of epoch 0 as those of the newest epoch.
+    ForgesMatcherSet,
+    ForgesGeneration,
+    /// Answers `GetLedger` with the genesis state.
+    HidesRotation,
 }
 
 pub struct ClusterState {
@@ -145,6 +156,30 @@ impl ClusterState {
     }
 
     pub fn answer_query(&mut self, node: usize, query: Query) -> Option<Response> {
+        let mut response = self.create_response(node, query)?;
+        super::forgery::forge_response(self, self.faults[node], &mut response);
+        Some(response)
+    }
+
+    fn create_order_log_header(&self) -> FinalHeader {
+        let epoch = self.chain.header.as_settlement().unwrap().matcher_epoch;
+        let anchor = BlockHeader::create_order_log_anchor(&self.chain.header, epoch);
+        let header = BlockHeader { height: ACK_LOG_HEIGHT, ..anchor };
+        let vote = Vote::Finalize(Block::from_header(header.clone()).get_reference());
+        let matchers = &self.chain.matchers[&epoch];
+        let message =
+            vote.create_signing_message(&self.chain.genesis.chain_id, Tier::OrderLog, epoch);
+        let signatures = matchers.node_signers.iter().map(|signer| signer.sign_message(&message));
+        let mut signers = SignerBitmap::new(MATCHERS.len());
+        MATCHERS.for_each(|index| {
+            signers.insert(MemberIndex(index as u16));
+        });
+        let signature = QuorumSignature::List { signers, signatures: signatures.collect() };
+        let certificate = VoteCertificate { epoch, vote, signature };
+        FinalHeader { header, proof: FinalityProof { descendants: Vec::new(), certificate } }
+    }
+
+    fn create_response(&mut self, node: usize, query: Query) -> Option<Response> {
         let ledger = &self.chain.ledger;
         Some(match query {
             Query::GetStatus => Response::Status(self.get_status(node).into()),
@@ -164,6 +199,16 @@ impl ClusterState {
                 let account = ledger.get_account_view(selector).map(Box::new);
                 Response::Account { height: ledger.get_height(), account }
             }
+            Query::GetFinalHeader { tier: Tier::OrderLog } => {
+                Response::FinalHeader(self.create_order_log_header().into())
+            }
+            Query::GetFinalHeader { tier: Tier::Settlement } => match self.blocks.last() {
+                Some(last) => {
+                    let (header, proof) = (last.block.get_header().clone(), last.proof.clone());
+                    Response::FinalHeader(FinalHeader { header, proof }.into())
+                }
+                None => Response::Error(CallError::Syncing),
+            },
             Query::GetOrder { .. } => {
                 Response::Order { position: self.get_position(node), order: None }
             }

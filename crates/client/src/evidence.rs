@@ -1,0 +1,172 @@
+//! Adopts heights, matcher sets and the book generation, each only on a finality proof.
+//!
+//! A node that reports a new height must prove it with its newest final header, or its answer is
+//! discarded. A proof can still be old. The wall clock serves only to decide when to ask another node.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bexley_types::{
+    BlockHeader, BlockHeight, SECOND_US, Tier,
+    client_protocol::{CallError, LedgerView, Query, Response},
+    hash_matcher_sets,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    ClientError, NodeConnection, VerificationError,
+    client::run_blocking,
+    directory::{Directory, NodeGroup},
+    error::match_response,
+    get_wall_time,
+};
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// A header that is older than this may hide a rotation.
+const MAX_HEADER_AGE_US: u64 = 5 * SECOND_US;
+/// The limit on the nodes that `connect` asks while their headers are old.
+const MAX_INITIAL_READ_COUNT: usize = 4;
+
+/// A node may not answer below the call's `min_height`.
+pub(crate) fn check_min_height(
+    height: BlockHeight,
+    min_height: BlockHeight,
+) -> Result<(), CallError> {
+    if height < min_height { Err(CallError::Behind { height }) } else { Ok(()) }
+}
+
+impl Directory {
+    /// Returns `node`'s newest header of `tier`, verified and at or above `claimed`.
+    async fn fetch_final_header(
+        &self,
+        node: &NodeConnection,
+        tier: Tier,
+        claimed: BlockHeight,
+    ) -> Result<BlockHeader, ClientError> {
+        let response = self.query_node(node, Query::GetFinalHeader { tier }).await?;
+        let tip = match_response!(response, Response::FinalHeader(tip) => tip)?;
+        let (proven, set) = (tip.header.height, self.get_matcher_set());
+        if proven < claimed {
+            return Err(VerificationError::UnprovenHeight { claimed, proven }.into());
+        }
+        if tier == Tier::OrderLog && tip.header.epoch > set.epoch {
+            self.refresh_signal.notify_one();
+        }
+        let verifier = self.verifier.clone();
+        // Only the newest set counts, because retired keys can sign any height.
+        let verify = move || match tier {
+            Tier::Settlement => verifier.verify_settlement_header(&tip).and(Ok(tip.header)),
+            Tier::OrderLog => verifier.verify_order_log_header(&tip, &set).and(Ok(tip.header)),
+        };
+        Ok(run_blocking(verify).await?)
+    }
+
+    /// Makes `height`, which `node` reported, the minimum of later reads once `node` proves it.
+    pub async fn confirm_height(
+        &self,
+        node: &NodeConnection,
+        tier: Tier,
+        height: BlockHeight,
+    ) -> Result<(), ClientError> {
+        let seen_height = match tier {
+            Tier::Settlement => &self.settlement_height,
+            Tier::OrderLog => &self.log_height,
+        };
+        if height > seen_height.get() {
+            self.fetch_final_header(node, tier, height).await?;
+            seen_height.raise_to(height);
+        }
+        Ok(())
+    }
+
+    /// Reads the ledger, and adopts its matcher sets and its book generation.
+    pub async fn read_ledger(&self) -> Result<Arc<LedgerView>, ClientError> {
+        let min_height = self.settlement_height.get();
+        let attempt = |node| async move {
+            let response = self.query_node(&node, Query::GetLedger { min_height }).await?;
+            let view: Arc<LedgerView> = match_response!(response, Response::Ledger(v) => v.into())?;
+            check_min_height(view.height, min_height)?;
+            let header = match view.height {
+                BlockHeight(0) => BlockHeader::from_genesis(&self.genesis),
+                height => self.fetch_final_header(&node, Tier::Settlement, height).await?,
+            };
+            check_ledger_view(&view, &header)?;
+            self.ledger_timestamp.fetch_max(header.timestamp.0, Relaxed);
+            self.adopt_ledger(&view);
+            Ok(view)
+        };
+        self.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
+    }
+
+    fn adopt_ledger(&self, view: &Arc<LedgerView>) {
+        // The sets are those of a header that may be above `height`, so they rank first.
+        let get_rank = |view: &LedgerView| (view.epochs.len(), view.book_generation, view.height);
+        let mut ledger = self.ledger.lock();
+        self.settlement_height.raise_to(view.height);
+        if ledger.as_ref().is_some_and(|cached| get_rank(cached) > get_rank(view)) {
+            return;
+        }
+        let previous = ledger.replace(view.clone());
+        if previous.is_some_and(|previous| previous.book_generation != view.book_generation) {
+            // The closed epoch's keys may have been compromised.
+            self.log_height.reset();
+        }
+        let set = &view.epochs.last().expect("a header commits to epoch 0").matcher_set;
+        if self.get_matcher_set().epoch != set.epoch {
+            self.acked_heights.reset_members();
+            self.matcher_set.send_replace(Arc::new(set.clone()));
+        }
+    }
+
+    fn is_ledger_recent(&self) -> bool {
+        // A local clock that is behind cannot tell either.
+        get_wall_time().0.abs_diff(self.ledger_timestamp.load(Relaxed)) <= MAX_HEADER_AGE_US
+    }
+
+    /// Reads the ledger, from several nodes if the first one's is old.
+    pub async fn read_initial_ledger(&self) -> Result<(), ClientError> {
+        self.read_ledger().await?;
+        for _ in (1..MAX_INITIAL_READ_COUNT).take_while(|_| !self.is_ledger_recent()) {
+            self.skip_node(NodeGroup::ValidatorsThenMatchers);
+            timeout(self.options.attempt_timeout, self.read_ledger()).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Reads the ledger periodically and on `refresh_signal`, forever.
+    pub async fn follow_ledger(&self) {
+        let mut advanced_at = Instant::now();
+        loop {
+            sleep(MIN_REFRESH_INTERVAL).await;
+            timeout(MAX_REFRESH_INTERVAL, self.refresh_signal.notified()).await.ok();
+            let previous_height = self.get_cached_ledger().height;
+            match self.read_ledger().await {
+                Ok(view) if view.height > previous_height && self.is_ledger_recent() => {
+                    advanced_at = Instant::now();
+                }
+                // A node that is partitioned, or that replays old headers, would hide a rotation.
+                Ok(_) if advanced_at.elapsed() > self.options.attempt_timeout => {
+                    self.skip_node(NodeGroup::ValidatorsThenMatchers);
+                    advanced_at = Instant::now();
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "cannot refresh the matcher set"),
+            }
+        }
+    }
+}
+
+/// If the sets changed between the view and the header, the read is repeated.
+fn check_ledger_view(view: &LedgerView, header: &BlockHeader) -> Result<(), VerificationError> {
+    let sets_digest = hash_matcher_sets(view.epochs.iter().map(|epoch| &epoch.matcher_set));
+    let is_committed = header.as_settlement().is_some_and(|content| {
+        content.matcher_sets_digest == sets_digest
+            && content.book_generation == view.book_generation
+    });
+    is_committed
+        .then_some(())
+        .ok_or(VerificationError::LedgerViewMismatch { height: header.height })
+}

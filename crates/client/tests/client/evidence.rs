@@ -1,0 +1,100 @@
+//! Nodes that report a false matcher set, book generation or height.
+
+use std::time::Duration;
+
+use bexley_client::{Client, ClientError, ClientOptions, VerificationError};
+use bexley_types::{
+    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, Epoch,
+    client_protocol::AccountSelector,
+};
+
+use crate::mock::*;
+
+const ACCOUNT: AccountSelector = AccountSelector::Id(AccountId(1));
+
+async fn start_rotated_cluster() -> MockCluster {
+    let cluster = MockCluster::start().await;
+    cluster.rotate_matchers();
+    cluster
+}
+
+async fn read_log_height(client: &Client) -> BlockHeight {
+    client.get_order(AccountId(0), ClientOrderId(0)).await.unwrap().0.log_height
+}
+
+#[tokio::test]
+async fn adopts_the_ledger_of_the_only_honest_node() {
+    use Fault::{ForgesGeneration, ForgesHeaders, ForgesMatcherSet, InflatesHeights};
+    for fault in [ForgesMatcherSet, ForgesGeneration, InflatesHeights, ForgesHeaders] {
+        let cluster = start_rotated_cluster().await;
+        cluster.set_fault(ALL_NODES, fault);
+        cluster.set_fault([VALIDATORS.start], Fault::None);
+        let client = cluster.connect().await;
+        let expected_set = cluster.read(|state| state.chain.matchers[&Epoch(1)].set.clone());
+        assert_eq!(*client.get_matcher_set(), expected_set, "{fault:?}");
+        assert_eq!(client.get_book_generation(), BookGeneration(0), "{fault:?}");
+        assert_eq!(client.get_ledger().await.unwrap().height, BlockHeight(2), "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn refuses_to_connect_when_every_node_forges_the_set() {
+    let cluster = start_rotated_cluster().await;
+    cluster.set_fault(ALL_NODES, Fault::ForgesMatcherSet);
+    let genesis = cluster.read(|state| (*state.chain.genesis.header).clone());
+    let options = ClientOptions { operation_timeout: Duration::from_secs(3), ..Default::default() };
+    let error = Client::connect_with_options(genesis, options).await.err().unwrap();
+    let ClientError::Unavailable { last_error, .. } = error else { panic!("{error}") };
+    assert_eq!(
+        *last_error,
+        VerificationError::LedgerViewMismatch { height: BlockHeight(2) }.into()
+    );
+}
+
+#[tokio::test]
+async fn asks_further_nodes_when_the_first_ledger_is_old() {
+    let cluster = start_rotated_cluster().await;
+    cluster.set_fault(VALIDATORS, Fault::HidesRotation);
+    assert_eq!(cluster.connect().await.get_matcher_set().epoch, Epoch(1));
+}
+
+#[tokio::test]
+async fn false_heights_in_responses_do_not_block_later_reads() {
+    for fault in [Fault::InflatesHeights, Fault::ForgesHeaders] {
+        let cluster = MockCluster::start().await;
+        cluster.update(|state| state.commit_empty_blocks(1));
+        let client = cluster.connect().await;
+        cluster.set_fault(ALL_NODES, fault);
+        cluster.set_fault([MATCHERS.start, VALIDATORS.start], Fault::None);
+        let deposit =
+            cluster.read(|state| state.chain.create_deposit(AccountId(1), AssetId(0), Amount(5)));
+        assert_eq!(client.submit_transaction(deposit).await.unwrap().height, BlockHeight(2));
+        assert!(client.get_account(ACCOUNT).await.unwrap().is_some());
+        assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
+        cluster.set_fault(ALL_NODES, Fault::None);
+        assert!(client.get_account(ACCOUNT).await.unwrap().is_some());
+        assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
+    }
+}
+
+#[tokio::test]
+async fn false_height_in_an_ack_does_not_block_reads() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::InflatesHeights);
+    assert_eq!(client.submit_request(create_request(0, 0)).await.unwrap().log_height, FALSE_HEIGHT);
+    cluster.set_fault(MATCHERS, Fault::None);
+    assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
+}
+
+#[tokio::test]
+async fn reads_at_the_height_of_a_single_ack_and_never_below_a_proven_one() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions { operation_timeout: Duration::from_secs(3), ..Default::default() };
+    let client = cluster.connect_with(options).await;
+    client.submit_request(create_request(0, 0)).await.unwrap();
+    cluster.set_fault(MATCHERS.skip(1), Fault::Stale);
+    assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
+    cluster.set_fault(MATCHERS, Fault::Stale);
+    assert!(client.get_order(AccountId(0), ClientOrderId(0)).await.is_err());
+}

@@ -1,0 +1,35 @@
+//! The false answers of Byzantine mock nodes.
+
+use bexley_types::client_protocol::Response;
+
+use super::{ClusterState, FALSE_HEIGHT, Fault};
+
+pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Response) {
+    match (fault, response) {
+        (Fault::ForgesHeaders, Response::FinalHeader(tip)) => tip.header.height = FALSE_HEIGHT,
+        (Fault::InflatesHeights | Fault::ForgesHeaders, response) => inflate_heights(response),
+        (Fault::ForgesMatcherSet, Response::Ledger(view)) => {
+            let members = state.chain.genesis.matchers.set.members.clone();
+            view.epochs.last_mut().unwrap().matcher_set.members = members;
+        }
+        (Fault::ForgesGeneration, Response::Ledger(view)) => view.book_generation.0 += 1,
+        (Fault::HidesRotation, Response::Ledger(view)) => {
+            **view = state.chain.genesis.create_ledger().get_view();
+        }
+        _ => {}
+    }
+}
+
+fn inflate_heights(response: &mut Response) {
+    match response {
+        Response::Request(Ok(ack)) => ack.log_height = FALSE_HEIGHT,
+        Response::Transaction { height: Some(height), .. } | Response::Account { height, .. } => {
+            *height = FALSE_HEIGHT;
+        }
+        Response::Ledger(view) => view.height = FALSE_HEIGHT,
+        Response::Order { position, .. } => {
+            (position.log_height, position.settlement_height) = (FALSE_HEIGHT, FALSE_HEIGHT);
+        }
+        _ => {}
+    }
+}
