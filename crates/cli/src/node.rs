@@ -13,7 +13,7 @@ use crate::cluster::initial_data::install_initial_data;
 pub struct NodeCommand {
     /// The node's TOML file
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// Exit at the end of standard input, so that the node cannot outlive its parent
     #[arg(long)]
     exit_on_stdin_close: bool,

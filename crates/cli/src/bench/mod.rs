@@ -8,7 +8,7 @@
 mod distribution;
 mod history;
 mod measurements;
-mod node_metrics;
+pub mod node_metrics;
 mod node_report;
 mod plan;
 mod recorder;

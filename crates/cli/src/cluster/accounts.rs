@@ -43,6 +43,7 @@ impl TestLedger {
         account_seed: u64,
         issuer_key: Ed25519PublicKey,
         fee_account_key: Ed25519PublicKey,
+        expiring_locks: Option<(AccountId, LedgerTime)>,
     ) -> Result<GenesisLedgerBuilder> {
         let mut builder = GenesisLedgerBuilder::new();
         builder.add_asset(Asset { symbol: "USD".into(), decimals: 6, issuer_key });
@@ -55,9 +56,10 @@ impl TestLedger {
         for (account, owner_key) in (0..).map(AccountId).zip(owner_keys) {
             let amount_count = trace_amounts.iter().take_while(|entry| entry.0 == account).count();
             let (own_amounts, rest) = trace_amounts.split_at(amount_count);
+            let expiry = expiring_locks.filter(|(first_account, _)| account >= *first_account);
             builder.add_account(
                 owner_key,
-                LOCK_DEADLINE,
+                expiry.map_or(LOCK_DEADLINE, |(_, deadline)| deadline),
                 &self.list_balances(account, own_amounts)?,
             );
             trace_amounts = rest;

@@ -76,7 +76,12 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         governance,
         validators: list_members(NodeRole::Validator),
         matchers: list_members(NodeRole::Matcher),
-        ledger: ledger.build_ledger(account_seed, issuer_key, fee_account_key)?,
+        ledger: ledger.build_ledger(
+            account_seed,
+            issuer_key,
+            fee_account_key,
+            options.expiring_locks,
+        )?,
     };
     draft.write_genesis(directory)?;
     write_configs(directory, layouts, &SharedSettings::new(&chain_name, &nodes, intervals))?;

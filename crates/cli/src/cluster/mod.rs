@@ -23,5 +23,5 @@ pub use lifecycle::{NodeFilter, start_cluster, stop_cluster};
 pub use manifest::{Cluster, ClusterManifest, NodeEntry};
 pub use options::InitOptions;
 pub use ports::{PortReservation, reserve_ports};
-pub use process::{Launcher, NodeProcess, Signal};
+pub use process::{Launcher, NodeProcess, Signal, read_log_tail};
 pub use status::{ClusterStatus, NodeReport, NodeState, get_cluster_status, query_statuses};

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use bexley_ledger::MAX_ASSET_COUNT;
-use bexley_types::{MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE};
+use bexley_types::{
+    AccountId, LedgerTime, MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE,
+};
 use clap::{Parser, builder::RangedU64ValueParser, value_parser};
 
 use crate::operator::ParameterOptions;
@@ -72,6 +74,10 @@ pub struct InitOptions {
     /// A key that every gateway publishes to the visitors of its page.
     #[arg(skip)]
     pub demo_key_file: Option<PathBuf>,
+    /// The first account whose lock ends at the given time, as do those of all later accounts.
+    /// Other locks last ten years. It has no flag, because only a test of refunds needs it.
+    #[arg(skip)]
+    pub expiring_locks: Option<(AccountId, LedgerTime)>,
     #[command(flatten)]
     pub parameters: ParameterOptions,
 }
