@@ -1,0 +1,142 @@
+//! The production node, with a filter between its replica and its driver.
+//!
+//! Until it gets a fault command, the filter changes no input and no output.
+
+pub mod control;
+mod crash;
+mod deliveries;
+mod forger;
+mod rewriter;
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use bexley::{cluster::Cluster, node::NodeCommand};
+use bexley_node::NodeOptions;
+use bexley_replica::{Input, Now, Output, Replica, ReplicaSetup, Role, create_replica};
+use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
+
+use self::{control::FaultCommand, deliveries::DeliveryFilter, rewriter::Rewriter};
+pub use self::{crash::HandoverStep, rewriter::FILLS_PER_ADDED_RECEIPT};
+use crate::forgery::SetKeys;
+
+/// In the node's directory.
+const HOLD_FILE: &str = "hold-from";
+
+struct FaultyReplica {
+    replica: Box<dyn Replica>,
+    node_directory: PathBuf,
+    is_matcher: bool,
+    deliveries: DeliveryFilter,
+    crash_step: Option<HandoverStep>,
+    /// Set at the step. The crash follows one poll later, so that the step's frames leave.
+    should_crash: bool,
+}
+
+pub fn run_node(command: NodeCommand) -> Result<()> {
+    let node_directory = command.config.parent().context("--config has no parent")?.to_owned();
+    command.run_command(NodeOptions::new(move |setup: ReplicaSetup, now, outputs| {
+        let hold_bytes = fs::read(node_directory.join(HOLD_FILE)).unwrap_or_default();
+        let deliveries = DeliveryFilter::new(
+            setup.node_signer.get_public_key(),
+            setup.genesis.validators.iter().map(|member| member.node_key).collect(),
+            decode_value(&hold_bytes).unwrap_or_default(),
+        );
+        let is_matcher = setup.config.role == Role::Matcher;
+        create_replica(setup, now, outputs).map(|replica| -> Box<dyn Replica> {
+            Box::new(FaultyReplica {
+                replica,
+                node_directory,
+                is_matcher,
+                deliveries,
+                crash_step: None,
+                should_crash: false,
+            })
+        })
+    }))
+}
+
+impl FaultyReplica {
+    fn apply_command(
+        &mut self,
+        now: Now,
+        command: FaultCommand,
+        outputs: &mut Vec<Output>,
+    ) -> Result<()> {
+        match command {
+            FaultCommand::GetReport => {}
+            FaultCommand::HoldFrom(hold_from) => {
+                fs::write(self.node_directory.join(HOLD_FILE), encode_value(&hold_from))?;
+                self.deliveries.hold_from = hold_from;
+            }
+            FaultCommand::Deliver(certified) => {
+                outputs.push(self.deliveries.deliver_batch(now.wall, certified));
+            }
+            FaultCommand::CrashAfter(step) => self.crash_step = Some(step),
+            FaultCommand::Forge(plan) => {
+                (self.deliveries.forger.plan, self.deliveries.forger.counts) =
+                    (plan, Default::default());
+            }
+            FaultCommand::Rewrite(plan) => {
+                let cluster = Cluster::open(&self.node_directory.join("../.."))?;
+                let keys = SetKeys::load(&cluster, &plan.matcher_set)?;
+                self.deliveries.rewriter = Some(Rewriter::new(plan, keys));
+            }
+        }
+        Ok(())
+    }
+
+    fn run_filtered(
+        &mut self,
+        now: Now,
+        outputs: &mut Vec<Output>,
+        run_replica: impl FnOnce(&mut dyn Replica, &mut Vec<Output>),
+    ) {
+        let mut unfiltered = Vec::new();
+        run_replica(&mut *self.replica, &mut unfiltered);
+        for output in unfiltered {
+            self.should_crash |=
+                self.crash_step.is_some_and(|step| crash::find_step(&output) == Some(step));
+            if self.is_matcher {
+                self.deliveries.filter_output(now.wall, output, outputs);
+            } else {
+                outputs.push(output);
+            }
+        }
+    }
+}
+
+impl Replica for FaultyReplica {
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        if let Input::QueryReceived { caller, query } = &input
+            && let Some(command) = FaultCommand::from_query(query)
+        {
+            let output = match self.apply_command(now, command, outputs) {
+                Ok(()) => {
+                    let response = self.deliveries.create_report().to_response();
+                    Output::Respond { caller: *caller, response }
+                }
+                Err(error) => Output::Stop { reason: format!("a fault command failed: {error:#}") },
+            };
+            return outputs.push(output);
+        }
+        self.run_filtered(now, outputs, |replica, outputs| {
+            replica.handle_input(now, input, outputs)
+        });
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        if self.should_crash {
+            crash::kill_own_process();
+        }
+        self.run_filtered(now, outputs, |replica, outputs| replica.poll(now, outputs));
+    }
+
+    fn get_deadline(&self) -> MonotonicTime {
+        if self.should_crash { MonotonicTime(0) } else { self.replica.get_deadline() }
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        self.replica.get_status()
+    }
+}

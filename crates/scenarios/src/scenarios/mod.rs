@@ -1,0 +1,127 @@
+//! The scenarios, and the cluster that each one needs at each size.
+
+mod bad_receipts;
+mod forced_rotation;
+mod refund;
+mod replay;
+mod rotation;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use bexley::cluster::InitOptions;
+use clap::{Args, ValueEnum, value_parser};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::harness::{Deployment, Harness, Report};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Scenario {
+    Rotation,
+    ForcedRotation,
+    BadReceipts,
+    Replay,
+    Refund,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Size {
+    /// 4 matchers, 4 validators and 100 fills/s. It enforces no timing
+    Small,
+    /// 12 matchers, 16 validators and 20,000 fills/s. It needs about 32 cores
+    Full,
+}
+
+impl Size {
+    fn select_value<T>(self, small_value: T, full_value: T) -> T {
+        if self == Self::Small { small_value } else { full_value }
+    }
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    name: Scenario,
+    #[arg(long, default_value = "small")]
+    size: Size,
+    /// Fills per second [default: by size]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=500_000))]
+    rate: Option<u64>,
+    /// Run `rotation` or `bad-receipts` on this generated cluster, which `bexley-scenario cluster
+    /// start` has started on each of its hosts
+    #[arg(long, value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// Keep the temporary cluster's directory, with the nodes' logs
+    #[arg(long, conflicts_with = "directory")]
+    keep_directory: bool,
+}
+
+/// It stops the cluster and deletes its directory on every path, a signal included.
+pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
+    let [interrupt, terminate] = [SignalKind::interrupt(), SignalKind::terminate()].map(signal);
+    let (mut interrupt, mut terminate) = (interrupt?, terminate?);
+    tokio::select! {
+        result = run_checks(arguments) => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+async fn run_checks(arguments: RunArguments) -> Result<()> {
+    let RunArguments { name, size, .. } = arguments;
+    let harness = &start_harness(arguments).await?;
+    match name {
+        Scenario::Rotation => rotation::run_checks(harness, size).await?,
+        Scenario::ForcedRotation => forced_rotation::run_checks(harness).await?,
+        Scenario::BadReceipts => bad_receipts::run_checks(harness, size).await?,
+        Scenario::Replay => replay::run_checks(harness).await?,
+        Scenario::Refund => refund::run_checks(harness, size).await?,
+    }
+    let failure_count = harness.report.get_failure_count();
+    ensure!(failure_count == 0, "{failure_count} checks failed");
+    harness.report.print_note("passed");
+    Ok(())
+}
+
+async fn start_harness(arguments: RunArguments) -> Result<Harness> {
+    let RunArguments { name, size, rate, directory, keep_directory } = arguments;
+    let report = Report::new(size == Size::Full);
+    let (deployment, account_count) = if let Some(directory) = directory {
+        let is_supported = matches!(name, Scenario::Rotation | Scenario::BadReceipts);
+        ensure!(is_supported, "{name:?} kills nodes, so it cannot use --directory");
+        (Deployment::open(&directory)?, u32::MAX)
+    } else {
+        let mut options = create_options(size);
+        let account_count = options.accounts;
+        match name {
+            Scenario::Rotation | Scenario::ForcedRotation => {
+                options.standby_matchers = options.matchers
+            }
+            Scenario::BadReceipts => {}
+            Scenario::Replay => replay::configure_cluster(&mut options, size),
+            Scenario::Refund => refund::configure_cluster(&mut options, size),
+        }
+        (Deployment::create(options, keep_directory).await?, account_count)
+    };
+    let (cluster, rate) = (&deployment.cluster, rate.unwrap_or(size.select_value(100, 20_000)));
+    report.print_note(format_args!(
+        "{name:?} at {rate} fills/s: {} matchers, {} validators, {} accounts and {} markets in {}",
+        cluster.genesis.matchers.members.len(),
+        cluster.genesis.validators.len(),
+        cluster.manifest.account_count,
+        cluster.manifest.market_count,
+        cluster.directory.display()
+    ));
+    Harness::start(deployment, report, account_count, rate).await
+}
+
+fn create_options(size: Size) -> InitOptions {
+    InitOptions {
+        matchers: size.select_value(4, 12),
+        validators: size.select_value(4, 16),
+        accounts: size.select_value(16_000, 600_000),
+        markets: size.select_value(8, 300),
+        archive_validators: size.select_value(2, 7),
+        archive_matchers: 2,
+        ..InitOptions::new("")
+    }
+}
