@@ -78,7 +78,8 @@ fn rotation_passes_on_an_existing_cluster() {
         (ExistingCluster(tempfile::tempdir().unwrap()), reserve_ports(12).unwrap());
     let directory = format!("--directory={}", cluster.0.path().display());
     let base_port = format!("--base-port={}", ports.base_port);
-    let sizes = ["--matchers=4", "--standby-matchers=4", "--accounts=1000", "--markets=4"];
+    let sizes =
+        ["--gateways=0", "--matchers=4", "--standby-matchers=4", "--accounts=1000", "--markets=4"];
     assert_success(&[&["cluster", "init", &directory, &base_port], &sizes[..]].concat());
     assert_success(&["cluster", "start", &directory]);
     assert!(assert_success(&["run", "rotation", &directory]).contains("ok   Audit passed"));

@@ -45,7 +45,7 @@ impl Deployment {
         let mut builder = tempfile::Builder::new();
         let directory =
             builder.prefix("bexley-scenario.").disable_cleanup(keeps_directory).tempdir()?;
-        let ports = reserve_ports(options.get_node_count())?;
+        let ports = reserve_ports(options.count_port_slots())?;
         (options.directory, options.base_port) = (directory.path().into(), Some(ports.base_port));
         let (reader, writer) = io::pipe()?;
         let launcher =

@@ -74,6 +74,7 @@ fn record_batch(history: &mut History, batch: ReceiptBatch, outcome: ReceiptOutc
         ledger_clock: LedgerTime(clock),
         state_digest: Digest::ZERO,
         matcher_epoch: epoch,
+        matcher_sets_digest: Digest::ZERO,
         book_generation: BookGeneration(0),
     };
     let height = history.get_height().next();

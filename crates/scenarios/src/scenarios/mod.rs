@@ -122,6 +122,7 @@ fn create_options(size: Size) -> InitOptions {
         markets: size.select_value(8, 300),
         archive_validators: size.select_value(2, 7),
         archive_matchers: 2,
+        gateways: 0,
         ..InitOptions::new("")
     }
 }
