@@ -111,7 +111,9 @@ impl Matcher {
         let mut has_reached_start = committed.get_header().epoch == epoch;
         if let EpochStart::Handover { final_log_height, final_log_digest } = view.start {
             has_reached_start |= committed.get_digest() == final_log_digest;
-            if !has_reached_start && committed.get_header().height >= final_log_height {
+            // After a crash, the log can be in a later epoch than the settlement chain shows.
+            let header = committed.get_header();
+            if !has_reached_start && header.epoch < epoch && header.height >= final_log_height {
                 return self.order_log.mark_diverged("the order log differs from the sealed one");
             }
         }
