@@ -25,7 +25,9 @@ use bexley_types::{
     MonotonicTime, NodeKey,
     client_protocol::{CallError, ChainStatus, Response},
 };
-pub(crate) use checkpoint::{load_genesis_state, load_newest_snapshot};
+pub(crate) use checkpoint::{
+    apply_checkpoint_suspension, load_genesis_state, load_newest_snapshot,
+};
 
 use self::{
     catch_up::{CatchUp, VerifiedBlocks},

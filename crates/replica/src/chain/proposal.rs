@@ -6,7 +6,8 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Branch, Chain, CompleteBlock, Verdict, checkpoint::advance_checkpoints,
+    Application, Branch, Chain, CompleteBlock, Verdict,
+    checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
     pool::BranchError,
 };
 use crate::{ChainRecord, context::Context};
@@ -189,9 +190,8 @@ impl<A: Application> Chain<A> {
         let publishes = header.checkpoints.published != parent.checkpoints.published;
         let claimed_root = header.checkpoints.published.filter(|_| publishes).map(|new| new.root);
         let parameters = &context.environment.genesis.parameters;
-        if header.checkpoints
-            != advance_checkpoints(parameters, parent, header.timestamp, claimed_root)
-        {
+        let advanced = advance_checkpoints(parameters, parent, header.timestamp, claimed_root);
+        if header.checkpoints != apply_checkpoint_suspension(parent, header, advanced) {
             return Verdict::Invalid("checkpoints do not follow from the parent's".into());
         }
         match (claimed_root, self.checkpoints.get_root(parent.checkpoints.started_height)) {

@@ -16,7 +16,8 @@ use super::{batch_pool::BatchPool, transaction_pool::TransactionPool};
 use crate::{
     ChainMessage, ChainRecord, Event, Output, PeerMessage, Record, StartError,
     chain::{
-        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks, Verdict,
+        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks,
+        Verdict, apply_checkpoint_suspension,
     },
     context::{Context, Environment},
 };
@@ -235,6 +236,8 @@ impl Application for SettlementApplication {
         let payloads = run.map(|(_, batches)| batches).unwrap_or_default();
         header.payload_digests = payloads.iter().map(bexley_types::Payload::get_digest).collect();
         header.content = BlockContent::Settlement(result.content);
+        header.checkpoints =
+            apply_checkpoint_suspension(branch.parent.get_header(), &header, header.checkpoints);
         let executed = (transactions.into_iter().zip(result.outcomes))
             .map(|(transaction, outcome)| ExecutedTransaction { transaction, outcome });
         let block = Block::new(header, executed.collect());
