@@ -58,7 +58,7 @@ impl Validator {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<ReceiptBatch>>,
     ) -> Result<Self, StartError> {
-        let mut chain = load_settlement_chain(context, false, records)?;
+        let mut chain = load_settlement_chain(context, false, None, records)?;
         let committee = chain.application.validators.clone();
         let mut row = Vec::new();
         if let Some(member) = committee.find_member(&context.environment.node_key) {

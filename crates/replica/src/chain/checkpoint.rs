@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
-    BlockHeader, BlockHeight, ChainParameters, Checkpoint, CheckpointState, Digest, GenesisHeader,
-    SnapshotId, Store, Tier, Timestamp, decode_value, encode_value, merkle::MerkleTree,
+    BlockHeader, BlockHeight, BookGeneration, ChainParameters, Checkpoint, CheckpointState, Digest,
+    GenesisHeader, SnapshotId, Store, Tier, Timestamp, decode_value, encode_value,
+    merkle::MerkleTree,
 };
 
-use super::{Application, Chain, ChainCompletion, Completion, SnapshotChunks};
+use super::{Application, Chain, ChainCompletion, Completion, SnapshotChunks, get_book_generation};
 use crate::{
     JobPriority, Output,
     context::{Context, Environment},
@@ -166,9 +167,11 @@ pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> O
 
 /// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
 /// a snapshot that follows a gap in its blocks, so that it fetches the missing blocks again.
+/// It also skips a snapshot of a generation after `max_generation`.
 pub(crate) fn load_newest_snapshot<A: Application>(
     environment: &Environment,
     is_archive: bool,
+    max_generation: Option<BookGeneration>,
 ) -> Option<(BlockHeader, A::State)> {
     let (store, tier) = (&*environment.store, A::TIER);
     let mut heights = store.list_snapshots(tier);
@@ -181,6 +184,8 @@ pub(crate) fn load_newest_snapshot<A: Application>(
             tracing::warn!(?tier, %height, "deleting a damaged snapshot");
             store.delete_snapshot(SnapshotId { tier, height });
         }
-        restored
+        restored.filter(|(header, _)| {
+            max_generation.is_none_or(|max| get_book_generation(header) <= max)
+        })
     })
 }

@@ -21,8 +21,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use application::*;
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, Digest, FinalHeader, FinalityProof, FinalizedBlock,
-    MonotonicTime, NodeKey,
+    Block, BlockHeader, BlockHeight, BookGeneration, Digest, FinalHeader, FinalityProof,
+    FinalizedBlock, MonotonicTime, NodeKey,
     client_protocol::{CallError, ChainStatus, Response},
 };
 pub(crate) use checkpoint::{
@@ -40,6 +40,11 @@ use self::{
     voter::Voting,
 };
 use crate::{ChainConfig, ChainMessage, ChainRecord, ProvenBlock, context::Context};
+
+pub(crate) fn get_book_generation(header: &BlockHeader) -> BookGeneration {
+    let log_generation = BookGeneration::from_log_height(header.height);
+    header.as_settlement().map_or(log_generation, |content| content.book_generation)
+}
 
 /// The result of a job that a chain started.
 pub(crate) struct ChainCompletion<A: Application>(Completion<A>);
@@ -60,6 +65,8 @@ pub(crate) struct Chain<A: Application> {
     pub proposal_subscribers: Vec<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
     pub subscribes_to_payloads: bool,
+    /// Whether no snapshot may skip the start of a book generation, as on an order log archive.
+    pub replays_book_starts: bool,
     /// Verified blocks at or below the committed height, which `request_history` asked for.
     pub fetched_history: Vec<Arc<FinalizedBlock<A::Payload>>>,
     config: ChainConfig,
@@ -99,6 +106,7 @@ impl<A: Application> Chain<A> {
             sync_peers: Vec::new(),
             proposal_subscribers: Vec::new(),
             subscribes_to_payloads: true,
+            replays_book_starts: false,
             fetched_history: Vec::new(),
             config,
             committed: Block::from_header(committed),

@@ -27,12 +27,14 @@ pub(super) struct Pruner {
     unconfirmed_round_count: u32,
 }
 
-/// Returns whether the store has every block from the anchor of `height`'s generation to `height`.
+/// Returns whether the store has every block from the anchor of `height`'s generation to `height`,
+/// and no gap in an earlier generation.
 pub(super) fn has_history_through(store: &dyn Store, tier: Tier, height: BlockHeight) -> bool {
-    let anchor_height = BookGeneration::from_log_height(height).get_anchor_height();
-    let ranges = store.list_block_ranges(tier);
-    height == anchor_height
-        || ranges.iter().any(|range| range.start <= anchor_height.next() && range.end > height)
+    let get_anchor = |height| BookGeneration::from_log_height(height).get_anchor_height();
+    let mut ranges = store.list_block_ranges(tier);
+    ranges.retain(|range| range.start <= height);
+    ranges.iter().all(|range| range.start == get_anchor(range.start).next())
+        && (height == get_anchor(height) || ranges.last().is_some_and(|last| last.end > height))
 }
 
 impl<A: Application> Chain<A> {

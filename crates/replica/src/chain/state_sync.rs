@@ -4,12 +4,15 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{
-    BlockHeader, BlockHeight, BookGeneration, Checkpoint, Digest, MILLISECOND_US, MonotonicTime,
-    NodeKey, SECOND_US, SnapshotId,
+    BlockHeader, BlockHeight, Checkpoint, Digest, MILLISECOND_US, MonotonicTime, NodeKey,
+    SECOND_US, SnapshotId,
     merkle::{MerkleTree, hash_leaf},
 };
 
-use super::{Application, Chain, ChainCompletion, Completion, checkpoint::restore_snapshot};
+use super::{
+    Application, Chain, ChainCompletion, Completion, checkpoint::restore_snapshot,
+    get_book_generation,
+};
 use crate::{ChainMessage, JobPriority, context::Context};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 4;
@@ -43,14 +46,12 @@ impl<A: Application> Chain<A> {
         let Some(checkpoint) = tip.checkpoints.published else { return };
         let committed = self.committed.get_header();
         let is_far_behind = tip.timestamp.get_us_since(committed.timestamp) > MAX_REPLAY_LAG_US;
-        // An archive replays all blocks, except across a forced closure, where the log restarts.
-        let is_other_generation = BookGeneration::from_log_height(checkpoint.height)
-            > BookGeneration::from_log_height(committed.height);
+        let skips_required_block = self.config.is_archive
+            || (self.replays_book_starts
+                && get_book_generation(tip) > get_book_generation(committed));
         let is_useful = checkpoint.height > committed.height
-            && match self.config.is_archive {
-                true => is_other_generation && !has_next_block,
-                false => is_far_behind || !has_next_block,
-            };
+            && !skips_required_block
+            && (is_far_behind || !has_next_block);
         let is_newer = (self.state_sync.as_ref())
             .is_none_or(|sync| !sync.is_restoring && sync.checkpoint.height < checkpoint.height);
         let is_genesis =

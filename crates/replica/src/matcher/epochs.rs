@@ -12,6 +12,8 @@ use crate::{context::Context, settlement::BookStart};
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 /// An archive restarts its books only once the old log has stopped growing for this long.
 const ARCHIVE_RESTART_DELAY_US: u64 = 2 * SECOND_US;
+/// The same while it lacks the orders of a settled batch. They may be lost with the old set.
+const ARCHIVE_SEARCH_TIMEOUT_US: u64 = 30 * SECOND_US;
 
 pub(super) struct Schedule {
     set: MatcherSet,
@@ -86,9 +88,22 @@ impl Matcher {
         let book_starts = &mut self.settlement.application.book_starts;
         book_starts.retain(|start| start.anchor.height > self.order_log.get_height());
         let is_archive = context.environment.config.order_log.is_archive;
-        let restart_at = self.order_log.get_committed_at().add_us(ARCHIVE_RESTART_DELAY_US);
-        if book_starts.is_empty() || (is_archive && !context.is_due(restart_at)) {
-            return;
+        let Some(next_start) = book_starts.front() else { return };
+        if is_archive {
+            let closed_end =
+                self.order_log.application.engine.get_batch_position().next_batch_sequence;
+            let delay_us =
+                match closed_end < next_start.ledger.get_replay_position().next_batch_sequence {
+                    true => ARCHIVE_SEARCH_TIMEOUT_US,
+                    false => ARCHIVE_RESTART_DELAY_US,
+                };
+            let seen_at = *self.book_start_seen_at.get_or_insert(context.now);
+            if !context.is_due(seen_at.max(self.order_log.get_committed_at()).add_us(delay_us)) {
+                self.order_log.sync_peers = self.matchers.iter().copied().collect();
+                return;
+            }
+            self.order_log.sync_peers.clone_from(&self.last_set_keys);
+            self.book_start_seen_at = None;
         }
         let start = if is_archive { book_starts.pop_front() } else { book_starts.pop_back() };
         if let Some(BookStart { anchor, ledger }) = start {

@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     Caller, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock, StartError,
-    chain::{Chain, load_genesis_state, load_newest_snapshot},
+    chain::{Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{BatchSource, SettlementApplication, SettlementChain, load_settlement_chain},
@@ -50,6 +50,8 @@ pub(crate) struct Matcher {
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
     voting_started_at: MonotonicTime,
+    /// When an archive first had a later generation to move on to.
+    book_start_seen_at: Option<MonotonicTime>,
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
 }
@@ -60,12 +62,16 @@ impl Matcher {
         records: Vec<ChainRecord<LogPayload>>,
         certificates: Vec<(Digest, AggregateCertificate)>,
     ) -> Result<Self, StartError> {
-        let mut settlement = load_settlement_chain(context, true, Vec::new())?;
         let config = context.environment.config.order_log.clone();
-        let (header, engine) = match load_newest_snapshot::<OrderLogApplication>(
+        let restored = load_newest_snapshot::<OrderLogApplication>(
             context.environment,
             config.is_archive,
-        ) {
+            None,
+        );
+        let generation = restored.as_ref().map(|(header, _)| get_book_generation(header));
+        let archived_generation = config.is_archive.then_some(generation.unwrap_or_default());
+        let mut settlement = load_settlement_chain(context, true, archived_generation, Vec::new())?;
+        let (header, engine) = match restored {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut settlement)?,
         };
@@ -82,6 +88,7 @@ impl Matcher {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             voting_started_at: context.now,
+            book_start_seen_at: None,
             refusal: Some(RequestError::Syncing),
         };
         matcher.refresh_epochs(context);

@@ -14,32 +14,38 @@ use crate::{
     chain::{Chain, load_genesis_state, load_newest_snapshot},
     context::Context,
 };
-use bexley_types::{BlockHeader, ReceiptBatch};
+use bexley_types::{BlockHeader, BookGeneration, ReceiptBatch};
 
 pub(crate) type SettlementChain = Chain<SettlementApplication>;
 
 /// Loads the newest snapshot, or else the genesis ledger, and replays the stored blocks.
-/// `feeds_order_log` makes the application keep what a matcher needs.
+/// `feeds_order_log` makes the application keep what a matcher needs. An order log archive passes
+/// its log's generation as `archived_generation`, and then replays the start of each later one.
 pub(crate) fn load_settlement_chain(
     context: &mut Context<'_>,
     feeds_order_log: bool,
+    archived_generation: Option<BookGeneration>,
     records: Vec<ChainRecord<ReceiptBatch>>,
 ) -> Result<SettlementChain, StartError> {
     let environment = &*context.environment;
     let (config, genesis) = (environment.config.settlement.clone(), environment.genesis.clone());
-    let (header, ledger) =
-        match load_newest_snapshot::<SettlementApplication>(environment, config.is_archive) {
-            Some(restored) => restored,
-            None => {
-                let ledger = load_genesis_state::<SettlementApplication>(environment);
-                (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
-            }
-        };
+    let (header, ledger) = match load_newest_snapshot::<SettlementApplication>(
+        environment,
+        config.is_archive,
+        archived_generation,
+    ) {
+        Some(restored) => restored,
+        None => {
+            let ledger = load_genesis_state::<SettlementApplication>(environment);
+            (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
+        }
+    };
     let application = SettlementApplication::new(environment, &header, ledger, feeds_order_log)?;
     for validator in &genesis.validators {
         context.register_peer(validator.node_key, &validator.peer_address, false);
     }
     let mut chain = Chain::new(context, config, application, header, records);
     chain.sync_peers = genesis.validators.iter().map(|validator| validator.node_key).collect();
+    chain.replays_book_starts = archived_generation.is_some();
     Ok(chain)
 }
