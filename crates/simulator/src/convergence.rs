@@ -119,15 +119,17 @@ impl Simulation {
             else {
                 continue;
             };
+            let required_height = self.convergence.required_heights[tier as usize];
             self.checkers.chains.check_claim(node, tier, height, block_digest)?;
-            if height <= self.convergence.required_heights[tier as usize] || is_voting != is_member
-            {
+            if height <= required_height || is_voting != is_member {
                 return Ok(Some((
                     Promise::Liveness,
                     format!("node {node} lags: {tier:?} {chain:?}"),
                 )));
             }
-            if is_archive && let Some(height) = self.find_unarchived_height(node, tier) {
+            if is_archive
+                && let Some(height) = self.find_unarchived_height(node, tier, required_height)
+            {
                 return Ok(Some((
                     Promise::History,
                     format!("archive {node} lacks {tier:?} {height}"),
@@ -137,12 +139,5 @@ impl Simulation {
         let is_serving = status.is_ready && status.accepts_requests == is_active_matcher;
         Ok((!is_serving)
             .then(|| (Promise::Liveness, format!("node {node} is not serving: {status:?}"))))
-    }
-
-    fn find_unarchived_height(&self, archive: NodeId, tier: Tier) -> Option<BlockHeight> {
-        let ranges = bexley_types::Store::list_block_ranges(&*self.nodes[archive].disk, tier);
-        let required_height = self.convergence.required_heights[tier as usize];
-        (self.checkers.chains.iter_headers(tier).map(|header| header.height))
-            .find(|height| *height <= required_height && !ranges.iter().any(|r| r.contains(height)))
     }
 }

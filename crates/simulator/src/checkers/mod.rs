@@ -6,6 +6,7 @@
 mod balances;
 mod calls;
 mod chains;
+mod history;
 mod order_log;
 mod receipts;
 mod votes;
@@ -184,7 +185,7 @@ impl Checkers {
             }
             PeerMessage::Matcher(MatcherMessage::BatchShare { header_digest, .. }) => {
                 require!(
-                    self.order_log.find_batch(header_digest).is_some(),
+                    self.order_log.find_closing_height(header_digest).is_some(),
                     NoConflict,
                     "node {} signs batch {header_digest}, which the order log did not close",
                     sender.node
@@ -208,7 +209,7 @@ impl Checkers {
             Event::BatchCertified(certified) => {
                 let digest = certified.batch.get_digest();
                 require!(
-                    self.order_log.find_batch(&digest).is_some(),
+                    self.order_log.find_closing_height(&digest).is_some(),
                     Certification,
                     "node {node} publishes batch {digest}, which the order log did not close"
                 );

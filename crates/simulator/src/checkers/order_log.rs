@@ -19,7 +19,7 @@ use crate::{
 pub(crate) struct OrderLogChecker {
     /// A closed epoch's log can go on while the next generation's starts.
     engines: BTreeMap<BookGeneration, MatchingEngine>,
-    batches: BTreeMap<Digest, ReceiptBatch>,
+    batches: BTreeMap<Digest, (BlockHeight, ReceiptBatch)>,
     first_results: BTreeMap<(AccountId, u64), RequestAck>,
     /// The block that ends each epoch's log.
     last_blocks: BTreeMap<Epoch, (BlockHeight, Digest)>,
@@ -30,12 +30,13 @@ impl OrderLogChecker {
         self.engines.insert(ledger.get_book_generation(), MatchingEngine::new(ledger, anchor));
     }
 
-    pub fn find_batch(&self, digest: &Digest) -> Option<&ReceiptBatch> {
-        self.batches.get(digest)
+    /// Returns the height of the block that closed the batch `digest`.
+    pub fn find_closing_height(&self, digest: &Digest) -> Option<BlockHeight> {
+        self.batches.get(digest).map(|(height, _)| *height)
     }
 
     pub fn iter_batches(&self) -> impl ExactSizeIterator<Item = &ReceiptBatch> {
-        self.batches.values()
+        self.batches.values().map(|(_, batch)| batch)
     }
 
     pub fn find_result(&self, request: &Request) -> Option<&RequestAck> {
@@ -64,8 +65,9 @@ impl OrderLogChecker {
             engine.execute_block(&finalized.block, &finalized.payloads).map_err(|error| {
                 create_violation!(Agreement, "the reference engine refuses block {height}: {error}")
             })?;
-        self.batches
-            .extend(result.closed_batches.into_iter().map(|batch| (batch.get_digest(), batch)));
+        self.batches.extend(
+            result.closed_batches.into_iter().map(|batch| (batch.get_digest(), (height, batch))),
+        );
         for (payload, results) in finalized.payloads.iter().zip(result.results) {
             let LogPayload::Requests(batch) = payload else { continue };
             for (signed, result) in batch.get_requests().iter().zip(results) {

@@ -82,11 +82,11 @@ impl DiskContents {
         while self.records.pop_front_if(|record| record.write_index < write_count).is_some() {}
     }
 
-    /// Returns the deleted heights.
-    pub fn prune_blocks(&mut self, tier: Tier, end_height: BlockHeight) -> Vec<BlockHeight> {
+    /// Returns the number of deleted blocks.
+    pub fn prune_blocks(&mut self, tier: Tier, end_height: BlockHeight) -> usize {
         let blocks = &mut self.blocks[tier as usize];
         let retained = blocks.split_off(&end_height);
-        std::mem::replace(blocks, retained).into_keys().collect()
+        std::mem::replace(blocks, retained).len()
     }
 
     pub fn list_records(&self) -> Vec<Vec<u8>> {

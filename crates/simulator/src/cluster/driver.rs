@@ -346,16 +346,9 @@ impl Simulation {
     }
 
     fn prune_blocks(&mut self, node: NodeId, tier: Tier, end_height: BlockHeight) -> CheckResult {
-        let heights = self.nodes[node].disk.lock_contents().prune_blocks(tier, end_height);
-        self.coverage.add_count("replica.block_pruned", heights.len() as u64);
-        let archive = self.nodes[self.archives[&tier][0]].disk.lock_contents();
-        for height in heights {
-            require!(
-                archive.has_durable_block(tier, height),
-                History,
-                "node {node} prunes {tier:?} block {height}, which the archive does not durably hold"
-            );
-        }
+        self.check_pruning(node, tier, end_height)?;
+        let block_count = self.nodes[node].disk.lock_contents().prune_blocks(tier, end_height);
+        self.coverage.add_count("replica.block_pruned", block_count as u64);
         Ok(())
     }
 
