@@ -5,6 +5,7 @@ mod chain;
 mod config;
 mod context;
 mod interface;
+mod list_limits;
 mod matcher;
 mod message;
 mod record;

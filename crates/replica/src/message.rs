@@ -2,9 +2,12 @@
 
 use bexley_types::{
     AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
-    FinalityProof, LogPayload, NodeKey, ReceiptBatch, RequestBatch, Timestamp, Transaction,
+    FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, Timestamp,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::list_limits::{decode_payloads, decode_short_list};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -13,7 +16,7 @@ pub enum PeerMessage {
     /// To a validator.
     ReceiptBatch(BatchDelivery),
     /// To the settlement leader, or from a matcher to any validator.
-    Transactions(Vec<Transaction>),
+    Transactions(#[borsh(deserialize_with = "decode_short_list")] Vec<Transaction>),
     Matcher(MatcherMessage),
 }
 
@@ -31,13 +34,16 @@ pub enum ChainMessage<P> {
     GetPayloads {
         digests: Vec<Digest>,
     },
-    Payloads(Vec<P>),
+    Payloads(
+        #[borsh(deserialize_with = "decode_payloads", bound(deserialize = "P: Payload"))] Vec<P>,
+    ),
     /// Asks for an `Announcement` of each block for the next few seconds.
     Subscribe {
         with_payloads: bool,
     },
     Announcement {
         block: ProvenBlock,
+        #[borsh(deserialize_with = "decode_payloads", bound(deserialize = "P: Payload"))]
         payloads: Vec<P>,
         sent_at: Timestamp,
     },
@@ -47,6 +53,7 @@ pub enum ChainMessage<P> {
     /// `encoded_blocks` are consecutive `FinalizedBlock`s, and `tip` is the sender's newest.
     History {
         from_height: BlockHeight,
+        #[borsh(deserialize_with = "decode_short_list")]
         encoded_blocks: Vec<Vec<u8>>,
         tip: Option<ProvenBlock>,
     },
@@ -67,6 +74,7 @@ pub enum ChainMessage<P> {
     Chunks {
         height: BlockHeight,
         first_index: u32,
+        #[borsh(deserialize_with = "decode_short_list")]
         chunks: Vec<Vec<u8>>,
     },
     GetDurableEnd,

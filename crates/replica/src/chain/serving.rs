@@ -13,6 +13,7 @@ use crate::{ChainMessage, JobPriority, ProvenBlock, budget::Budget, context::Con
 pub(super) const MAX_HISTORY_BLOCK_COUNT: usize = 256;
 /// A response ends with the item that takes it past this size.
 const RESPONSE_BYTE_TARGET: usize = 2 << 20;
+const _: () = assert!(RESPONSE_BYTE_TARGET <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
 const RESPONSE_BYTES_PER_SECOND: u64 = 128 << 20;
 /// Each request also costs this much, which limits a peer to 2,048 requests per second.
 const REQUEST_COST_BYTES: usize = 64 << 10;
