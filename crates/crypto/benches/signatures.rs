@@ -58,6 +58,11 @@ fn measure_bls(name: &str, fixture: &Fixture) {
     measure_operation(&format!("{name} verify {quorum_size} of {size}"), 1, || {
         committee.verify_aggregate(&message, &certificate).unwrap();
     });
+    let scattered = (0..quorum_size).map(|index| index * size / quorum_size);
+    let certificate = fixture.sign_with(&message, scattered);
+    measure_operation(&format!("{name} verify {quorum_size} of {size}, scattered"), 1, || {
+        committee.verify_aggregate(&message, &certificate).unwrap();
+    });
     for invalid_count in [0, 1] {
         shares[0].1 = fixture.bls_signers[invalid_count].sign_message(&message);
         measure_operation(

@@ -3,15 +3,13 @@
 //! Shares are added without a subgroup check. Every verified point gets one, and neither it nor
 //! the aggregate key may be at infinity.
 
-use bexley_types::{
-    BlsPublicKey, BlsShare, BlsSignature, MemberIndex, SignerBitmap, SigningMessage,
-};
+use bexley_types::{BlsPublicKey, BlsShare, BlsSignature, SignerBitmap, SigningMessage};
 use blst::{
-    BLST_ERROR, MultiPoint,
+    MultiPoint, blst_p2_affine,
     min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature},
 };
 
-use crate::{BlsKeySet, BlsSigner, SecretSeed};
+use crate::{BlsKeySet, BlsSigner, SecretSeed, pairing::verify_equation};
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -42,9 +40,25 @@ impl BlsSigner for Signer {
     }
 }
 
+/// The sum of each subset of four consecutive members' keys, indexed by their bits of a bitmap.
+type SubsetSums = Vec<PublicKey>;
+
 pub struct KeySet {
-    keys: Vec<PublicKey>,
+    member_count: usize,
+    groups: Vec<SubsetSums>,
     total_key: AggregatePublicKey,
+}
+
+fn compute_subset_sums(keys: &[PublicKey]) -> SubsetSums {
+    let mut sums = vec![AggregatePublicKey::from_public_key(&PublicKey::default())];
+    for key in keys {
+        for index in 0..sums.len() {
+            let mut sum = sums[index];
+            sum.add_public_key(key, false).expect("the key is not validated");
+            sums.push(sum);
+        }
+    }
+    sums.iter().map(AggregatePublicKey::to_public_key).collect()
 }
 
 impl KeySet {
@@ -52,24 +66,28 @@ impl KeySet {
     pub fn decode(public_keys: &[BlsPublicKey]) -> Option<Self> {
         let keys = public_keys.iter().map(|key| PublicKey::uncompress(&key.0).ok());
         let keys = keys.collect::<Option<Vec<_>>>()?;
-        Some(Self { total_key: add_points(&keys)?, keys })
+        let groups = keys.chunks(4).map(compute_subset_sums).collect();
+        Some(Self { member_count: keys.len(), groups, total_key: add_points(&keys)? })
     }
 
     /// Adds the signers' keys, or subtracts the absentees' from the total if they are fewer.
     fn aggregate_keys(&self, signers: &SignerBitmap) -> Option<PublicKey> {
-        if !signers.is_well_formed(self.keys.len()) {
+        if !signers.is_well_formed(self.member_count) {
             return None;
         }
-        let sum_keys = |is_signer: bool| {
-            let selected = (self.keys.iter().zip(0..))
-                .filter(|(_, index)| signers.contains(MemberIndex(*index)) == is_signer);
-            add_points(&selected.map(|(key, _)| *key).collect::<Vec<_>>())
+        let sum_keys = |inversion_mask: u8| {
+            let nibbles = signers.0.iter().flat_map(|byte| [*byte, byte >> 4]);
+            let selected = self.groups.iter().zip(nibbles).filter_map(|(sums, nibble)| {
+                let subset = usize::from(nibble ^ inversion_mask) & (sums.len() - 1);
+                (subset != 0).then(|| sums[subset])
+            });
+            add_points(&selected.collect::<Vec<_>>())
         };
-        if signers.count_signers() <= self.keys.len() / 2 {
-            return Some(sum_keys(true)?.to_public_key());
+        if signers.count_signers() <= self.member_count / 2 {
+            return Some(sum_keys(0)?.to_public_key());
         }
         let mut key = self.total_key;
-        if let Some(absent_key) = sum_keys(false) {
+        if let Some(absent_key) = sum_keys(u8::MAX) {
             key.sub_aggregate(&absent_key);
         }
         Some(key.to_public_key())
@@ -109,11 +127,13 @@ where
     (!points.is_empty()).then(|| points.add())
 }
 
-/// `signature` is compressed or uncompressed. blst itself refuses `key` at infinity.
+/// `signature` is compressed or uncompressed. `key` is in the subgroup.
 fn verify_pairing(key: &PublicKey, tag: &[u8], message: &SigningMessage, signature: &[u8]) -> bool {
-    Signature::sig_validate(signature, true).is_ok_and(|point| {
-        point.verify(false, message.as_bytes(), tag, &[], key, false) == BLST_ERROR::BLST_SUCCESS
-    })
+    let key: &blst_p2_affine = key.into();
+    // blst encodes the point at infinity as zeros.
+    *key != blst_p2_affine::default()
+        && Signature::sig_validate(signature, true)
+            .is_ok_and(|point| verify_equation(key, tag, message.as_bytes(), (&point).into()))
 }
 
 pub fn verify_possession(

@@ -9,6 +9,7 @@ mod ed25519;
 #[cfg(feature = "test-crypto")]
 mod fake;
 mod native;
+mod pairing;
 mod provider;
 mod registration;
 

@@ -1,0 +1,102 @@
+//! The pairing equation of a BLS signature, as one Miller loop over both pairs.
+//!
+//! blst's `verify` runs two loops and computes the generator's lines each time. This loop shares
+//! its squarings, and reads those lines from a table (journal/state-machine-tuning.md).
+
+#![allow(unsafe_code)]
+
+use std::{ptr, sync::LazyLock};
+
+use blst::{
+    blst_fp, blst_fp_add, blst_fp_cneg, blst_fp_mul, blst_fp6, blst_fp12, blst_fp12_is_one,
+    blst_fp12_mul_by_xy00z0, blst_fp12_sqr, blst_hash_to_g1, blst_p1, blst_p1_affine,
+    blst_p1_to_affine, blst_p2_affine, blst_p2_affine_generator, blst_precompute_lines,
+};
+
+const LINE_COUNT: usize = 68;
+/// The lines of addition steps, which no squaring precedes. The curve parameter fixes them.
+const ADDITION_LINE_INDEXES: [usize; 5] = [1, 4, 8, 18, 51];
+
+type Lines = [blst_fp6; LINE_COUNT];
+
+static GENERATOR_LINES: LazyLock<Lines> = LazyLock::new(|| {
+    // SAFETY: blst returns a pointer to a constant.
+    compute_lines(unsafe { &*blst_p2_affine_generator() })
+});
+
+/// Returns whether `e(signature, generator) = e(hash(message), key)`. The caller has checked that
+/// both points are in their subgroups and not at infinity.
+pub fn verify_equation(
+    key: &blst_p2_affine,
+    tag: &[u8],
+    message: &[u8],
+    signature: &blst_p1_affine,
+) -> bool {
+    let pairs = [
+        (&compute_lines(key), compute_line_factors(&hash_message(tag, message), false)),
+        (&*GENERATOR_LINES, compute_line_factors(signature, true)),
+    ];
+    let mut product = blst_fp12::default();
+    for index in 0..LINE_COUNT {
+        if index > 0 && !ADDITION_LINE_INDEXES.contains(&index) {
+            // SAFETY: `product` is valid, and blst allows the output to alias an input.
+            unsafe { blst_fp12_sqr(&raw mut product, &raw const product) };
+        }
+        for (lines, factors) in &pairs {
+            multiply_by_line(&mut product, lines[index], factors);
+        }
+    }
+    // The loop's final conjugation inverts the pairing, which does not affect a comparison with 1.
+    // SAFETY: the argument is a valid reference.
+    unsafe { blst_fp12_is_one(&product.final_exp()) }
+}
+
+fn compute_lines(point: &blst_p2_affine) -> Lines {
+    let mut lines = [blst_fp6::default(); LINE_COUNT];
+    // SAFETY: blst writes `LINE_COUNT` lines.
+    unsafe { blst_precompute_lines(lines.as_mut_ptr(), point) };
+    lines
+}
+
+fn hash_message(tag: &[u8], message: &[u8]) -> blst_p1_affine {
+    let (mut point, mut affine) = (blst_p1::default(), blst_p1_affine::default());
+    let (message_start, tag_start) = (message.as_ptr(), tag.as_ptr());
+    // SAFETY: each pointer is valid for the length that follows it.
+    unsafe {
+        blst_hash_to_g1(
+            &mut point,
+            message_start,
+            message.len(),
+            tag_start,
+            tag.len(),
+            ptr::null(),
+            0,
+        );
+        blst_p1_to_affine(&mut affine, &point);
+    }
+    affine
+}
+
+/// Returns `(-2x, 2y)` of `point` or of its negation, by which blst's lines are evaluated.
+fn compute_line_factors(point: &blst_p1_affine, is_negated: bool) -> [blst_fp; 2] {
+    [(point.x, true), (point.y, is_negated)].map(|(coordinate, is_negative)| {
+        let (mut doubled, mut factor) = (blst_fp::default(), blst_fp::default());
+        // SAFETY: every argument is a valid reference.
+        unsafe {
+            blst_fp_add(&mut doubled, &coordinate, &coordinate);
+            blst_fp_cneg(&mut factor, &doubled, is_negative);
+        }
+        factor
+    })
+}
+
+fn multiply_by_line(product: *mut blst_fp12, mut line: blst_fp6, factors: &[blst_fp; 2]) {
+    for (coefficient, factor) in line.fp2[1..].iter_mut().zip(factors) {
+        for component in coefficient.fp.iter_mut().map(ptr::from_mut) {
+            // SAFETY: the pointers come from references, and the output may alias an input.
+            unsafe { blst_fp_mul(component, component, factor) };
+        }
+    }
+    // SAFETY: as above.
+    unsafe { blst_fp12_mul_by_xy00z0(product, product, &line) };
+}
