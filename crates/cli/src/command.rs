@@ -94,6 +94,7 @@ impl Arguments {
 
 /// Parses the process's arguments, runs the command and prints its error.
 pub fn run_main() -> ExitCode {
+    crate::heap::disable_purging();
     raise_descriptor_limit();
     match Arguments::parse().run_command() {
         Ok(()) => ExitCode::SUCCESS,

@@ -20,6 +20,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ACCOUNT_COUNT: u32 = 2_000_000;
 const MARKET_COUNT: u16 = 300;
 /// These accounts, the busiest, hold every asset. The others hold the quote asset and two more.
