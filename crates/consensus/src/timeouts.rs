@@ -15,6 +15,8 @@ const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
 
 pub(crate) struct Timeouts {
     min_timeout_us: u64,
+    /// Twice the first view timeout.
+    max_stall_timeout_us: u64,
     samples_us: [u64; SAMPLE_COUNT],
     median_round_us: u64,
     /// The second-largest sample, so that one pause of this process changes nothing.
@@ -26,8 +28,10 @@ pub(crate) struct Timeouts {
 impl Timeouts {
     pub fn new(min_timeout_us: u64, member_count: usize) -> Self {
         let round_us = member_count as u64 * INITIAL_ROUND_US_PER_MEMBER;
+        let min_timeout_us = min_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
         Self {
-            min_timeout_us: min_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US),
+            min_timeout_us,
+            max_stall_timeout_us: 2 * min_timeout_us.max(4 * round_us),
             samples_us: [round_us; SAMPLE_COUNT],
             median_round_us: round_us,
             slow_round_us: round_us,
@@ -62,6 +66,12 @@ impl Timeouts {
     /// The time allowed for a view, beyond the block interval.
     pub fn get_view_timeout_us(&self) -> u64 {
         self.apply_backoff(self.min_timeout_us.max(4 * self.slow_round_us), 2).min(MAX_TIMEOUT_US)
+    }
+
+    /// The view timeout by which a recovering node judges that views stall. It has a low cap,
+    /// because Byzantine members can slow each round for as long as this node does not vote.
+    pub fn get_stall_timeout_us(&self) -> u64 {
+        self.get_view_timeout_us().min(self.max_stall_timeout_us)
     }
 
     /// The time after which a root that lacks a quorum tries further relays.

@@ -217,7 +217,8 @@ impl Consensus {
             return answered_at;
         }
         // Two view durations let the others nullify a view without this node.
-        let view_duration_us = self.get_view_duration_us();
+        let view_duration_us =
+            self.get_block_interval_us().saturating_add(self.timeouts.get_stall_timeout_us());
         let stalled_at = answered_at.max(self.view_state.entered_at).add_us(2 * view_duration_us);
         match self.rules.has_floor() {
             true => stalled_at,
