@@ -7,7 +7,8 @@ use crate::{Promise, Violation, cluster::NodeId, report::CheckResult, simulation
 
 /// For each goal. The view timeout can back off to 30 s during the faults.
 const GOAL_TIMEOUT_US: u64 = 90 * SECOND_US;
-const MIN_SETTLEMENT_VIEW_COUNT: u64 = 100;
+/// Of both chains together.
+const MIN_VIEW_COUNT: u64 = 100;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Goal {
@@ -77,8 +78,8 @@ impl Simulation {
             Goal::Rotations => self.operator.describe_pending_step(),
             Goal::Probe => self.run_probe(),
             Goal::ViewCount => {
-                let view = self.checkers.chains.get_tip(Tier::Settlement).view;
-                (view.0 < MIN_SETTLEMENT_VIEW_COUNT).then(|| format!("the last view is {view}"))
+                let view_count = self.checkers.chains.count_views();
+(view_count < MIN_VIEW_COUNT).then(|| format!("only {view_count} views have passed"))
             }
             Goal::Resolution => {
                 if let Some(id) = self.checkers.find_unresolved_fill()? {

@@ -43,7 +43,7 @@ struct Summary {
     seed_count: u64,
     failure_count: u64,
     simulated_us: u64,
-    settlement_view_count: u64,
+    view_count: u64,
     /// For each path, the seeds that reached it and the total count.
     paths: BTreeMap<&'static str, (u64, u64)>,
 }
@@ -52,7 +52,7 @@ impl Summary {
     fn add_report(&mut self, options: &Options, report: Report) {
         self.seed_count += 1;
         self.simulated_us += report.simulated_us;
-        self.settlement_view_count += report.settlement_view_count;
+        self.view_count += report.view_count;
         for (path, count) in report.coverage.0.into_iter().filter(|(_, count)| *count > 0) {
             let (seed_count, total_count) = self.paths.entry(path).or_default();
             (*seed_count, *total_count) = (*seed_count + 1, *total_count + count);
@@ -70,10 +70,10 @@ impl Summary {
             println!("{path:<44}{seed_count:>10}{total_count:>14}");
         }
         println!(
-            "{} seeds, {} failed; {} settlement views and {} simulated seconds in {elapsed_seconds:.1} s",
+            "{} seeds, {} failed; {} views and {} simulated seconds in {elapsed_seconds:.1} s",
             self.seed_count,
             self.failure_count,
-            self.settlement_view_count,
+            self.view_count,
             self.simulated_us / SECOND_US,
         );
     }

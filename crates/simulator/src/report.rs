@@ -86,8 +86,8 @@ pub struct Report {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
     pub simulated_us: u64,
-    /// The view of the last final settlement block.
-    pub settlement_view_count: u64,
-    /// A hash of every frame with its time and sender. Equal options give an equal hash.
+    /// The views of both chains, up to their last final blocks.
+    pub view_count: u64,
+    /// A hash of each frame's time, sender and last bytes. Equal options give an equal hash.
     pub trace_hash: u64,
 }

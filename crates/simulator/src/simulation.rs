@@ -82,7 +82,7 @@ pub fn run_simulation(options: &Options) -> Report {
     Report {
         violation: result.err(),
         simulated_us: simulation.get_now_us(),
-        settlement_view_count: simulation.checkers.chains.get_tip(Tier::Settlement).view.0,
+        view_count: simulation.checkers.chains.count_views(),
         trace_hash: simulation.trace_hasher.finish(),
         coverage: simulation.coverage,
     }
@@ -143,7 +143,7 @@ impl Simulation {
             Event::Tick => {
                 self.events.schedule_after(TICK_INTERVAL_US, Event::Tick);
                 self.run_operator();
-                self.run_forger();
+                self.run_forger(); self.take_backups();
                 self.check_convergence()?;
             }
         }

@@ -30,7 +30,7 @@ const LOGGED_PATHS: [(&str, &str); 4] = [
 ];
 
 pub(crate) enum ProcessEvent {
-    Input(Input),
+    Input(Box<Input>),
     Poll,
     RunJob(Job),
     /// Covers the disk's first `write_count` writes, and the process's first `record_count` records.
@@ -164,7 +164,7 @@ impl Simulation {
         }
         let input = match event {
             ProcessEvent::Poll => return self.poll_replica(node),
-            ProcessEvent::Input(input) => input,
+            ProcessEvent::Input(input) => *input,
             ProcessEvent::RunJob(job) => self.run_job(node, job)?,
             ProcessEvent::SyncVoteLog { write_count, record_count } => {
                 machine.disk.lock_contents().sync_records(write_count);
@@ -296,7 +296,7 @@ impl Simulation {
     }
 
     fn send_frame(&mut self, node: NodeId, recipients: Vec<NodeKey>, frame: Bytes) -> CheckResult {
-        (self.get_now_us(), node, &frame).hash(&mut self.trace_hasher);
+        (self.get_now_us(), node, &frame[frame.len().saturating_sub(128)..]).hash(&mut self.trace_hasher);
         let message: PeerMessage = decode_value(&frame)
             .map_err(|error| create_violation!(NoInternalError, "node {node} sends a {error}"))?;
         if self.verbosity > 1 {

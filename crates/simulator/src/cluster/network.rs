@@ -65,7 +65,7 @@ impl Simulation {
         let link = self.get_link(node, peer);
         link.last_arrival_us = link.last_arrival_us.max(now_us + delay_us);
         let arrival_us = link.last_arrival_us;
-        self.schedule_process_event(node, arrival_us, ProcessEvent::Input(input));
+        self.schedule_process_event(node, arrival_us, ProcessEvent::Input(input.into()));
     }
 
     fn set_link_state(&mut self, node: NodeId, peer: NodeId, is_connected: bool) {
@@ -118,7 +118,7 @@ impl Simulation {
             } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
                 self.coverage.record_path("network.frame_reordered");
                 let arrival_us = now_us + self.random.draw_duration(0..400);
-                self.schedule_process_event(recipient, arrival_us, ProcessEvent::Input(input));
+                self.schedule_process_event(recipient, arrival_us, ProcessEvent::Input(input.into()));
             } else {
                 self.deliver_in_order(recipient, sender, input);
             }
