@@ -80,7 +80,12 @@ impl Consensus {
         if header.epoch != self.config.committee.get_epoch() {
             return false;
         }
-        self.synchronizer.record_peer_view(sender, header.view);
+        // A parent above the tip, in a view that this node reached through nullifications, shows
+        // a notarization that it lacks.
+        let lacks_parent =
+            header.view <= self.get_view() && header.parent_view > self.chain.get_tip_view();
+        let claimed_view = if lacks_parent { self.get_view().next() } else { header.view };
+        self.synchronizer.record_peer_view(sender, claimed_view);
         if self.proposals.find_proposal(&block.get_digest()).is_none() {
             let is_announced = self.is_from_leader(header)
                 && self.proposals.has_room_to_announce(header.view, header.proposer);
