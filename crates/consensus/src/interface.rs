@@ -43,6 +43,8 @@ pub enum Input {
     /// Answers [`Output::VerifyBlock`]. A valid block and its payloads are appended to the vote
     /// log, so the sync of the vote covers them.
     BlockVerified { block: BlockReference, is_valid: bool },
+    /// Answers [`Output::VerifyCertificate`].
+    CertificateVerified { certificate: VoteCertificate, is_valid: bool },
     /// The first `record_count` [`Output::Persist`] records of this instance are durable.
     RecordsSynced { record_count: u64 },
     /// Each committed block in order, from consensus or from catch-up. `proof` is verified.
@@ -63,6 +65,9 @@ pub enum Output {
     /// The epoch, view, proposer, parent and `consensus_data` are checked. The caller checks the
     /// height, timestamp, payloads and execution, and fetches any ancestor that it lacks.
     VerifyBlock(Block),
+    /// Check the certificate on another thread, so that this node keeps relaying. Only a grid
+    /// delegates checks. `is_urgent` is false if no vote waits for the result.
+    VerifyCertificate { certificate: VoteCertificate, is_urgent: bool },
     /// A verified certificate of a finalize vote. Views ascend, and may have gaps.
     Finalized(VoteCertificate),
 }

@@ -111,6 +111,10 @@ pub struct JobResult(pub(crate) Box<dyn Any + Send>);
 pub enum JobPriority {
     /// Signature checks on the latency path.
     Critical,
+    /// Block execution. One thread keeps the state in its cache.
+    Execution,
+    /// Signature checks that no vote waits for. They yield the CPU to the two above.
+    Deferred,
     /// Disk reads for peers and clients.
     Read,
     /// Snapshots, which take seconds and must yield the CPU.

@@ -46,6 +46,9 @@ pub(crate) trait RoleLogic {
         result: JobResult,
     ) -> Result<(), JobResult>;
 
+    /// Returns `false` while an execution job holds the state that `query` needs.
+    fn can_answer(&self, query: &Query) -> bool;
+
     /// Returns `Ok(None)` if the response follows later.
     fn answer_query(
         &mut self,
@@ -107,14 +110,43 @@ pub fn create_replica(
         Role::Validator => Box::new(Validator::load(context, settlement_records)?),
         Role::Matcher => Box::new(Matcher::load(context, order_log_records, certificates)?),
     };
-    Ok(Box::new(RoleReplica { environment, role, next_compaction_at, query_job_count: 0 }))
+    Ok(Box::new(RoleReplica { environment, role, next_compaction_at, queries: Queries::default() }))
 }
 
 struct RoleReplica {
     environment: Environment,
     role: Box<dyn RoleLogic>,
     next_compaction_at: MonotonicTime,
-    query_job_count: usize,
+    queries: Queries,
+}
+
+#[derive(Default)]
+struct Queries {
+    /// Waiting for an execution job, in arrival order. The driver limits pending queries.
+    deferred: Vec<(Caller, Query)>,
+    job_count: usize,
+}
+
+impl Queries {
+    fn handle_query(
+        &mut self,
+        context: &mut Context<'_>,
+        role: &mut dyn RoleLogic,
+        caller: Caller,
+        query: Query,
+    ) {
+        let needs_job = matches!(query, Query::GetBalanceProof { .. });
+        let answer = match query {
+            Query::GetStatus => Ok(Some(Response::Status(Box::new(role.get_status())))),
+            _ if !role.can_answer(&query) => return self.deferred.push((caller, query)),
+            _ if needs_job && self.job_count >= MAX_QUERY_JOB_COUNT => Err(CallError::Overloaded),
+            query => role.answer_query(context, caller, query),
+        };
+        match answer.transpose() {
+            Some(answer) => context.send_response(caller, answer.unwrap_or_else(Response::Error)),
+            None => self.job_count += usize::from(needs_job),
+        }
+    }
 }
 
 impl Replica for RoleReplica {
@@ -131,22 +163,7 @@ impl Replica for RoleReplica {
                 self.role.handle_link_change(context, &peer, is_connected);
             }
             Input::QueryReceived { caller, query } => {
-                let needs_job = matches!(query, Query::GetBalanceProof { .. });
-                let answer = match query {
-                    Query::GetStatus => {
-                        Ok(Some(Response::Status(Box::new(self.role.get_status()))))
-                    }
-                    _ if needs_job && self.query_job_count >= MAX_QUERY_JOB_COUNT => {
-                        Err(CallError::Overloaded)
-                    }
-                    query => self.role.answer_query(context, caller, query),
-                };
-                match answer.transpose() {
-                    Some(answer) => {
-                        context.send_response(caller, answer.unwrap_or_else(Response::Error))
-                    }
-                    None => self.query_job_count += usize::from(needs_job),
-                }
+                self.queries.handle_query(context, &mut *self.role, caller, query)
             }
             Input::VoteLogSynced { record_count } => {
                 context.environment.synced_record_count = record_count;
@@ -156,8 +173,14 @@ impl Replica for RoleReplica {
                 if let Err(result) = self.role.handle_job_result(context, result) {
                     let QueryAnswered(caller, response) =
                         result.downcast().ok().expect("every job result has a handler");
-                    self.query_job_count -= 1;
+                    self.queries.job_count -= 1;
                     context.send_response(caller, response);
+                }
+                let is_answerable = |(_, query): &mut (Caller, Query)| self.role.can_answer(query);
+                let answerable: Vec<_> =
+                    self.queries.deferred.extract_if(.., is_answerable).collect();
+                for (caller, query) in answerable {
+                    self.queries.handle_query(context, &mut *self.role, caller, query);
                 }
             }
         }

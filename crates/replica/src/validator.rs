@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchSource, CertificateChecked, SettlementApplication, SettlementChain,
+        BatchSource, CertificateChecked, Executor, SettlementApplication, SettlementChain,
         answer_ledger_query, load_settlement_chain,
     },
 };
@@ -29,6 +29,7 @@ const INVALID_SUBMISSIONS_PER_SECOND: u64 = 4;
 /// For all clients together, because a client can open new connections.
 const TOTAL_INVALID_SUBMISSIONS_PER_SECOND: u64 = 32;
 const MAX_SUBMISSION_JOB_COUNT: usize = 4;
+const MAX_RECEIVED_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Submitter {
@@ -51,6 +52,8 @@ pub(crate) struct Validator {
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
     submission_job_count: usize,
+    /// From peers, until the ledger is at hand. Their senders repeat dropped ones.
+    received_transactions: Vec<(NodeKey, Transaction)>,
 }
 
 impl Validator {
@@ -77,6 +80,7 @@ impl Validator {
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
             total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
             submission_job_count: 0,
+            received_transactions: Vec::new(),
         };
         validator.refresh_matchers(context);
         Ok(validator)
@@ -96,7 +100,7 @@ impl Validator {
         context.set_gauge("matcher_epoch", last_epoch.matcher_set.epoch.0);
         let active_set =
             (last_epoch.status == EpochStatus::Active).then_some(&last_epoch.matcher_set);
-        let sets = active_set.into_iter().chain(application.ledger.get_scheduled_set());
+        let sets = active_set.into_iter().chain(&application.scheduled_set);
         self.chain.proposal_subscribers =
             sets.flat_map(|set| &set.members).map(|m| m.node_key).collect();
     }
@@ -113,9 +117,7 @@ impl Validator {
         delivery: BatchDelivery,
     ) {
         let (batch, origin) = (&delivery.certified.batch, delivery.origin);
-        let application = &mut self.chain.application;
-        let resolved_end = application.ledger.get_finalized_replay_position().next_batch_sequence;
-        if batch.get_header().batch_sequence < resolved_end
+        if batch.get_header().batch_sequence < self.chain.application.next_batch_sequence
             || !self.is_committee_member(&sender)
             || (origin != sender && !self.matchers.contains(&origin))
         {
@@ -154,7 +156,8 @@ impl Validator {
         caller: Caller,
         certified: CertifiedBatch,
     ) -> Result<(), CallError> {
-        let SettlementApplication { ledger, verifier, .. } = &mut self.chain.application;
+        let executor = self.chain.application.executor.as_deref_mut();
+        let Executor { ledger, verifier, .. } = executor.ok_or(CallError::Overloaded)?;
         let digest = certified.batch.get_digest();
         let set = ledger.check_batch_header(certified.batch.get_header(), &digest);
         let committee =
@@ -170,8 +173,7 @@ impl Validator {
             return Err(CallError::Overloaded);
         }
         self.submission_job_count += 1;
-        // Not `Critical`: a client's pairing must not queue ahead of the leader's.
-        context.run_job(JobPriority::Read, move |_| {
+        context.run_job(JobPriority::Deferred, move |_| {
             let result = committee.verify_batch_certificate(&digest, &certified.certificate);
             SubmissionChecked {
                 caller,
@@ -223,8 +225,10 @@ impl Validator {
             Submitter::Client { .. } => true,
             Submitter::Peer(peer) => self.matchers.contains(&peer),
         };
-        let SettlementApplication { ledger, verifier, transactions, .. } =
-            &mut self.chain.application;
+        let SettlementApplication { executor, transactions, .. } = &mut self.chain.application;
+        let Some(Executor { ledger, verifier, .. }) = executor.as_deref_mut() else {
+            return Some(Response::Error(CallError::Overloaded));
+        };
         let refusal = transactions
             .add_transaction(context.now, (ledger, verifier), transaction, caller, should_forward)
             .err()?;
@@ -248,9 +252,10 @@ impl RoleLogic for Validator {
             PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
-                for transaction in transactions.into_iter().take(MAX_TRANSACTIONS_PER_BLOCK) {
-                    self.submit_transaction(context, Submitter::Peer(sender), None, transaction);
-                }
+                let room = MAX_RECEIVED_TRANSACTION_COUNT - self.received_transactions.len();
+                let accepted = transactions.into_iter().take(room.min(MAX_TRANSACTIONS_PER_BLOCK));
+                self.received_transactions
+                    .extend(accepted.map(|transaction| (sender, transaction)));
             }
             _ => {}
         }
@@ -276,13 +281,7 @@ impl RoleLogic for Validator {
     ) -> Result<(), JobResult> {
         let application = &mut self.chain.application;
         (result.downcast::<CertificateChecked>())
-            .map(|checked| {
-                application.batches.finish_certificate_check(
-                    context,
-                    &mut application.verifier,
-                    checked,
-                )
-            })
+            .map(|checked| application.batches.finish_certificate_check(context, checked))
             .or_else(|result| {
                 result
                     .downcast::<ChainCompletion<_>>()
@@ -317,13 +316,24 @@ impl RoleLogic for Validator {
         }
     }
 
+    fn can_answer(&self, _query: &Query) -> bool {
+        self.chain.application.executor.is_some()
+    }
+
     fn poll(&mut self, context: &mut Context<'_>) {
+        if self.chain.application.executor.is_some() {
+            for (sender, transaction) in std::mem::take(&mut self.received_transactions) {
+                self.submit_transaction(context, Submitter::Peer(sender), None, transaction);
+            }
+        }
         self.chain.poll(context);
         self.refresh_matchers(context);
         let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());
-        let SettlementApplication { ledger, verifier, batches, transactions, .. } =
+        let SettlementApplication { executor, batches, transactions, .. } =
             &mut self.chain.application;
-        if is_leader {
+        if let Some(Executor { ledger, verifier, .. }) =
+            executor.as_deref_mut().filter(|_| is_leader)
+        {
             batches.start_certificate_check(context, ledger, verifier);
         }
         transactions.forward_transactions(context, leader);

@@ -1,11 +1,21 @@
 //! Verifying received certificates and acting on them.
 
 use bexley_types::{
-    BlockHeader, FinalityProof, MemberIndex, QuorumSignature, View, Vote, VoteCertificate,
+    BlockHeader, FinalityProof, MemberIndex, MonotonicTime, QuorumSignature, View, Vote,
+    VoteCertificate,
 };
 
 use super::Consensus;
 use crate::{Output, VotingRules, chain::Chain};
+
+/// The limit on delegated checks in progress, for urgent ones and for the others.
+const MAX_CHECK_COUNT: usize = 2;
+
+pub(super) struct CertificateCheck {
+    sender: MemberIndex,
+    certificate: VoteCertificate,
+    is_urgent: bool,
+}
 
 /// Returns whether `certificate` advances the chain, or proves that the vote log is old.
 fn is_needed(
@@ -48,8 +58,23 @@ impl Consensus {
             && self.config.committee.check_signers(certificate.signature.get_signers()).is_ok()
     }
 
-    /// Returns whether it verified a certificate.
+    fn has_check_capacity(&self, is_urgent: bool) -> bool {
+        self.certificate_checks.iter().filter(|check| check.is_urgent == is_urgent).count()
+            < MAX_CHECK_COUNT
+    }
+
+    pub(super) fn get_certificate_deadline(&self) -> MonotonicTime {
+        match self.has_check_capacity(true) {
+            true => self.certificate_queue.get_deadline(),
+            false => MonotonicTime::MAX,
+        }
+    }
+
+    /// Returns whether it verified a certificate or delegated its check.
     pub(super) fn verify_queued_certificate(&mut self) -> bool {
+        if !self.has_check_capacity(true) {
+            return false;
+        }
         let own_index = self.config.member_index;
         let Some((sender, certificate)) = self
             .certificate_queue
@@ -57,16 +82,49 @@ impl Consensus {
         else {
             return false;
         };
-        if self.config.committee.verify_vote_certificate(&certificate).is_ok() {
-            self.accept_certificate(certificate);
+        if self.grid.is_mesh() {
+            let is_valid = self.config.committee.verify_vote_certificate(&certificate).is_ok();
+            self.apply_certificate_verdict(sender, certificate, is_valid);
             return true;
+        }
+        let is_urgent = !matches!(certificate.vote, Vote::Finalize(block) if block.view <= self.chain.get_tip_view());
+        // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
+        if self.has_check_capacity(is_urgent)
+            && self.certificate_checks.iter().all(|check| check.certificate != certificate)
+        {
+            self.outputs
+                .push(Output::VerifyCertificate { certificate: certificate.clone(), is_urgent });
+            self.certificate_checks.push(CertificateCheck { sender, certificate, is_urgent });
+        }
+        true
+    }
+
+    pub(super) fn finish_certificate_check(
+        &mut self,
+        certificate: VoteCertificate,
+        is_valid: bool,
+    ) {
+        let checks = &mut self.certificate_checks;
+        if let Some(index) = checks.iter().position(|check| check.certificate == certificate) {
+            let sender = checks.swap_remove(index).sender;
+            self.apply_certificate_verdict(sender, certificate, is_valid);
+        }
+    }
+
+    fn apply_certificate_verdict(
+        &mut self,
+        sender: MemberIndex,
+        certificate: VoteCertificate,
+        is_valid: bool,
+    ) {
+        if is_valid {
+            return self.accept_certificate(certificate);
         }
         self.certificate_queue.record_failure(sender, self.now);
         // Only a relay, which is in this node's row, forwards what it has not verified.
         if self.grid.is_mesh() || !self.is_in_own_row(sender) {
             self.peers.ban_member(sender);
         }
-        true
     }
 
     pub(super) fn handle_commit(&mut self, header: BlockHeader, proof: FinalityProof) {

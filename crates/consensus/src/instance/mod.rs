@@ -19,8 +19,8 @@ use bexley_crypto::Ed25519Check;
 use bexley_types::{Ed25519Signature, MemberIndex, MonotonicTime, SigningMessage, View, Vote};
 
 use self::{
-    recovery::Recovery, recovery_relay::RecoveryRelay, synchronization::Synchronizer,
-    views::ViewState, voting::PendingVote,
+    certificates::CertificateCheck, recovery::Recovery, recovery_relay::RecoveryRelay,
+    synchronization::Synchronizer, views::ViewState, voting::PendingVote,
 };
 use crate::{
     ConsensusConfig, Grid, Input, Message, Output, VoteKind, VoteRecord, VotingRules,
@@ -66,6 +66,7 @@ pub struct Consensus {
     proposals: ProposalStore,
     pools: BTreeMap<(View, VoteKind), VotePool>,
     certificate_queue: CertificateQueue,
+    certificate_checks: Vec<CertificateCheck>,
 
     peers: Peers,
     relay_table: RelayTable,
@@ -101,6 +102,7 @@ impl Consensus {
             proposals: ProposalStore::new(view_window),
             pools: BTreeMap::new(),
             certificate_queue: CertificateQueue::default(),
+            certificate_checks: Vec::new(),
             peers: Peers::new(member_count),
             relay_table: RelayTable::new(&grid, config.member_index),
             synchronizer: Synchronizer::default(),
@@ -126,6 +128,9 @@ impl Consensus {
             Input::MessageReceived { .. } | Input::LinkChanged { .. } => {}
             Input::BlockBuilt(block) => self.handle_built_block(block),
             Input::BlockVerified { block, is_valid } => self.handle_verdict(block, is_valid),
+            Input::CertificateVerified { certificate, is_valid } => {
+                self.finish_certificate_check(certificate, is_valid)
+            }
             Input::RecordsSynced { record_count } => {
                 self.synced_count = self.synced_count.max(record_count);
             }
@@ -171,7 +176,7 @@ impl Consensus {
             send_times.chain(pool.collection.as_ref().map(|collection| collection.widen_at))
         });
         let deadlines = [
-            self.certificate_queue.get_deadline(),
+            self.get_certificate_deadline(),
             self.view_state.get_deadline(),
             self.get_proposal_deadline(),
             self.synchronizer.get_deadline(),

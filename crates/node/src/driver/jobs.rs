@@ -13,6 +13,8 @@ use super::thread_pool::ThreadPool;
 use crate::{NodeError, context::NodeContext};
 
 const READ_THREAD_COUNT: usize = 2;
+/// A quarter of the weight of a thread on the latency path.
+const DEFERRED_NICE_INCREMENT: i32 = 6;
 /// Against one busy thread, nice 10 gets a tenth of a core. Nice 19 gets 1.5%, at which a snapshot
 /// that needs one CPU second would miss the default `checkpoint_delay_us` of 20 s.
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
@@ -20,6 +22,8 @@ const BACKGROUND_NICE_INCREMENT: i32 = 10;
 pub(super) struct JobRunner {
     context: Arc<NodeContext>,
     critical: (ThreadPool, Histogram),
+    execution: (ThreadPool, Histogram),
+    deferred: (ThreadPool, Histogram),
     read: (ThreadPool, Histogram),
     background: (ThreadPool, Histogram),
 }
@@ -32,6 +36,8 @@ impl JobRunner {
         };
         Self {
             critical: create_pool("critical", context.config.count_signature_threads(), 0),
+            execution: create_pool("execution", 1, 0),
+            deferred: create_pool("deferred", 1, DEFERRED_NICE_INCREMENT),
             read: create_pool("read", READ_THREAD_COUNT, 0),
             background: create_pool("background", 1, BACKGROUND_NICE_INCREMENT),
             context,
@@ -41,6 +47,8 @@ impl JobRunner {
     pub fn submit_job(&self, priority: JobPriority, job: Job) -> Result<(), NodeError> {
         let (pool, durations) = match priority {
             JobPriority::Critical => &self.critical,
+            JobPriority::Execution => &self.execution,
+            JobPriority::Deferred => &self.deferred,
             JobPriority::Read => &self.read,
             JobPriority::Background => &self.background,
         };

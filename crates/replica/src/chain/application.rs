@@ -50,6 +50,8 @@ pub(crate) trait Application: Sized + 'static {
     type Payload: Payload;
     /// The state that a snapshot holds.
     type State: Send + 'static;
+    /// What an execution job returns, the lent state included.
+    type Execution: Send + 'static;
 
     const TIER: Tier;
     const METRIC_NAMES: ChainMetricNames;
@@ -61,6 +63,17 @@ pub(crate) trait Application: Sized + 'static {
     fn wrap_record(record: ChainRecord<Self::Payload>) -> Record;
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
+
+    /// Returns whether an execution job holds the state. Until it returns, the state may lack the
+    /// committed block, and the chain neither commits, captures nor installs.
+    fn is_executing(&self) -> bool;
+
+    /// An error means that the local state has diverged.
+    fn finish_execution(
+        &mut self,
+        context: &mut Context<'_>,
+        execution: Self::Execution,
+    ) -> Result<(), String>;
 
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
@@ -83,7 +96,8 @@ pub(crate) trait Application: Sized + 'static {
         proposal: &CompleteBlock<Self::Payload>,
     ) -> Verdict;
 
-    /// Applies the next finalized block. An error means that the local state has diverged.
+    /// Applies the next finalized block, or starts a job that does unless `source` is `Replay`.
+    /// An error means that the local state has diverged.
     fn commit_block(
         &mut self,
         context: &mut Context<'_>,

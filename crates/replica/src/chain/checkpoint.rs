@@ -71,6 +71,7 @@ pub(super) struct SnapshotWritten(Checkpoint);
 pub(super) struct Checkpoints {
     /// The roots of the snapshots in the store.
     pub roots: BTreeMap<BlockHeight, Digest>,
+    pub captured_height: Option<BlockHeight>,
     is_writing: bool,
     /// Only the newest waits, so a long replay holds at most two captured states.
     queued: Option<(BlockHeight, SnapshotChunks)>,
@@ -83,7 +84,7 @@ impl Checkpoints {
             let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
             Some((height, MerkleTree::new(manifest).get_root()))
         });
-        Self { roots: roots.collect(), is_writing: false, queued: None }
+        Self { roots: roots.collect(), captured_height: None, is_writing: false, queued: None }
     }
 
     pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
@@ -97,6 +98,9 @@ impl<A: Application> Chain<A> {
         let header = self.committed.get_header();
         let height = header.height;
         if header.checkpoints.started_height != height
+            || self.application.is_executing()
+            || self.is_diverged
+            || self.checkpoints.captured_height == Some(height)
             || (SnapshotId { tier: A::TIER, height }) == SnapshotId::GENESIS
             || self.checkpoints.roots.contains_key(&height)
         {
@@ -104,6 +108,7 @@ impl<A: Application> Chain<A> {
         }
         let chunks =
             std::iter::once(encode_value(header)).chain(self.application.capture_snapshot());
+        self.checkpoints.captured_height = Some(height);
         self.checkpoints.queued = Some((height, Box::new(chunks)));
         context.outputs.push(Output::SyncBlocks);
         self.write_queued_snapshot(context);

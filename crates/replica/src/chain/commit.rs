@@ -64,6 +64,9 @@ impl<A: Application> Chain<A> {
     /// Commits at most one block. Returns whether another is ready.
     pub(super) fn commit_next_block(&mut self, context: &mut Context<'_>) -> bool {
         let Some(complete) = self.find_next_final_block() else { return false };
+        if self.application.is_executing() {
+            return true;
+        }
         let header = complete.block.get_header();
         let committed = self.committed.get_header();
         if header.parent_digest != self.committed.get_digest()

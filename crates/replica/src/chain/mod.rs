@@ -22,7 +22,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) use application::*;
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, FinalHeader, FinalityProof,
-    FinalizedBlock, MonotonicTime, NodeKey,
+    FinalizedBlock, MonotonicTime, NodeKey, VoteCertificate,
     client_protocol::{CallError, ChainStatus, Response},
 };
 pub(crate) use checkpoint::{
@@ -55,6 +55,21 @@ enum Completion<A: Application> {
     SnapshotWritten(SnapshotWritten),
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
+    CertificateVerified { certificate: VoteCertificate, is_valid: bool },
+    Executed(A::Execution),
+}
+
+/// Voting pauses while more final blocks than this wait for execution.
+const MAX_EXECUTION_BACKLOG: usize = 3;
+
+/// Runs `job` on the execution thread. Its result goes to `A::finish_execution`.
+pub(crate) fn start_execution<A: Application>(
+    context: &mut Context<'_>,
+    job: impl FnOnce() -> A::Execution + Send + 'static,
+) {
+    context.run_job(crate::JobPriority::Execution, |_| {
+        ChainCompletion::<A>(Completion::Executed(job()))
+    });
 }
 
 pub(crate) struct Chain<A: Application> {
@@ -86,7 +101,7 @@ pub(crate) struct Chain<A: Application> {
     server: Server,
     checkpoints: Checkpoints,
     pruner: Pruner,
-    state_sync: Option<StateSync>,
+    state_sync: Option<StateSync<A::State>>,
 }
 
 impl<A: Application> Chain<A> {
@@ -184,7 +199,8 @@ impl<A: Application> Chain<A> {
         self.pool.offer_payload(payload);
     }
 
-    /// Replaces the state, and replays whatever stored blocks follow `header`.
+    /// Replaces the state, and replays whatever stored blocks follow `header`. The application
+    /// must not be executing.
     pub fn install_state(
         &mut self,
         context: &mut Context<'_>,
@@ -240,7 +256,17 @@ impl<A: Application> Chain<A> {
                 self.send_read_response(context, peer, response);
             }
             Completion::SnapshotWritten(written) => self.handle_written_snapshot(context, written),
-            Completion::SnapshotRestored(restored) => self.finish_state_sync(context, restored),
+            Completion::SnapshotRestored(restored) => self.handle_restored_snapshot(restored),
+            Completion::CertificateVerified { certificate, is_valid } => {
+                let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };
+                self.drive_consensus(context, input);
+            }
+            Completion::Executed(execution) => {
+                match self.application.finish_execution(context, execution) {
+                    Ok(()) => self.start_due_checkpoint(context),
+                    Err(reason) => self.mark_diverged(&reason),
+                }
+            }
             Completion::SnapshotsDeleted => {}
         }
     }
@@ -251,13 +277,14 @@ impl<A: Application> Chain<A> {
         }
         self.fetcher.begin_round();
         let has_backlog = self.commit_next_block(context);
-        if has_backlog {
-            // Voting waits for execution, which bounds the number of unexecuted blocks.
+        if has_backlog && !self.application.is_executing() {
             context.schedule_poll(context.now);
-        } else {
+        } else if !has_backlog || self.proofs.len() <= MAX_EXECUTION_BACKLOG {
             self.poll_verification(context);
             self.poll_proposal(context);
             self.poll_fetches(context);
+        }
+        if !has_backlog {
             self.poll_catch_up(context);
         }
         self.poll_subscription(context);

@@ -29,7 +29,7 @@ struct ChunkRequest {
     is_refused: bool,
 }
 
-pub(super) struct StateSync {
+pub(super) struct StateSync<State> {
     checkpoint: Checkpoint,
     /// Empty until a peer supplies the one that matches `checkpoint.root`.
     manifest: Vec<Digest>,
@@ -38,6 +38,8 @@ pub(super) struct StateSync {
     unrequested: Vec<Range<u32>>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
     is_restoring: bool,
+    /// Waits for the application's execution job to end.
+    restored: Option<(BlockHeader, State)>,
 }
 
 impl<A: Application> Chain<A> {
@@ -66,13 +68,14 @@ impl<A: Application> Chain<A> {
                 unrequested: Vec::new(),
                 requests: BTreeMap::new(),
                 is_restoring: false,
+                restored: None,
             });
         }
     }
 
     pub(super) fn poll_state_sync(&mut self, context: &mut Context<'_>) {
         if self.state_sync.as_ref().is_none_or(|sync| sync.is_restoring) {
-            return;
+            return self.install_restored_snapshot(context);
         }
         let mut peers = [self.sync_peers.clone(), self.list_archive_keys()].concat();
         let Some(sync) = &mut self.state_sync else { return };
@@ -161,16 +164,20 @@ impl<A: Application> Chain<A> {
         });
     }
 
-    pub(super) fn finish_state_sync(
-        &mut self,
-        context: &mut Context<'_>,
-        restored: Option<(BlockHeader, A::State)>,
-    ) {
-        let Some(sync) = self.state_sync.take_if(|sync| sync.is_restoring) else { return };
-        let Some((header, state)) = restored.filter(|(h, _)| h.height == sync.checkpoint.height)
-        else {
-            return tracing::error!(tier = ?A::TIER, "a downloaded snapshot does not load");
-        };
+    pub(super) fn handle_restored_snapshot(&mut self, restored: Option<(BlockHeader, A::State)>) {
+        let Some(sync) = self.state_sync.as_mut().filter(|sync| sync.is_restoring) else { return };
+        sync.restored = restored.filter(|(header, _)| header.height == sync.checkpoint.height);
+        if sync.restored.is_none() {
+            tracing::error!(tier = ?A::TIER, "a downloaded snapshot does not load");
+            self.state_sync = None;
+        }
+    }
+
+    fn install_restored_snapshot(&mut self, context: &mut Context<'_>) {
+        let is_idle = !self.application.is_executing();
+        let Some(sync) = self.state_sync.as_mut().filter(|_| is_idle) else { return };
+        let Some((header, state)) = sync.restored.take() else { return };
+        self.checkpoints.captured_height = None;
         // Later local snapshots come from the diverged state, and are written again.
         self.checkpoints.roots.retain(|height, _| *height < header.height);
         self.checkpoints.roots.insert(header.height, sync.checkpoint.root);
@@ -178,7 +185,7 @@ impl<A: Application> Chain<A> {
     }
 }
 
-impl StateSync {
+impl<State> StateSync<State> {
     fn create_request<P>(&mut self) -> Option<(Range<u32>, ChainMessage<P>)> {
         let height = self.checkpoint.height;
         if self.manifest.is_empty() {

@@ -11,10 +11,10 @@ use bexley_types::{Epoch, FinalizedBlock, MemberIndex, MonotonicTime, NodeKey, V
 use rand::Rng;
 
 use super::{
-    Application, Chain,
+    Application, Chain, ChainCompletion, Completion,
     proposal::{BuildRequest, VerificationRequest},
 };
-use crate::{ChainMessage, ChainRecord, EpochKey, Output, context::Context};
+use crate::{ChainMessage, ChainRecord, EpochKey, JobPriority, Output, context::Context};
 
 /// Messages of an epoch that this node is about to enter are kept up to these limits.
 const MAX_EARLY_MESSAGE_COUNT: usize = 128;
@@ -297,6 +297,15 @@ impl<A: Application> Chain<A> {
                 let received_at = context.wall_time;
                 voter.verification_request = Some(VerificationRequest { block, received_at });
                 context.schedule_poll(context.now);
+            }
+            consensus::Output::VerifyCertificate { certificate, is_urgent } => {
+                let committee = voter.committee.clone();
+                let priority =
+                    if is_urgent { JobPriority::Critical } else { JobPriority::Deferred };
+                context.run_job(priority, move |_| {
+                    let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
+                    ChainCompletion::<A>(Completion::CertificateVerified { certificate, is_valid })
+                });
             }
             consensus::Output::Finalized(certificate) => {
                 self.record_finalization(certificate);

@@ -6,11 +6,11 @@ use std::{
 };
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_matching::{EngineRestorer, MatchingEngine};
+use bexley_matching::{EngineRestorer, LogBlockResult, MatchingEngine};
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, Digest, Epoch, GenesisHeader, LogPayload,
     MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload, ReceiptBatch,
-    SettlementBlock, Tier,
+    SettlementBlock, Tier, Timestamp, client_protocol::LogPosition,
 };
 
 use super::{
@@ -20,7 +20,8 @@ use super::{
 use crate::{
     ChainMessage, ChainRecord, Event, Output, PeerMessage, Record,
     chain::{
-        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks, Verdict,
+        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks,
+        Verdict, start_execution,
     },
     context::Context,
 };
@@ -34,7 +35,9 @@ const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
 const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
 
 pub(super) struct OrderLogApplication {
-    pub engine: MatchingEngine,
+    /// `None` while an execution job holds it.
+    pub engine: Option<Box<MatchingEngine>>,
+    pub summary: EngineSummary,
     pub requests: RequestPool,
     pub ingress: Ingress,
     /// Every epoch that has been active, by the settlement chain.
@@ -46,11 +49,33 @@ pub(super) struct OrderLogApplication {
     pub unverified_settlement: Vec<Arc<SettlementBlock>>,
     /// Set when the engine's unresolved batches must be taken anew.
     pub has_new_engine: bool,
-    /// The time at which the last block began to execute, until the next poll measures it.
-    pub executed_at: Option<MonotonicTime>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
+}
+
+/// The engine's state after its last block, which stays readable during an execution job.
+pub(super) struct EngineSummary {
+    pub position: LogPosition,
+    pub unresolved_receipt_count: u64,
+    next_due_time: Option<Timestamp>,
+}
+
+impl EngineSummary {
+    fn new(engine: &MatchingEngine) -> Self {
+        Self {
+            position: engine.get_position(),
+            unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            next_due_time: engine.get_next_due_time(),
+        }
+    }
+}
+
+pub(super) struct BlockExecution {
+    engine: Box<MatchingEngine>,
+    block: Block,
+    started_at: MonotonicTime,
+    result: Result<LogBlockResult, bexley_ledger::BlockError>,
 }
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
@@ -65,7 +90,8 @@ impl OrderLogApplication {
     pub fn new(context: &Context<'_>, mut engine: MatchingEngine) -> Self {
         engine.set_event_recording(context.environment.config.publishes_book_events);
         Self {
-            engine,
+            summary: EngineSummary::new(&engine),
+            engine: Some(Box::new(engine)),
             requests: RequestPool::new(),
             ingress: Ingress::new(),
             committees: BTreeMap::new(),
@@ -73,7 +99,7 @@ impl OrderLogApplication {
             closed_batches: Vec::new(),
             unverified_settlement: Vec::new(),
             has_new_engine: true,
-            executed_at: None,
+
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
         }
@@ -82,7 +108,7 @@ impl OrderLogApplication {
     /// `block` is verified as final.
     pub fn add_settlement_block(&mut self, now: MonotonicTime, block: Arc<SettlementBlock>) {
         let height = block.block.get_header().height;
-        let distance = height.0.saturating_sub(self.engine.get_position().settlement_height.0);
+        let distance = height.0.saturating_sub(self.summary.position.settlement_height.0);
         if (1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
             self.settlement_blocks.entry(height).or_insert((block, now));
         }
@@ -90,10 +116,17 @@ impl OrderLogApplication {
 
     /// Returns the first settlement height that the log needs soon and that is not held.
     pub fn find_missing_settlement_height(&self) -> Option<BlockHeight> {
-        let first_height = self.engine.get_position().settlement_height.0 + 1;
+        let first_height = self.summary.position.settlement_height.0 + 1;
         (first_height..first_height + MAX_QUEUED_SETTLEMENT_BLOCKS / 2)
             .map(BlockHeight)
             .find(|height| !self.settlement_blocks.contains_key(height))
+    }
+
+    fn accept_engine(&mut self, engine: Box<MatchingEngine>) {
+        self.summary = EngineSummary::new(&engine);
+        self.engine = Some(engine);
+        let next_height = self.summary.position.settlement_height.next();
+        self.settlement_blocks = self.settlement_blocks.split_off(&next_height);
     }
 
     fn select_payloads(
@@ -162,6 +195,7 @@ impl OrderLogApplication {
 impl Application for OrderLogApplication {
     type Payload = LogPayload;
     type State = MatchingEngine;
+    type Execution = BlockExecution;
 
     const TIER: Tier = Tier::OrderLog;
     const METRIC_NAMES: ChainMetricNames = ChainMetricNames {
@@ -204,8 +238,11 @@ impl Application for OrderLogApplication {
         let is_after_end = is_after_end(parent, &header);
         let payloads =
             if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
-        let due_in_us =
-            self.engine.get_next_due_time().map(|due| due.get_us_since(header.timestamp));
+        let due_in_us = self
+            .summary
+            .next_due_time
+            .filter(|_| self.engine.is_some())
+            .map(|due| due.get_us_since(header.timestamp));
         let is_engine_due =
             due_in_us.is_some_and(|due_in_us| context.is_due(context.now.add_us(due_in_us)));
         // A new epoch's first block makes its members ready for clients.
@@ -280,33 +317,48 @@ impl Application for OrderLogApplication {
         finalized: &Arc<OrderLogBlock>,
         source: CommitSource,
     ) -> Result<(), String> {
-        let header = finalized.block.get_header();
-        let result = self.engine.execute_block(&finalized.block, &finalized.payloads);
-        let result = result.map_err(|error| error.to_string())?;
-        self.settlement_blocks =
-            self.settlement_blocks.split_off(&get_content(header).settlement_height.next());
-        self.requests.record_commit(context.now, &header.payload_digests);
+        self.requests.record_commit(context.now, &finalized.block.get_header().payload_digests);
+        let mut engine = self.engine.take().expect("the chain waits for the execution job");
         if source == CommitSource::Replay {
+            let result = engine.execute_block(&finalized.block, &finalized.payloads);
+            self.accept_engine(engine);
             self.has_new_engine = true;
-            return Ok(());
+            return result.map(drop).map_err(|error| error.to_string());
         }
+        let (finalized, started_at) = (finalized.clone(), context.now);
+        start_execution::<Self>(context, move || {
+            let result = engine.execute_block(&finalized.block, &finalized.payloads);
+            BlockExecution { engine, block: finalized.block.clone(), started_at, result }
+        });
+        Ok(())
+    }
+
+    fn is_executing(&self) -> bool {
+        self.engine.is_none()
+    }
+
+    fn finish_execution(
+        &mut self,
+        context: &mut Context<'_>,
+        execution: BlockExecution,
+    ) -> Result<(), String> {
+        self.accept_engine(execution.engine);
+        let result = execution.result.map_err(|error| error.to_string())?;
+        let header = execution.block.get_header();
         for (digest, results) in header.payload_digests.iter().zip(result.results) {
             self.ingress.complete_batch(context, digest, results);
         }
         self.closed_batches.extend(result.closed_batches);
-        self.executed_at = Some(context.now);
-        context.schedule_poll(context.now);
-        let (position, book_events) = (self.engine.get_position(), result.events.into());
-        context.outputs.push(Output::Publish(Event::OrderLogExecuted {
-            height: header.height,
-            position,
-            book_events,
-        }));
+        context
+            .record_duration("stage_match_seconds", context.now.get_us_since(execution.started_at));
+        let (height, position) = (header.height, self.summary.position);
+        let event = Event::OrderLogExecuted { height, position, book_events: result.events.into() };
+        context.outputs.push(Output::Publish(event));
         Ok(())
     }
 
     fn capture_snapshot(&self) -> SnapshotChunks {
-        self.engine.capture_snapshot()
+        self.engine.as_ref().expect("the chain waits for the execution job").capture_snapshot()
     }
 
     fn restore_state(
@@ -324,13 +376,11 @@ impl Application for OrderLogApplication {
     fn install_state(
         &mut self,
         context: &mut Context<'_>,
-        header: &BlockHeader,
-        engine: MatchingEngine,
+        _header: &BlockHeader,
+        mut engine: MatchingEngine,
     ) {
-        self.engine = engine;
-        self.engine.set_event_recording(context.environment.config.publishes_book_events);
-        self.settlement_blocks =
-            self.settlement_blocks.split_off(&get_content(header).settlement_height.next());
+        engine.set_event_recording(context.environment.config.publishes_book_events);
+        self.accept_engine(Box::new(engine));
         self.ingress.refuse_all(context, bexley_types::RequestError::Syncing);
         self.closed_batches.clear();
         self.has_new_engine = true;

@@ -24,17 +24,18 @@ pub(super) struct Schedule {
 impl Matcher {
     /// Rereads the epochs after a change, and while this node lacks a key that it needs.
     pub(super) fn refresh_epochs(&mut self, context: &mut Context<'_>) {
-        let has_change = std::mem::take(&mut self.settlement.application.has_epoch_change);
+        let application = &mut self.settlement.application;
+        let Some(executor) = &mut application.executor else { return };
+        let has_change = std::mem::take(&mut application.has_epoch_change);
         if !has_change && !self.next_key_retry_at.is_some_and(|deadline| context.is_due(deadline)) {
             return;
         }
         let node_key = context.environment.node_key;
-        let application = &mut self.settlement.application;
         let mut lacks_key = false;
-        for view in application.ledger.get_epochs() {
+        for view in &application.epochs {
             let set = &view.matcher_set;
             let epoch = self.epochs.entry(set.epoch).or_insert_with(|| EpochCommittee {
-                committee: application.verifier.get_committee(set),
+                committee: executor.verifier.get_committee(set),
                 signer: None,
             });
             if epoch.signer.is_none() {
@@ -45,9 +46,8 @@ impl Matcher {
                 && set.find_member(&node_key).is_some();
             self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
         }
-        self.schedule = application.ledger.get_scheduled_set().map(|set| {
-            let has_key =
-                context.load_epoch_key(&application.verifier.get_committee(set)).is_some();
+        self.schedule = application.scheduled_set.as_ref().map(|set| {
+            let has_key = context.load_epoch_key(&executor.verifier.get_committee(set)).is_some();
             lacks_key |= !has_key && set.find_member(&node_key).is_some();
             Schedule { set: set.clone(), digest: set.compute_digest(), has_key }
         });
@@ -60,7 +60,7 @@ impl Matcher {
         let application = &self.settlement.application;
         let last_set = &application.get_last_epoch().matcher_set;
         context.set_gauge("matcher_epoch", last_set.epoch.0);
-        let current_sets = [Some(last_set), application.ledger.get_scheduled_set()];
+        let current_sets = [Some(last_set), application.scheduled_set.as_ref()];
         let node_key = context.environment.node_key;
         let is_member =
             current_sets.iter().flatten().any(|set| set.find_member(&node_key).is_some());
@@ -89,9 +89,9 @@ impl Matcher {
         book_starts.retain(|start| start.anchor.height > self.order_log.get_height());
         let is_archive = context.environment.config.order_log.is_archive;
         let Some(next_start) = book_starts.front() else { return };
+        let Some(engine) = &self.order_log.application.engine else { return };
         if is_archive {
-            let closed_end =
-                self.order_log.application.engine.get_batch_position().next_batch_sequence;
+            let closed_end = engine.get_batch_position().next_batch_sequence;
             let delay_us =
                 match closed_end < next_start.ledger.get_replay_position().next_batch_sequence {
                     true => ARCHIVE_SEARCH_TIMEOUT_US,
@@ -154,7 +154,9 @@ impl Matcher {
                 schedule: &schedule.set,
                 schedule_digest: schedule.digest,
                 is_successor: schedule.has_key,
-                is_all_certified: self.certifier.is_all_certified(),
+                is_all_certified: self.certifier.is_all_certified()
+                    && !self.order_log.application.has_new_engine
+                    && self.order_log.application.closed_batches.is_empty(),
             };
             self.handover.poll(context, &inputs)
         });

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use bexley_crypto::Committee;
+use bexley_matching::MatchingEngine;
 use bexley_types::{
     BlsShare, Digest, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey, Payload, Tier,
     Transaction, compute_quorum_size,
@@ -63,9 +64,8 @@ fn has_quorum(reports: &BTreeMap<NodeKey, Digest>, set: &MatcherSet, digest: &Di
     reporters.count() >= compute_quorum_size(set.members.len())
 }
 
-fn create_seal(inputs: &HandoverInputs<'_>) -> EpochSeal {
-    let (engine, last_block) =
-        (&inputs.order_log.application.engine, inputs.order_log.get_committed());
+fn create_seal(inputs: &HandoverInputs<'_>, engine: &MatchingEngine) -> EpochSeal {
+    let last_block = inputs.order_log.get_committed();
     let position = engine.get_batch_position();
     EpochSeal {
         epoch: last_block.get_header().epoch,
@@ -130,12 +130,14 @@ impl Handover {
     }
 
     fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
+        let Some(engine) = &inputs.order_log.application.engine else { return };
         let final_log_digest = inputs.order_log.get_committed().get_digest();
         let current = self.progress.take().filter(|progress| {
             (progress.seal.schedule_digest, progress.seal.final_log_digest)
                 == (inputs.schedule_digest, final_log_digest)
         });
-        let mut progress = current.unwrap_or_else(|| SealProgress::new(create_seal(inputs)));
+        let mut progress =
+            current.unwrap_or_else(|| SealProgress::new(create_seal(inputs, engine)));
         let (committee, seal_digest) = (&inputs.active.committee, progress.digest);
         if inputs.is_successor
             && inputs.is_all_certified

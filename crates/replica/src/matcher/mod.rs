@@ -146,8 +146,7 @@ impl Matcher {
             self.order_log.application.add_settlement_block(context.now, block);
         }
         self.order_log.fetched_history.clear();
-        let position = self.settlement.application.ledger.get_finalized_replay_position();
-        self.certifier.discard_resolved(position.next_batch_sequence);
+        self.certifier.discard_resolved(self.settlement.application.next_batch_sequence);
         let Some(leader) = self.order_log.get_leader() else { return };
         for block in std::mem::take(&mut self.order_log.application.unverified_settlement) {
             let proven = ProvenBlock { block: block.block.clone(), proof: block.proof.clone() };
@@ -171,15 +170,16 @@ impl Matcher {
     fn collect_closed_batches(&mut self, context: &mut Context<'_>) {
         let application = &mut self.order_log.application;
         let closed_batches = std::mem::take(&mut application.closed_batches);
-        if std::mem::take(&mut application.has_new_engine) {
-            let engine = &application.engine;
+        if let Some(engine) = &application.engine
+            && std::mem::take(&mut application.has_new_engine)
+        {
             let closed_end = engine.get_batch_position().next_batch_sequence;
             self.certifier.reset_batches(engine.get_unresolved_batches().iter(), closed_end);
         }
         for batch in closed_batches {
             self.certifier.add_batch(context, &self.epochs, &batch);
             self.add_settlement_payload(context, batch);
-            let unresolved_count = self.order_log.application.engine.get_unresolved_receipt_count();
+            let unresolved_count = self.order_log.application.summary.unresolved_receipt_count;
             context.set_gauge("unresolved_receipts", unresolved_count);
         }
     }
@@ -272,6 +272,15 @@ impl RoleLogic for Matcher {
             })
     }
 
+    fn can_answer(&self, query: &Query) -> bool {
+        match query {
+            Query::GetLedger { .. } | Query::GetAccount { .. } | Query::GetBalanceProof { .. } => {
+                self.settlement.application.executor.is_some()
+            }
+            _ => self.order_log.application.engine.is_some(),
+        }
+    }
+
     fn answer_query(
         &mut self,
         context: &mut Context<'_>,
@@ -282,15 +291,13 @@ impl RoleLogic for Matcher {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
-        if let Some(executed_at) = self.order_log.application.executed_at.take() {
-            context.record_duration("stage_match_seconds", context.now.get_us_since(executed_at));
-        }
         // This comes first so that the acks of the previous poll leave before the signing.
         self.collect_closed_batches(context);
         self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
         self.settlement.poll(context);
         self.refresh_epochs(context);
         self.restart_books(context);
+        self.collect_closed_batches(context);
         self.feed_order_log(context);
         self.update_voting(context);
         self.poll_handover(context);
@@ -298,10 +305,10 @@ impl RoleLogic for Matcher {
         self.poll_ingress(context);
         self.certifier.poll(context, &self.epochs, &self.last_set_keys);
         let view = self.settlement.application.get_last_epoch();
-        let book_generation = self.order_log.application.engine.get_position().book_generation;
+        let book_generation = self.order_log.application.summary.position.book_generation;
         if let Some(epoch) =
             self.epochs.get(&view.matcher_set.epoch).filter(|epoch| epoch.signer.is_some())
-            && book_generation == self.settlement.application.ledger.get_book_generation()
+            && book_generation == create_status(&self.settlement).book_generation
         {
             self.disseminator
                 .resend_batches(context, (&self.settlement, &epoch.committee, &self.certifier));
@@ -318,13 +325,13 @@ impl RoleLogic for Matcher {
     }
 
     fn get_status(&self) -> NodeStatus {
-        let engine = &self.order_log.application.engine;
+        let summary = &self.order_log.application.summary;
         NodeStatus {
             is_ready: self.settlement.is_ready() && self.order_log.is_ready(),
             order_log: Some(self.order_log.get_status()),
-            log_position: Some(engine.get_position()),
+            log_position: Some(summary.position),
             accepts_requests: self.refusal.is_none(),
-            unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            unresolved_receipt_count: summary.unresolved_receipt_count,
             ..create_status(&self.settlement)
         }
     }

@@ -1,7 +1,8 @@
 //! Answers clients on a matcher.
 
+use bexley_matching::MatchingEngine;
 use bexley_types::{
-    RequestError, SECOND_US, SignedRequest, Tier,
+    BlockHeight, RequestError, SECOND_US, SignedRequest, Tier,
     client_protocol::{CallError, Query, Response},
 };
 
@@ -38,6 +39,14 @@ impl Matcher {
         }
     }
 
+    fn get_readable_engine(
+        &self,
+        min_log_height: BlockHeight,
+    ) -> Result<&MatchingEngine, CallError> {
+        self.order_log.check_readable(min_log_height)?;
+        self.order_log.application.engine.as_deref().ok_or(CallError::Overloaded)
+    }
+
     fn submit_request(
         &mut self,
         context: &Context<'_>,
@@ -48,7 +57,8 @@ impl Matcher {
             return Err(refusal);
         }
         let application = &mut self.order_log.application;
-        application.engine.check_request(&signed.request, context.wall_time)?;
+        let engine = application.engine.as_ref().ok_or(RequestError::Overloaded)?;
+        engine.check_request(&signed.request, context.wall_time)?;
         application.ingress.add_request(context.now, caller, signed)
     }
 
@@ -58,8 +68,7 @@ impl Matcher {
         caller: Caller,
         query: Query,
     ) -> Result<Option<Response>, CallError> {
-        let engine = &self.order_log.application.engine;
-        let position = engine.get_position();
+        let position = self.order_log.application.summary.position;
         let response = match query {
             Query::SubmitRequest(signed) => {
                 if let Err(error) = self.submit_request(context, caller, signed) {
@@ -68,21 +77,21 @@ impl Matcher {
                 return Ok(None);
             }
             Query::GetTradingAccount { account, min_log_height } => {
-                self.order_log.check_readable(min_log_height)?;
+                let engine = self.get_readable_engine(min_log_height)?;
                 Response::TradingAccount {
                     position,
                     account: engine.get_trading_account(account).map(Box::new),
                 }
             }
             Query::GetOrder { account, client_order_id, min_log_height } => {
-                self.order_log.check_readable(min_log_height)?;
+                let engine = self.get_readable_engine(min_log_height)?;
                 Response::Order {
                     position,
                     order: engine.get_order(account, client_order_id).map(Box::new),
                 }
             }
             Query::GetOrderBook { market, max_level_count, min_log_height } => {
-                self.order_log.check_readable(min_log_height)?;
+                let engine = self.get_readable_engine(min_log_height)?;
                 let level_count = max_level_count.min(MAX_BOOK_LEVEL_COUNT) as usize;
                 Response::OrderBook {
                     position,

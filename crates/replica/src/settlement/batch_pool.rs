@@ -44,7 +44,6 @@ type CandidateKey = (u64, BatchSource);
 
 pub(crate) struct CertificateChecked {
     key: CandidateKey,
-    set_digest: Digest,
     header_digest: Digest,
     certificate: AggregateCertificate,
     is_valid: bool,
@@ -116,8 +115,7 @@ impl BatchPool {
         }
     }
 
-    pub fn discard_resolved(&mut self, ledger: &Ledger) {
-        let next_sequence = ledger.get_finalized_replay_position().next_batch_sequence;
+    pub fn discard_resolved(&mut self, next_sequence: u64) {
         while let Some(&key) = self.candidates.keys().next().filter(|key| key.0 < next_sequence) {
             self.remove_candidate(&key);
         }
@@ -232,8 +230,8 @@ impl BatchPool {
         self.is_checking = true;
         context.run_job(JobPriority::Critical, move |_| {
             let is_valid = committee.verify_batch_certificate(&header_digest, &certificate).is_ok();
-            let set_digest = *committee.get_set_digest();
-            CertificateChecked { key, set_digest, header_digest, certificate, is_valid }
+
+            CertificateChecked { key, header_digest, certificate, is_valid }
         });
         Some(())
     }
@@ -241,15 +239,12 @@ impl BatchPool {
     pub fn finish_certificate_check(
         &mut self,
         context: &mut Context<'_>,
-        verifier: &mut SignatureVerifier,
         checked: CertificateChecked,
     ) {
         self.is_checking = false;
         context.increment_counter("pairing_checks_total", 1);
-        let CertificateChecked { key, set_digest, header_digest, certificate, is_valid } = checked;
-        if is_valid {
-            verifier.record_verified_certificate(&set_digest, &header_digest, &certificate);
-        } else {
+        let CertificateChecked { key, header_digest, certificate, is_valid } = checked;
+        if !is_valid {
             context.increment_counter("batches_refused_total", 1);
             self.invalid_certificates.charge_sender(context.now, key.1, 1);
         }

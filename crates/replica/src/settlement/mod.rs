@@ -2,11 +2,13 @@
 
 mod application;
 mod batch_pool;
+mod executor;
 mod queries;
 mod transaction_pool;
 
 pub(crate) use application::{BookStart, SettlementApplication};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
+pub(crate) use executor::Executor;
 pub(crate) use queries::{QueryAnswered, answer_ledger_query};
 
 use crate::{
@@ -40,7 +42,7 @@ pub(crate) fn load_settlement_chain(
             (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
         }
     };
-    let application = SettlementApplication::new(environment, &header, ledger, feeds_order_log)?;
+    let application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
     for validator in &genesis.validators {
         context.register_peer(validator.node_key, &validator.peer_address, false);
     }

@@ -22,7 +22,8 @@ pub(crate) fn answer_ledger_query(
     caller: Caller,
     query: Query,
 ) -> Result<Option<Response>, CallError> {
-    let (ledger, height) = (&chain.application.ledger, chain.get_height());
+    let ledger = &chain.application.executor.as_ref().ok_or(CallError::Overloaded)?.ledger;
+    let height = chain.get_height();
     match query {
         Query::GetLedger { min_height } => {
             chain.check_readable(min_height)?;

@@ -202,6 +202,14 @@ impl Cluster {
                     Input::BlockVerified { block: block.get_reference(), is_valid },
                 );
             }
+            Output::VerifyCertificate { certificate, .. } => {
+                let is_valid = self.keys.committee.verify_vote_certificate(&certificate).is_ok();
+                self.schedule_input(
+                    index,
+                    1_600,
+                    Input::CertificateVerified { certificate, is_valid },
+                );
+            }
             Output::Finalized(certificate) => self.commit_blocks(index, certificate),
         }
     }
