@@ -5,22 +5,27 @@
 
 use bexley_consensus::Grid;
 use bexley_crypto::Committee;
-use bexley_types::{BlockHeight, CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload};
+use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
 
 use super::certifier::{Certifier, list_node_keys};
 use crate::{BatchDelivery, PeerMessage, context::Context, settlement::SettlementChain};
 
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
-/// Four full settlement blocks.
-const RESEND_WINDOW_BYTES: usize = 4 << 20;
+/// From a few batches to two full settlement blocks.
+const MIN_RESEND_WINDOW_BYTES: usize = 64 << 10;
+const MAX_RESEND_WINDOW_BYTES: usize = 2 << 20;
+/// The window starts small again after this many intervals without a resend.
+const WINDOW_RESET_INTERVAL_COUNT: u64 = 8;
 
 pub(super) struct Disseminator {
     rows: Vec<Vec<NodeKey>>,
-    /// The oldest unresolved certified batch, and the time at which it is resent.
+    /// The oldest unresolved certified batch.
     oldest_sequence: Option<u64>,
-    next_resend_at: MonotonicTime,
-    /// The settlement height at the last resend.
-    resent_at_height: BlockHeight,
+    /// A final block with a later timestamp had time to include the oldest batch.
+    overdue_at: Timestamp,
+    /// The size of the next resend, which grows while resends are needed.
+    window_bytes: usize,
+    resent_at: MonotonicTime,
 }
 
 pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey> {
@@ -38,8 +43,9 @@ impl Disseminator {
         Self {
             rows: grid.list_rows().iter().map(|row| row.iter().map(get_key).collect()).collect(),
             oldest_sequence: None,
-            next_resend_at: MonotonicTime(0),
-            resent_at_height: BlockHeight(0),
+            overdue_at: Timestamp(0),
+            window_bytes: MIN_RESEND_WINDOW_BYTES,
+            resent_at: MonotonicTime(0),
         }
     }
 
@@ -107,16 +113,18 @@ impl Disseminator {
         let oldest_sequence =
             oldest.as_ref().map(|oldest| oldest.batch.get_header().batch_sequence);
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
-            self.next_resend_at = context.now.add_us(interval_us);
-            self.resent_at_height = settlement.get_height();
+            self.overdue_at = context.wall_time.add_us(interval_us);
         }
-        let Some(oldest) = oldest else { return };
-        if !context.take_interval(&mut self.next_resend_at, interval_us)
-            || std::mem::replace(&mut self.resent_at_height, settlement.get_height())
-                == settlement.get_height()
-        {
-            return;
-        }
+        // Slow blocks alone cause no resend, which would only make them slower.
+        let is_overdue = settlement.get_committed().get_header().timestamp > self.overdue_at;
+        let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
+        self.overdue_at = context.wall_time.add_us(interval_us);
+        let quiet_us =
+            context.now.get_us_since(std::mem::replace(&mut self.resent_at, context.now));
+        self.window_bytes = match quiet_us > WINDOW_RESET_INTERVAL_COUNT * interval_us {
+            true => MIN_RESEND_WINDOW_BYTES,
+            false => (4 * self.window_bytes).min(MAX_RESEND_WINDOW_BYTES),
+        };
         let turn = (context.wall_time.0 / interval_us) as usize;
         let own_index =
             matchers.find_member(&context.environment.node_key).map(|index| usize::from(index.0));
@@ -127,7 +135,7 @@ impl Disseminator {
         for (index, certified) in certifier.iter_certified().enumerate() {
             self.send_batch(context, settlement, &certified, Some(turn + index));
             byte_count += certified.batch.count_bytes();
-            if byte_count >= RESEND_WINDOW_BYTES {
+            if byte_count >= self.window_bytes {
                 break;
             }
         }
