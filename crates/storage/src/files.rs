@@ -81,6 +81,12 @@ impl DiskFile {
     pub fn write_back_range(&self, range: Range<u64>) -> Result<()> {
         if range.start > 0 {
             self.sync_range(0..range.start, libc::SYNC_FILE_RANGE_WAIT_BEFORE)?;
+            // History is rarely read again. Left in the page cache, it would fill the memory, and
+            // then the state machines' page faults would wait for reclaim.
+            let length = std::num::NonZero::new(range.start);
+            rustix::fs::fadvise(&self.file, 0, length, rustix::fs::Advice::DontNeed)
+                .map_err(io::Error::from)
+                .add_context("evict cached pages of", &self.path)?;
         }
         self.sync_range(range, libc::SYNC_FILE_RANGE_WRITE)
     }
