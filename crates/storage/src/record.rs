@@ -21,6 +21,8 @@ pub(crate) const HEADER_BYTES: usize = 32;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - size_of::<u32>();
 /// Twice the largest peer frame.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+/// A longer payload is compared with the file's length before its buffer is allocated.
+const MAX_UNCHECKED_ALLOCATION_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordKind {
@@ -127,6 +129,11 @@ pub(crate) fn read_record(
     kind: RecordKind,
 ) -> Result<(RecordHeader, Vec<u8>)> {
     let header = read_header(file, offset)?;
+    if header.payload_bytes as usize > MAX_UNCHECKED_ALLOCATION_BYTES
+        && offset + header.get_record_bytes() > file.get_length()?
+    {
+        return Err(StorageError::for_damage(&file.path, offset));
+    }
     let payload = file.read_bytes(offset + HEADER_BYTES as u64, header.payload_bytes as usize)?;
     if !header.has_kind(kind) || crc32fast::hash(&payload) != header.payload_checksum {
         return Err(StorageError::for_damage(&file.path, offset));

@@ -79,3 +79,13 @@ fn refuses_an_oversized_chunk_and_leaves_no_file() {
     assert!(matches!(result, Err(StorageError::ChunkTooLarge { .. })));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn refuses_a_long_record_that_ends_beyond_its_file_before_reading_it() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("truncated.snapshot");
+    write_snapshot_file(&path, &mut [vec![1; MAX_SNAPSHOT_CHUNK_BYTES]].into_iter()).unwrap();
+    let snapshot = SnapshotFile::open(&path).unwrap();
+    fs::File::options().write(true).open(&path).unwrap().set_len(4_096).unwrap();
+    assert!(matches!(snapshot.read_chunk(0), Err(StorageError::Damaged { .. })));
+}
