@@ -6,9 +6,11 @@ use std::sync::LazyLock;
 use bexley_fuzz::{exchange::*, join_items, split_items};
 use bexley_ledger::fixtures::TestGenesis;
 
+type Chunks = Vec<Vec<u8>>;
+
 static GENESIS: LazyLock<TestGenesis> = LazyLock::new(|| create_genesis(4));
 /// The ledger's chunks, whose last byte is 0, and the others.
-static CHUNKS: LazyLock<(Vec<Vec<u8>>, Vec<Vec<u8>>)> = LazyLock::new(|| {
+static CHUNKS: LazyLock<(Chunks, Chunks)> = LazyLock::new(|| {
     let engine = Exchange::create_sample(&GENESIS).engine;
     engine.capture_snapshot().partition(|chunk| chunk.ends_with(&[0]))
 });

@@ -44,8 +44,10 @@ fn forge_fill_proof(mut proof: FillProof) -> FillProof {
 
 fn forge_balance_proof(mut proof: BalanceProof) -> BalanceProof {
     let root = proof.path.compute_root(&proof.chunk);
-    proof.header.checkpoints.published =
-        root.map(|root| Checkpoint { height: BlockHeight(1), root });
+    // Without its header, only the checkpoint at height 0 verifies.
+    let height = BlockHeight(0);
+    proof.checkpoint_header.take_if(|proven| proven.path.leaf_index == 0);
+    proof.header.checkpoints.published = root.map(|root| Checkpoint { height, root });
     BalanceProof { proof: sign_header(&proof.header), ..proof }
 }
 
