@@ -1,0 +1,121 @@
+"""The command line: records a history, checks it, and exits with status 1 on a violation."""
+
+import argparse
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+from .cluster import Cluster
+from .history import HistoryWriter
+from .injector import Injector
+from .recorder import Recorder
+from .report import check_history
+from .session import Session
+from .sizes import SIZES, init_cluster
+from .testbed import Testbed, create_network
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tests/faults/run", description=__doc__)
+    add = parser.add_argument
+    add("--size", choices=SIZES, default="small", help="the cluster, load and faults")
+    add("--seed", type=int, default=1, help="selects the order and details of the faults")
+    add("--fault", action="append", choices=SIZES["full"].faults, help="inject only these")
+    add("--output-directory", type=Path, help="a new directory, which is kept after a pass too")
+    add("--directory", type=Path, help="record this running cluster; needs --no-faults")
+    add("--no-faults", action="store_true", help="inject nothing, and record for --seconds")
+    add("--seconds", type=float, default=60, help="the duration with --no-faults")
+    add("--check", type=Path, metavar="HISTORY", help="only check this recorded history")
+    add("--in-namespace", action="store_true", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.directory and not arguments.no_faults:
+        parser.error("--directory needs --no-faults")
+    return arguments
+
+
+def enter_namespaces() -> None:
+    """Build the binary if $BEXLEY is unset, and run this command again in private namespaces."""
+    if "BEXLEY" not in os.environ:
+        subprocess.run(["cargo", "build", "--release", "-p", "bexley"], cwd=REPOSITORY, check=True)
+        target = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target")
+        os.environ["BEXLEY"] = str(target / "release" / "bexley")
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    command = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    command += ["--map-root-user"] * (os.geteuid() != 0)
+    os.execvp(
+        "unshare", [*command, sys.executable, "-m", "faultcheck", "--in-namespace", *sys.argv[1:]]
+    )
+
+
+async def record_existing_cluster(arguments: argparse.Namespace, writer: HistoryWriter) -> None:
+    recorder = Recorder(Cluster(arguments.directory), writer, arguments.seed)
+    session = Session(recorder, SIZES[arguments.size].request_rate)
+    await session.record_history(lambda: asyncio.sleep(arguments.seconds))
+
+
+async def record_new_cluster(
+    arguments: argparse.Namespace, writer: HistoryWriter, output: Path
+) -> None:
+    size, binary = SIZES[arguments.size], Path(os.environ["BEXLEY"]).resolve()
+    cluster = init_cluster(binary, size, output, arguments.seed)
+    create_network(cluster)
+    recorder = Recorder(cluster, writer, arguments.seed)
+    session, testbed = Session(recorder, size.request_rate), Testbed(recorder, binary)
+    background_processes: list[subprocess.Popen[bytes]] = []
+
+    async def inject_faults() -> None:
+        if size.background_rate:
+            options = "--directory", cluster.directory, "--trace", output / "trace.csv"
+            with (output / "bench.log").open("w") as log_file:
+                command = list(map(str, (binary, "bench", *options)))
+                background_processes.append(
+                    subprocess.Popen(command, stdout=log_file, stderr=log_file)
+                )
+        if arguments.no_faults:
+            await asyncio.sleep(arguments.seconds)
+        else:
+            injector = Injector(session, testbed, arguments.seed, size.max_hold_s)
+            await injector.run_schedule(tuple(arguments.fault or size.faults))
+
+    await testbed.start_nodes(cluster.nodes)
+    await session.record_history(inject_faults)
+    for process in background_processes:
+        process.kill()
+    await testbed.kill_remaining_nodes()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.check:
+        return 0 if check_history(arguments.check, runs_mutations=False) else 1
+    if not arguments.directory and not arguments.in_namespace:
+        enter_namespaces()
+    output = (
+        arguments.output_directory or Path(tempfile.mkdtemp(prefix="bexley-faults-"))
+    ).resolve()
+    with closing(HistoryWriter(output / "history")) as writer:
+        if arguments.directory:
+            asyncio.run(record_existing_cluster(arguments, writer))
+        else:
+            asyncio.run(record_new_cluster(arguments, writer, output))
+    has_passed = check_history(
+        output / "history", runs_mutations=not arguments.no_faults and not arguments.fault
+    )
+    if has_passed and not arguments.output_directory:
+        shutil.rmtree(output)
+    else:
+        print(f"The history and the logs are in {output}")
+    options = [option for option in sys.argv[1:] if option != "--in-namespace"]
+    print("passed" if has_passed else f"FAILED. Repeat with: tests/faults/run {' '.join(options)}")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

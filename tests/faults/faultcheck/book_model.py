@@ -1,0 +1,117 @@
+"""The matching rules of docs/trading-rules.md, for one market, as a list in time order."""
+
+from collections import Counter
+from dataclasses import dataclass, replace
+
+from .codec import Struct, Variant
+from .protocol import Fill
+
+
+@dataclass(eq=False)
+class Order:
+    """quantity_lots is the remaining quantity."""
+
+    account: int
+    client_order_id: int
+    is_sell: bool
+    time_in_force: str
+    self_trade_mode: str
+    price_ticks: int
+    quantity_lots: int
+
+
+def create_error(name: str, fields: Struct | None = None) -> Variant:
+    return Variant("Err", Variant(name, fields))
+
+
+def create_cancel_effect(order_count: int) -> Variant:
+    return Variant("Ok", Variant("Cancelled", {"order_count": order_count}))
+
+
+class BookModel:
+    """Each action returns its Result<ActionEffect, ActionError>."""
+
+    def __init__(self) -> None:
+        self.orders: list[Order] = []
+        self.fills: list[Fill] = []
+
+    def find_order(self, account: int, client_order_id: int) -> Order | None:
+        key = account, client_order_id
+        return next((row for row in self.orders if (row.account, row.client_order_id) == key), None)
+
+    def list_crossing_orders(self, taker: Order) -> list[Order]:
+        sign = -1 if taker.is_sell else 1
+        makers = [
+            order
+            for order in self.orders
+            if order.is_sell != taker.is_sell
+            and sign * (taker.price_ticks - order.price_ticks) >= 0
+        ]
+        return sorted(makers, key=lambda order: sign * order.price_ticks)
+
+    def is_fillable(self, taker: Order) -> bool:
+        liquidity_lots = 0
+        for maker in self.list_crossing_orders(taker):
+            if maker.account != taker.account:
+                liquidity_lots += maker.quantity_lots
+            elif taker.self_trade_mode != "CancelMaker":
+                break
+        return liquidity_lots >= taker.quantity_lots
+
+    def place_order(self, taker: Order, replaced: Order | None = None) -> Variant:
+        if taker.time_in_force == "PostOnly" and self.list_crossing_orders(taker):
+            return create_error("PostOnlyWouldCross")
+        if taker.time_in_force == "Fok" and not self.is_fillable(taker):
+            return create_error("FokNotFillable")
+        if replaced:
+            self.orders.remove(replaced)
+        old_fill_count = len(self.fills)
+        self.match_order(taker)
+        if taker.time_in_force == "Ioc":
+            taker.quantity_lots = 0
+        self.orders = [order for order in [*self.orders, taker] if order.quantity_lots]
+        return self.create_order_effect(taker, old_fill_count)
+
+    def match_order(self, taker: Order) -> None:
+        for maker in self.list_crossing_orders(taker):
+            if not taker.quantity_lots:
+                return
+            if maker.account == taker.account:
+                maker.quantity_lots *= taker.self_trade_mode == "CancelTaker"
+                taker.quantity_lots *= taker.self_trade_mode == "CancelMaker"
+                continue
+            lots = min(maker.quantity_lots, taker.quantity_lots)
+            maker.quantity_lots -= lots
+            taker.quantity_lots -= lots
+            parties = maker.account, maker.client_order_id, taker.account, taker.client_order_id
+            self.fills.append(Fill(*parties, int(taker.is_sell), maker.price_ticks, lots))
+
+    def create_order_effect(self, order: Order, old_fill_count: int) -> Variant:
+        fills = self.fills[old_fill_count:]
+        effect = {
+            "filled_lots": sum(fill.quantity_lots for fill in fills),
+            "resting_lots": order.quantity_lots,
+            "first_fill_sequence": old_fill_count + 1 if fills else 0,
+            "fill_count": len(fills),
+        }
+        return Variant("Ok", Variant("Order", effect))
+
+    def amend_order(self, order: Order, price_ticks: int, quantity_lots: int) -> Variant:
+        if price_ticks == order.price_ticks and quantity_lots < order.quantity_lots:
+            order.quantity_lots = quantity_lots
+            return self.create_order_effect(order, len(self.fills))
+        amended = replace(order, price_ticks=price_ticks, quantity_lots=quantity_lots)
+        return self.place_order(amended, replaced=order)
+
+    def cancel_all_orders(self, account: int) -> int:
+        old_count = len(self.orders)
+        self.orders = [order for order in self.orders if order.account != account]
+        return old_count - len(self.orders)
+
+    def list_levels(self, *, is_sell: bool) -> list[Struct]:
+        levels: Counter[int] = Counter()
+        for order in self.orders:
+            if order.is_sell == is_sell:
+                levels[order.price_ticks] += order.quantity_lots
+        prices = sorted(levels, reverse=not is_sell)
+        return [{"price_ticks": price, "quantity_lots": levels[price]} for price in prices]

@@ -1,0 +1,62 @@
+"""Promises about nodes that fail and return."""
+
+from collections.abc import Iterator
+
+from ..chain import TIERS, get_header, index_blocks
+from ..codec import Struct
+from ..history import History
+from ..protocol import SECOND_US
+
+READY_BLOCK_AGE_US = 7 * SECOND_US
+
+
+def iterate_reads(history: History) -> Iterator[tuple[Struct, str, int, int]]:
+    """Yield (call, tier, answered height, least height requested) for each view."""
+    for name in ("Ledger", "Account"):
+        for event, view in history.list_responses(name):
+            yield event, "Settlement", view["height"], event["query"].value["min_height"]
+    for name in ("TradingAccount", "Order", "OrderBook"):
+        for event, view in history.list_responses(name):
+            height = view["position"]["log_height"]
+            yield event, "OrderLog", height, event["query"].value["min_log_height"]
+
+
+def check_monotonic_reads(history: History) -> Iterator[str]:
+    """No view is older than the height that the client passed."""
+    for event, tier, height, min_height in iterate_reads(history):
+        if height < min_height:
+            yield f"{event['node']} answered at {tier} height {height}, below {min_height}"
+
+
+def check_catch_up(history: History) -> Iterator[str]:
+    """A started node shows no state more than 7 s older than its start, whatever its disk held."""
+    blocks = {tier: index_blocks(history, tier) for tier in TIERS}
+    starts: dict[str, list[int]] = {}
+    for start in history.events["start"]:
+        if start["time_us"] > history.setup["time_us"]:
+            starts.setdefault(start["node"], []).append(start["time_us"])
+    for event, tier, height, _ in iterate_reads(history):
+        times = [time for time in starts.get(event["node"], []) if time < event["start_us"]]
+        # A height before the recording is no newer than the first recorded block.
+        block = blocks[tier].get(height)
+        if not block and blocks[tier] and height < min(blocks[tier]):
+            block = blocks[tier][min(blocks[tier])]
+        if times and block and get_header(block)["timestamp"] < times[-1] - READY_BLOCK_AGE_US:
+            yield f"{event['node']}, started at {times[-1]}, answered at old {tier} height {height}"
+
+
+def check_exits(history: History) -> Iterator[str]:
+    """No node exits by itself. SIGTERM gives status 0, and a full disk 74."""
+    for event in history.events["exit"]:
+        if event["status"] != event["expected_status"]:
+            status, expected = event["status"], event["expected_status"]
+            yield f"{event['node']} exited with status {status}, expected {expected}"
+
+
+def check_liveness(history: History) -> Iterator[str]:
+    """The cluster trades with f faulty members per tier, and every node recovers after healing."""
+    for event in history.events["wait"]:
+        if event["pending"]:
+            yield f"{event['name']}: {event['pending']} after {event['elapsed_s']} s"
+    if not history.events["end"]:
+        yield "the recording did not finish"

@@ -1,0 +1,157 @@
+"""A Borsh codec that takes its types from the text blocks of docs/protocol.md.
+
+A struct is a dict, an enum or a Result is a Variant, and a byte string is bytes. An encoder also
+accepts the JSON form of amounts and byte strings.
+"""
+
+import re
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import Any, NamedTuple
+
+SPECIFICATION_PATH = Path(__file__).resolve().parents[3] / "docs" / "protocol.md"
+INTEGER_WIDTHS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16, "Amount": 8, "bool": 1}
+
+Struct = dict[str, Any]
+Decoder = Callable[[bytes, int], tuple[Any, int]]
+
+
+class Variant(NamedTuple):
+    """One value of an enum."""
+
+    name: str
+    value: Any = None
+
+
+class Codec(NamedTuple):
+    """The encoder and the decoder of one type. The decoder returns the value and its end offset."""
+
+    encode: Callable[[Any], bytes]
+    decode: Decoder
+
+
+def encode_value(type_name: str, value: Any) -> bytes:
+    return get_codec(type_name).encode(value)
+
+
+def decode_value(type_name: str, data: bytes) -> Any:
+    value, end = get_codec(type_name).decode(data, 0)
+    if end != len(data):
+        raise ValueError(f"{type_name} ends at offset {end} of {len(data)} bytes")
+    return value
+
+
+@cache
+def load_definitions() -> dict[str, str]:
+    blocks = re.findall(r"```text\n(.*?)```", SPECIFICATION_PATH.read_text(), re.DOTALL)
+    text = re.sub(r"//.*", "", "\n".join(blocks))
+    definitions = dict(re.findall(r"type (\w+) = (\[.*?\]|\S+)", text))
+    for kind, name, body in re.findall(r"(struct|enum) (\w+) \{((?:[^{}]|\{[^{}]*\})*)\}", text):
+        definitions[name] = f"{kind} {body}"
+    return definitions
+
+
+@cache
+def get_codec(type_name: str) -> Codec:
+    if type_name in INTEGER_WIDTHS:
+        return create_integer_codec(INTEGER_WIDTHS[type_name])
+    if match := re.fullmatch(r"\[u8; (\d+)\]", type_name):
+        width = int(match[1])
+        return Codec(convert_to_bytes, lambda data, at: (data[at : at + width], at + width))
+    if type_name in ("Vec<u8>", "String"):
+        return create_bytes_codec(is_text=type_name == "String")
+    if match := re.fullmatch(r"Vec<(.*)>", type_name):
+        return create_vector_codec(get_codec(match[1]))
+    if match := re.fullmatch(r"Option<(.*)>", type_name):
+        return create_option_codec(get_codec(match[1]))
+    if match := re.fullmatch(r"Result<(\w+), (\w+)>", type_name):
+        return create_enum_codec(f"0 Err({match[2]}) 1 Ok({match[1]})")
+    definition = load_definitions()[type_name]
+    if definition.startswith("struct "):
+        return create_struct_codec(definition)
+    if definition.startswith("enum "):
+        return create_enum_codec(definition)
+    return get_codec(definition)
+
+
+def convert_to_bytes(value: bytes | str) -> bytes:
+    return bytes.fromhex(value) if isinstance(value, str) else value
+
+
+def create_integer_codec(width: int) -> Codec:
+    return Codec(
+        lambda value: int(value).to_bytes(width, "little"),
+        lambda data, at: (int.from_bytes(data[at : at + width], "little"), at + width),
+    )
+
+
+def create_bytes_codec(*, is_text: bool) -> Codec:
+    def encode(value: Any) -> bytes:
+        data: bytes = value.encode() if is_text else convert_to_bytes(value)
+        return len(data).to_bytes(4, "little") + data
+
+    def decode(data: bytes, offset: int) -> tuple[Any, int]:
+        end = offset + 4 + int.from_bytes(data[offset : offset + 4], "little")
+        value = data[offset + 4 : end]
+        return value.decode() if is_text else value, end
+
+    return Codec(encode, decode)
+
+
+def create_vector_codec(item_codec: Codec) -> Codec:
+    def encode(items: list[Any]) -> bytes:
+        return len(items).to_bytes(4, "little") + b"".join(map(item_codec.encode, items))
+
+    def decode(data: bytes, offset: int) -> tuple[Any, int]:
+        items, item_count = [], int.from_bytes(data[offset : offset + 4], "little")
+        if item_count > len(data):
+            raise ValueError(f"item_count {item_count} exceeds the input's {len(data)} bytes")
+        offset += 4
+        for _ in range(item_count):
+            item, offset = item_codec.decode(data, offset)
+            items.append(item)
+        return items, offset
+
+    return Codec(encode, decode)
+
+
+def create_option_codec(item_codec: Codec) -> Codec:
+    return Codec(
+        lambda value: b"\0" if value is None else b"\1" + item_codec.encode(value),
+        lambda data, at: item_codec.decode(data, at + 1) if data[at] else (None, at + 1),
+    )
+
+
+def create_struct_codec(body: str) -> Codec:
+    matches = re.findall(r"(\w+): (\[.*?\]|\w+<.*?>+|\w+)", body)
+    fields = [(name, get_codec(type_name)) for name, type_name in matches]
+
+    def decode(data: bytes, offset: int) -> tuple[Any, int]:
+        value = {}
+        for name, codec in fields:
+            value[name], offset = codec.decode(data, offset)
+        return value, offset
+
+    return Codec(lambda value: b"".join(codec.encode(value[key]) for key, codec in fields), decode)
+
+
+def create_enum_codec(body: str) -> Codec:
+    by_index: dict[int, tuple[str, Codec]] = {}
+    for index, name, inner, fields in re.findall(r"(\d+) (\w+)(?:\((.*?)\)| \{(.*?)\})?", body):
+        if inner or fields:
+            by_index[int(index)] = name, get_codec(inner) if inner else create_struct_codec(fields)
+        else:
+            by_index[int(index)] = name, Codec(lambda _: b"", lambda _, at: (None, at))
+    by_name = {name: (bytes([index]), codec) for index, (name, codec) in by_index.items()}
+
+    def encode(variant: Variant) -> bytes:
+        prefix, codec = by_name[variant.name]
+        return prefix + codec.encode(variant.value)
+
+    def decode(data: bytes, offset: int) -> tuple[Any, int]:
+        name, codec = by_index[data[offset]]
+        value, end = codec.decode(data, offset + 1)
+        return Variant(name, value), end
+
+    return Codec(encode, decode)

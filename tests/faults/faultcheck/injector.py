@@ -1,0 +1,227 @@
+"""The faults. Each starts on a healthy cluster, and heals what it broke.
+
+At most f members of a tier lose data at a time, and one archive of each tier keeps its disk. A
+fault that leaves a quorum lasts until the clients have made progress.
+"""
+
+import asyncio
+import random
+import signal
+
+from .cluster import Node
+from .protocol import SECOND_US, get_fault_limit
+from .recorder import log_progress
+from .session import Session
+from .testbed import STORAGE_ERROR_STATUS, Testbed
+
+
+class Injector:
+    """A fault is a method whose name is in a schedule."""
+
+    def __init__(self, session: Session, testbed: Testbed, seed: int, max_hold_s: float) -> None:
+        self.session, self.testbed, self.max_hold_s = session, testbed, max_hold_s
+        self.recorder, self.cluster = session.recorder, session.cluster
+        self.random = random.Random(f"injector {seed}")
+
+    async def run_schedule(self, names: tuple[str, ...]) -> None:
+        for node in self.cluster.nodes:
+            await self.testbed.back_up_data(node, "oldest-data")
+        for name in self.random.sample(names, len(names)):
+            log_progress(name)
+            await getattr(self, name)()
+            await self.session.wait_for_recovery(f"recovery after {name}")
+            await self.session.wait_for_progress(f"progress after {name}")
+
+    def record_fault(self, name: str, nodes: list[Node]) -> list[Node]:
+        names = [node.name for node in nodes]
+        self.recorder.writer.record_event("fault", name=name, nodes=names)
+        log_progress(f"  {name}: {' '.join(names)}")
+        return nodes
+
+    def is_leader(self, node: Node) -> bool:
+        status = self.recorder.statuses.get(node)
+        return bool(status and (status["order_log"] or status["settlement"])["is_leader"])
+
+    def choose_minority(self, spared: tuple[Node, ...] = ()) -> list[Node]:
+        """Return f members of each tier, leaders first, and one standby."""
+        active = self.session.active_matchers
+        standbys = [node for node in self.cluster.matchers if node not in active]
+        chosen = []
+        for nodes in (active, self.cluster.validators, standbys):
+            limit = 1 if nodes is standbys else get_fault_limit(len(nodes))
+            shuffled = [
+                node for node in self.random.sample(nodes, len(nodes)) if node not in spared
+            ]
+            chosen += sorted(shuffled, key=self.is_leader, reverse=True)[:limit]
+        return chosen
+
+    def choose_disks(self) -> list[Node]:
+        tiers = self.cluster.matchers, self.cluster.validators
+        archives = [[node for node in nodes if node.is_archive] for nodes in tiers]
+        return self.choose_minority(spared=tuple(map(self.random.choice, archives)))
+
+    def list_others(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in self.cluster.nodes if node not in nodes]
+
+    async def hold_fault(self) -> None:
+        await asyncio.sleep(self.random.uniform(1, self.max_hold_s))
+
+    async def hold_minority_fault(self) -> None:
+        await self.hold_fault()
+        await self.session.wait_for_progress("progress with f faulty members")
+
+    async def hold_past_receipt_ttl(self) -> None:
+        await asyncio.sleep(self.cluster.genesis["parameters"]["receipt_ttl_us"] / SECOND_US + 5)
+
+    async def start_with_crash(self, nodes: list[Node]) -> None:
+        """Start nodes, and kill about half of them once more while they recover."""
+        await self.testbed.start_nodes(nodes)
+        await asyncio.sleep(self.random.uniform(0, 1))
+        nodes = [node for node in nodes if self.random.random() < 0.5]
+        await self.testbed.kill_nodes(self.record_fault("kill in recovery", nodes))
+        await self.testbed.start_nodes(nodes)
+
+    def partition_nodes(self, nodes: list[Node]) -> None:
+        self.testbed.drop_packets(self.record_fault("partition", nodes), self.list_others(nodes))
+        self.testbed.drop_packets(self.list_others(nodes), nodes)
+
+    async def kill_minority(self) -> None:
+        nodes = self.record_fault("kill", self.choose_minority())
+        await self.testbed.kill_nodes(nodes)
+        await self.hold_minority_fault()
+        await self.start_with_crash(nodes)
+
+    async def kill_leaders(self) -> None:
+        for _ in range(3):
+            nodes = self.record_fault("kill", list(filter(self.is_leader, self.cluster.nodes)))
+            await self.testbed.kill_nodes(nodes)
+            await self.testbed.start_nodes(nodes)
+            await asyncio.sleep(self.random.uniform(0.3, 1))
+
+    async def kill_all(self) -> None:
+        await self.testbed.kill_nodes(self.record_fault("kill", self.cluster.nodes))
+        await self.hold_fault()
+        await self.start_with_crash(self.cluster.nodes)
+
+    async def kill_tier_past_ttl(self, nodes: list[Node]) -> None:
+        await self.testbed.kill_nodes(self.record_fault("kill", nodes))
+        await self.hold_past_receipt_ttl()
+        await self.start_with_crash(nodes)
+
+    async def kill_matchers_past_ttl(self) -> None:
+        await self.kill_tier_past_ttl(self.cluster.matchers)
+
+    async def kill_validators_past_ttl(self) -> None:
+        await self.kill_tier_past_ttl(self.cluster.validators)
+
+    async def pause_minority(self) -> None:
+        nodes = self.record_fault("pause", self.choose_minority())
+        self.testbed.signal_nodes(nodes, signal.SIGSTOP)
+        await self.hold_minority_fault()
+        self.testbed.signal_nodes(nodes, signal.SIGCONT)
+
+    async def pause_majority(self) -> None:
+        nodes = self.record_fault("pause", self.list_others(self.choose_minority()))
+        self.testbed.signal_nodes(nodes, signal.SIGSTOP)
+        await self.hold_fault()
+        self.testbed.signal_nodes(nodes, signal.SIGCONT)
+
+    async def partition_minority(self) -> None:
+        self.partition_nodes(self.choose_minority())
+        await self.hold_minority_fault()
+        self.testbed.heal_network()
+
+    async def partition_one_way(self) -> None:
+        nodes = self.record_fault("one-way partition", self.choose_minority())
+        self.testbed.drop_packets(*self.random.sample([nodes, self.list_others(nodes)], 2))
+        await self.hold_minority_fault()
+        self.testbed.heal_network()
+
+    async def partition_halves(self) -> None:
+        tiers = self.session.active_matchers, self.cluster.validators
+        halves = [self.random.sample(nodes, len(nodes) // 2) for nodes in tiers]
+        self.partition_nodes(halves[0] + halves[1])
+        await self.hold_fault()
+        self.testbed.heal_network()
+
+    async def partition_tiers_past_ttl(self) -> None:
+        self.partition_nodes(self.cluster.matchers)
+        await self.hold_past_receipt_ttl()
+        self.testbed.heal_network()
+
+    async def wipe_minority(self) -> None:
+        nodes = self.record_fault("wipe", self.choose_disks())
+        await self.testbed.kill_nodes(nodes)
+        await asyncio.gather(*map(self.testbed.delete_data, nodes))
+        await self.hold_minority_fault()
+        await self.start_with_crash(nodes)
+
+    async def roll_back_minority(self) -> None:
+        nodes = self.choose_disks()
+        for node in nodes:
+            await self.testbed.back_up_data(node, "recent-data")
+        await self.hold_fault()
+        await self.testbed.kill_nodes(self.record_fault("roll back", nodes))
+        for node in nodes:
+            await self.testbed.copy_data(
+                node, self.random.choice(("recent-data", "oldest-data")), "data"
+            )
+        await self.testbed.start_nodes(nodes)
+
+    async def kill_all_and_lose_disks(self) -> None:
+        nodes = self.choose_disks()
+        await self.testbed.kill_nodes(self.record_fault("kill", self.cluster.nodes))
+        for node in self.record_fault("wipe or roll back", nodes):
+            if self.random.random() < 0.5:
+                await self.testbed.delete_data(node)
+            else:
+                await self.testbed.copy_data(node, "oldest-data", "data")
+        await self.testbed.start_nodes(self.cluster.nodes)
+
+    async def corrupt_minority(self) -> None:
+        """Archives are spared, because the documentation lets them lack a damaged block."""
+        archives = tuple(node for node in self.cluster.nodes if node.is_archive)
+        nodes = self.record_fault("corrupt", self.choose_minority(spared=archives))
+        await self.testbed.kill_nodes(nodes)
+        for node in nodes:
+            self.testbed.corrupt_data(node, self.random)
+        await self.testbed.start_nodes(nodes)
+
+    async def fill_disks(self) -> None:
+        nodes = list(
+            map(self.random.choice, (self.session.active_matchers, self.cluster.validators))
+        )
+        await self.testbed.stop_nodes(nodes)
+        await asyncio.gather(*map(self.testbed.mount_small_disk, nodes))
+        await self.testbed.start_nodes(nodes)
+        await self.session.wait_for_recovery("recovery on small disks")
+        await asyncio.gather(
+            self.testbed.wait_for_exits(
+                self.record_fault("full disk", nodes), STORAGE_ERROR_STATUS
+            ),
+            *map(self.testbed.fill_small_disk, nodes),
+        )
+        await self.testbed.start_nodes(nodes)
+
+    async def restart_in_turn(self) -> None:
+        for _ in range(4):
+            nodes = self.record_fault("stop", self.choose_minority())
+            await self.testbed.stop_nodes(nodes)
+            await self.testbed.start_nodes(nodes)
+            await self.session.wait_for_recovery("recovery after a restart")
+
+    async def rotate_with_crashes(self) -> None:
+        """Kill f validators and f matchers, so that the old and the new set both keep a quorum."""
+        command = ["admin", "rotate-matchers", "--directory", str(self.cluster.directory)]
+        self.record_fault("rotate", [])
+        process = await asyncio.create_subprocess_exec(
+            self.testbed.binary, *command, stdout=asyncio.subprocess.DEVNULL
+        )
+        await asyncio.sleep(self.random.uniform(0, 1))
+        standbys = tuple(set(self.cluster.matchers) - set(self.session.active_matchers))
+        nodes = self.record_fault("kill", self.choose_minority(spared=standbys))
+        await self.testbed.kill_nodes(nodes)
+        await self.recorder.wait_until(
+            "rotation", lambda: [f"status {process.returncode}"] * (process.returncode != 0)
+        )
+        await self.testbed.start_nodes(nodes)

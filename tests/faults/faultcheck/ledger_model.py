@@ -1,0 +1,153 @@
+"""The rules of docs/ledger.md, for the workload's assets and accounts."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .chain import get_content, get_header, iterate_receipts, list_chain
+from .codec import Struct, Variant
+from .history import History
+from .protocol import UNLOCK_MARKET, Fill
+
+
+@dataclass
+class AccountModel:
+    """One account. Both counters are by asset."""
+
+    next_nonce: int = 0
+    lock_deadline: int = 0
+    available: Counter[int] = field(default_factory=Counter)
+    locked: Counter[int] = field(default_factory=Counter)
+
+
+class LedgerModel:
+    """The state after block `height`, and where that block's outcomes differ from the rules."""
+
+    def __init__(self, history: History) -> None:
+        self.setup, self.parameters = history.setup, history.genesis["parameters"]
+        ledger = self.setup["ledger"]
+        self.height, self.clock = ledger["height"], ledger["ledger_clock"]
+        self.timestamp = ledger["timestamp"]
+        self.accounts: dict[int, AccountModel] = {}
+        self.account_ids: dict[bytes, int] = {}
+        self.fee_account = AccountModel()
+        self.markets: dict[int, Struct] = {}
+        self.supplies: Counter[int] = Counter()
+        self.deposit_sequences: dict[int, int] = defaultdict(int)
+        self.refund_count = 0
+        self.transaction_errors: list[str] = []
+        self.receipt_errors: list[str] = []
+
+    def apply_block(self, block: Struct) -> None:
+        header, self.transaction_errors, self.receipt_errors = get_header(block), [], []
+        self.clock += min(
+            header["timestamp"] - self.timestamp, self.parameters["max_clock_step_us"]
+        )
+        self.height, self.timestamp = header["height"], header["timestamp"]
+        if get_content(block)["ledger_clock"] != self.clock:
+            self.receipt_errors.append(f"ledger_clock is not {self.clock}")
+            self.clock = get_content(block)["ledger_clock"]
+        for account in self.accounts.values():
+            if self.clock > account.lock_deadline and account.locked:
+                account.available.update(account.locked)
+                account.locked.clear()
+                self.refund_count += 1
+        for executed in block["block"]["transactions"]:
+            outcome = executed["outcome"]
+            actual = "Ok" if outcome.name == "Ok" else outcome.value.name
+            expected = self.apply_transaction(executed["transaction"], outcome) or actual
+            if actual != expected:
+                self.transaction_errors.append(f"outcome {actual}, expected {expected}: {executed}")
+        for receipt in iterate_receipts(block, [*self.markets, UNLOCK_MARKET]):
+            self.apply_receipt(receipt)
+
+    def apply_transaction(self, transaction: Variant, outcome: Variant) -> str | None:
+        """Return the expected outcome, or None for a transaction outside the model."""
+        name, fields = transaction
+        if name == "Deposit" and fields["deposit"]["asset"] in self.setup["assets"]:
+            return self.apply_deposit(fields["deposit"], outcome)
+        if name == "Owner" and fields["command"]["account"] in self.accounts:
+            return self.apply_command(fields["command"])
+        market = (outcome.value.value or {}).get("market") if outcome.name == "Ok" else None
+        if market is not None and market in self.setup["markets"]:
+            self.markets[market] = fields["proposal"]["operation"].value
+        return None
+
+    def apply_deposit(self, deposit: Struct, outcome: Variant) -> str:
+        asset, sequence = deposit["asset"], deposit["deposit_sequence"]
+        if sequence != self.deposit_sequences[asset]:
+            return "SequenceUsed" if sequence < self.deposit_sequences[asset] else "SequenceAhead"
+        self.deposit_sequences[asset] += 1
+        if outcome.name == "Ok":
+            new_id = outcome.value.value["account"]
+            account_id = self.account_ids.setdefault(deposit["owner_key"], new_id)
+            self.accounts.setdefault(account_id, AccountModel()).available[asset] += deposit[
+                "amount"
+            ]
+            self.supplies[asset] += deposit["amount"]
+        return "Ok"
+
+    def apply_command(self, command: Struct) -> str:
+        account, (name, fields) = self.accounts[command["account"]], command["operation"]
+        if command["nonce"] != account.next_nonce:
+            return "SequenceUsed" if command["nonce"] < account.next_nonce else "SequenceAhead"
+        account.next_nonce += 1
+        asset, amount = fields["asset"], fields["amount"]
+        if account.available[asset] < amount:
+            return "InsufficientFunds"
+        account.available[asset] -= amount
+        if name == "Withdraw":
+            self.supplies[asset] -= amount
+        elif name == "Transfer":
+            self.accounts[fields["recipient"]].available[asset] += amount
+        else:
+            account.locked[asset] += amount
+            least_deadline = self.clock + self.parameters["receipt_ttl_us"]
+            account.lock_deadline = max(
+                account.lock_deadline, fields["lock_deadline"], least_deadline
+            )
+        return "Ok"
+
+    def apply_receipt(self, receipt: Struct) -> None:
+        """Honest matchers certify only payable receipts, so each one settles unless it is late."""
+        if receipt["unlock"] and receipt["unlock"][0] not in self.accounts:
+            return
+        expected = "Expired" if self.clock > receipt["deadline"] else "Settled"
+        if receipt["outcome"] != expected:
+            self.receipt_errors.append(f"expected the outcome {expected}: {receipt}")
+        if receipt["outcome"] != "Settled":
+            return
+        if receipt["unlock"]:
+            account_id, asset, amount = receipt["unlock"]
+            self.debit_locked(receipt, account_id, asset, amount)
+            self.accounts[account_id].available[asset] += amount
+        for fill in receipt["fills"]:
+            self.apply_fill(receipt, fill)
+
+    def debit_locked(self, receipt: Struct, account_id: int, asset: int, amount: int) -> None:
+        account = self.accounts[account_id]
+        account.locked[asset] -= amount
+        if account.locked[asset] < 0 or account.lock_deadline < receipt["deadline"]:
+            self.receipt_errors.append(f"no lock of account {account_id} covers {receipt}")
+
+    def apply_fill(self, receipt: Struct, fill: Fill) -> None:
+        market, lots = self.markets[receipt["market"]], fill.quantity_lots
+        base = market["base_asset"], lots * market["base_atoms_per_lot"]
+        quote = market["quote_asset"], lots * fill.price_ticks * market["quote_atoms_per_tick_lot"]
+        taker_pays, maker_pays = (base, quote) if fill.taker_side else (quote, base)
+        for account_id, paid, (asset, amount), rate_name in (
+            (fill.taker_account, taker_pays, maker_pays, "taker_ppm"),
+            (fill.maker_account, maker_pays, taker_pays, "maker_ppm"),
+        ):
+            self.debit_locked(receipt, account_id, *paid)
+            fee = -(-amount * market["fee_rates"][rate_name] // 1_000_000)
+            self.accounts[account_id].locked[asset] += amount - fee
+            self.fee_account.available[asset] += fee
+
+
+def replay_ledger(history: History) -> Iterator[LedgerModel]:
+    """Yield one mutable model, after each recorded block."""
+    model = LedgerModel(history)
+    for block in list_chain(history, "Settlement"):
+        model.apply_block(block)
+        yield model

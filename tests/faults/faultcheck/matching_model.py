@@ -1,0 +1,142 @@
+"""Replays the workload's requests in the order of the recorded log, by docs/trading-rules.md."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .book_model import BookModel, Order, create_cancel_effect, create_error
+from .chain import get_content, get_header, list_chain
+from .codec import Struct, Variant, get_codec
+from .history import History
+from .ledger_model import replay_ledger
+from .protocol import SECOND_US, compute_digest
+
+MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
+PUBLIC_KEY_OFFSET = 8  # In a Request, after book_generation and account.
+CANCEL_ACTIONS = ("Cancel", "CancelAll")
+
+
+class MatchingModel:
+    """The state after log block `height`. `acks` is by (account, request_id)."""
+
+    def __init__(self, history: History) -> None:
+        self.parameters = history.genesis["parameters"]
+        self.books = {market: BookModel() for market in history.setup["markets"]}
+        self.acks: dict[tuple[int, int], Struct] = {}
+        self.unlocks: list[tuple[int, int, int]] = []
+        self.order_retention_ends: dict[tuple[int, int], int] = {}
+        self.height = self.log_time = self.settlement_height = 0
+        self.ledger_states: dict[int, Struct] = {}
+        self.owner_keys: list[bytes] = []
+        for ledger in replay_ledger(history):
+            self.owner_keys = list(ledger.account_ids)
+            self.ledger_states[ledger.height] = {
+                "clock": ledger.clock,
+                "timestamp": ledger.timestamp,
+                "deadlines": {key: row.lock_deadline for key, row in ledger.accounts.items()},
+            }
+        # (settlement height, deadline) of each batch, by the log block that closed it.
+        self.closed_batches = defaultdict(list)
+        for block in list_chain(history, "Settlement"):
+            for header in (batch["header"] for batch in block["payloads"]):
+                batch = get_header(block)["height"], header["deadline"]
+                self.closed_batches[header["log_block_digest"]].append(batch)
+        self.unresolved_batches: list[tuple[int, int]] = []
+
+    def apply_block(self, block: Struct) -> None:
+        header = get_header(block)
+        self.height, self.log_time = header["height"], header["timestamp"]
+        self.settlement_height = get_content(block)["settlement_height"]
+        batches = (
+            self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
+        )
+        self.unresolved_batches = [batch for batch in batches if batch[0] > self.settlement_height]
+        for name, payload in block["payloads"]:
+            if name == "Requests":
+                for request in self.find_requests(payload):
+                    self.apply_request(request)
+
+    def find_requests(self, payload: bytes) -> list[Struct]:
+        """Search for the workload's keys, because decoding every request is too slow at peak."""
+        matches = [re.finditer(re.escape(key), payload) for key in self.owner_keys]
+        offsets = sorted(match.start() for iterator in matches for match in iterator)
+        return [get_codec("Request").decode(payload, at - PUBLIC_KEY_OFFSET)[0] for at in offsets]
+
+    def is_settlement_behind(self) -> bool:
+        ledger, limit_us = self.get_ledger_state(), self.parameters["receipt_ttl_us"] // 2
+        return self.log_time > ledger["timestamp"] + limit_us or any(
+            deadline - ledger["clock"] <= limit_us for _, deadline in self.unresolved_batches
+        )
+
+    def get_ledger_state(self) -> Struct:
+        return self.ledger_states[self.settlement_height]
+
+    def apply_request(self, request: Struct) -> None:
+        key, actions = (request["account"], request["request_id"]), request["actions"]
+        lifetime_us = request["expires_at"] - self.log_time
+        if key in self.acks or not 0 <= lifetime_us <= MAX_REQUEST_LIFETIME_US:
+            return
+        is_behind = self.is_settlement_behind()
+        if is_behind and not any(action.name in CANCEL_ACTIONS for action in actions):
+            return
+        results = []
+        for action in actions:
+            is_refused = is_behind and action.name not in CANCEL_ACTIONS
+            if action.name == "Place":
+                retention_end = request["expires_at"] + self.parameters["result_retention_us"]
+                order_key = request["account"], action.value["client_order_id"]
+                self.order_retention_ends[order_key] = 0 if is_refused else retention_end
+            if is_refused:
+                results.append(create_error("SettlementBacklog"))
+            else:
+                results.append(self.apply_action(request["account"], action))
+        self.acks[key] = {"log_height": self.height, "results": results}
+
+    def apply_action(self, account: int, action: Variant) -> Variant:
+        name, fields = action
+        if name == "Unlock":
+            self.unlocks.append((account, fields["asset"], fields["amount"]))
+            return Variant("Ok", Variant("UnlockIssued", {"unlock": self.unlocks[-1]}))
+        if name == "CancelAll":
+            markets = list(self.books) if fields["market"] is None else [fields["market"]]
+            counts = [self.books[market].cancel_all_orders(account) for market in markets]
+            return create_cancel_effect(sum(counts))
+        book = self.books[fields["market"]]
+        if name == "Place":
+            return self.place_order(book, account, fields)
+        order = book.find_order(account, fields["client_order_id"])
+        if not order:
+            return create_error("OrderNotResting", {"client_order_id": fields["client_order_id"]})
+        if name == "Amend":
+            return book.amend_order(order, fields["price_ticks"], fields["quantity_lots"])
+        book.orders.remove(order)
+        return create_cancel_effect(1)
+
+    def place_order(self, book: BookModel, account: int, fields: Struct) -> Variant:
+        ledger = self.get_ledger_state()
+        if ledger["deadlines"][account] < ledger["clock"] + self.parameters["receipt_ttl_us"]:
+            return create_error("LockDeadlineTooNear")
+        order = Order(
+            account,
+            fields["client_order_id"],
+            fields["side"].name == "Sell",
+            fields["time_in_force"].name,
+            fields["self_trade_mode"].name,
+            fields["price_ticks"],
+            fields["quantity_lots"],
+        )
+        return book.place_order(order)
+
+
+def replay_order_log(history: History, model: MatchingModel) -> Iterator[int]:
+    """Apply each recorded log block to model, and yield its height."""
+    for block in list_chain(history, "OrderLog"):
+        if get_content(block)["settlement_height"] in model.ledger_states:
+            model.apply_block(block)
+            yield model.height
+
+
+def compute_final_model(history: History) -> MatchingModel:
+    model = MatchingModel(history)
+    list(replay_order_log(history, model))
+    return model

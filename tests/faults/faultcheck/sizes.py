@@ -1,0 +1,78 @@
+"""The cluster, load and faults of each --size."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cluster import Cluster
+from .testbed import run_command, write_hosts_file
+
+TRACE_SECONDS = 600
+SMALL_FAULTS = (
+    "kill_leaders",
+    "kill_all",
+    "pause_minority",
+    "partition_minority",
+    "partition_halves",
+    "wipe_minority",
+    "roll_back_minority",
+    "rotate_with_crashes",
+)
+FULL_FAULTS = (
+    *SMALL_FAULTS,
+    "kill_minority",
+    "kill_matchers_past_ttl",
+    "kill_validators_past_ttl",
+    "kill_all_and_lose_disks",
+    "pause_majority",
+    "partition_one_way",
+    "partition_tiers_past_ttl",
+    "corrupt_minority",
+    "fill_disks",
+    "restart_in_turn",
+    "rotate_with_crashes",
+)
+
+
+@dataclass(frozen=True)
+class Size:
+    """Rates are per second. `bexley bench` sends the background load, which is not checked."""
+
+    matcher_count: int
+    standby_count: int
+    validator_count: int
+    settlement_interval_ms: int
+    request_rate: int
+    background_rate: int
+    max_hold_s: float
+    faults: tuple[str, ...]
+
+
+SIZES = {
+    "small": Size(4, 2, 4, 80, 100, 0, 4, SMALL_FAULTS),
+    # 25 validators vote through the grid, and 4 through the mesh.
+    "full": Size(12, 4, 25, 100, 300, 1000, 12, FULL_FAULTS),
+}
+
+
+def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
+    """Short checkpoint intervals cause pruning and state sync; a short TTL causes refunds."""
+    write_hosts_file(
+        output / "hosts", size.matcher_count + size.standby_count, size.validator_count
+    )
+    options: list[object] = ["--accounts", 1000, "--markets", 4]
+    if size.background_rate:
+        run_command(
+            *(binary, "workload", "generate", "--profile", "fill-heavy", "--seed", seed, *options),
+            *("--rate", size.background_rate, "--seconds", TRACE_SECONDS),
+            *("--output", output / "trace.csv"),
+        )
+        options += ["--trace", output / "trace.csv"]
+    run_command(
+        *(binary, "cluster", "init", "--directory", output / "cluster", *options),
+        *("--hosts", output / "hosts", "--base-port", 7000),
+        *("--matchers", size.matcher_count, "--standby-matchers", size.standby_count),
+        *("--validators", size.validator_count, "--archive-validators", 3),
+        *("--settlement-interval-ms", size.settlement_interval_ms, "--order-log-interval-ms", 30),
+        *("--checkpoint-interval-ms", 3000, "--receipt-ttl-ms", 20_000),
+    )
+    return Cluster(output / "cluster")
