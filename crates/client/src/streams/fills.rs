@@ -140,7 +140,8 @@ impl FillFeed {
         loop {
             let response = subscriber.receive_response(&subscription).await;
             match self.verify_certified_extract(response).await {
-                Ok(extract) => {
+                Ok(None) => {}
+                Ok(Some(extract)) => {
                     subscriber.record_progress();
                     let batch = &extract.batch;
                     while !self.update_tracker(|tracker| tracker.apply_certified_batch(batch)).await
@@ -153,18 +154,23 @@ impl FillFeed {
         }
     }
 
+    /// Returns `None` for a retired epoch, whose keys can certify batches that its seal does not
+    /// list. The final blocks report that epoch's remaining fills.
     async fn verify_certified_extract(
         &self,
         response: Response,
-    ) -> Result<Arc<CertifiedExtract>, ClientError> {
+    ) -> Result<Option<Arc<CertifiedExtract>>, ClientError> {
         let extract = match_response!(response, Response::CertifiedExtract(extract) => extract)?;
-        let epoch = extract.batch.header.epoch;
-        let set = self.client.find_matcher_set(epoch).ok_or_else(|| {
+        let (epoch, set) = (extract.batch.header.epoch, self.client.get_matcher_set());
+        if epoch < set.epoch {
+            return Ok(None);
+        }
+        if epoch > set.epoch {
             self.client.directory.refresh_signal.notify_one();
-            ClientError::NotFound(format!("the matcher set of epoch {epoch}"))
-        })?;
+            return Err(ClientError::NotFound(format!("the matcher set of epoch {epoch}")));
+        }
         let verification = self.client.run_verifier(move |verifier| {
-            verifier.verify_certified_extract(&extract, &set).and(Ok(extract))
+            verifier.verify_certified_extract(&extract, &set).and(Ok(Some(extract)))
         });
         Ok(verification.await?)
     }

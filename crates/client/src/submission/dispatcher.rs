@@ -150,9 +150,12 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn handle_response(&mut self, index: usize, call_id: u64, response: Response, now: Instant) {
-        let Some(pending) = self.requests.get_mut(&call_id) else { return };
+        // A matcher can guess the `call_id` of a request that went to another one.
+        let pending = self.requests.get_mut(&call_id).filter(|pending| pending.awaits_link(index));
+        let Some(pending) = pending else { return };
         self.router.report_attempt(pending, index, AttemptKind::Answered(&response));
-        pending.record_answer(index);
+        let may_execute = matches!(response, Response::Error(CallError::Unavailable { .. }));
+        pending.record_answer(index, may_execute);
         match Answer::from(response) {
             Answer::Result(result) => {
                 if let Ok(ack) = &result {

@@ -41,6 +41,8 @@ pub struct PendingRequest {
     pub results: Vec<(usize, RequestResult)>,
     /// Attempts sent minus answers received.
     pub unanswered_count: u32,
+    /// Bit `i` is set while link `i` owes an answer, even to an abandoned attempt.
+    pub awaited_links: u64,
     pub delay_count: u32,
     pub last_refusal: Option<RefusalReason>,
 }
@@ -64,6 +66,7 @@ impl PendingRequest {
             attempts: Vec::new(),
             results: Vec::new(),
             unanswered_count: 0,
+            awaited_links: 0,
             delay_count: 0,
             last_refusal: None,
         }
@@ -89,15 +92,22 @@ impl PendingRequest {
         missing_counts.fold(thresholds.ack_count, usize::min).saturating_sub(self.attempts.len())
     }
 
-    pub fn record_answer(&mut self, link_index: usize) {
+    pub fn awaits_link(&self, link_index: usize) -> bool {
+        self.awaited_links >> link_index & 1 == 1
+    }
+
+    /// An answer with `may_execute` ends the attempt, but leaves its outcome open.
+    pub fn record_answer(&mut self, link_index: usize, may_execute: bool) {
         self.attempts.retain(|attempt| attempt.link_index != link_index);
-        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        self.awaited_links &= !(1 << link_index);
+        self.unanswered_count -= u32::from(!may_execute);
     }
 
     /// Discards results, whose link indexes belong to a replaced set.
     pub fn forget_results(&mut self) {
         let ack_count = self.results.drain(..).filter(|(_, result)| result.is_ok()).count();
         self.unanswered_count += ack_count as u32;
+        self.awaited_links = 0;
     }
 
     pub fn delay_retry(&mut self, now: Instant) {

@@ -115,6 +115,7 @@ impl<'a> Router<'a> {
             link.send_query(call_id, Query::SubmitRequest(pending.request.clone()));
             pending.attempts.push(Attempt { link_index, timeout_at: now + timeout });
             pending.unanswered_count += 1;
+            pending.awaited_links |= 1 << link_index;
             missing_count -= 1;
             self.report_attempt(pending, link_index, AttemptKind::Sent);
         }

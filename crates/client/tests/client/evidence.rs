@@ -1,11 +1,14 @@
-//! Nodes that report a false matcher set, book generation or height.
+//! Nodes that report a false matcher set, book generation, height, ack or batch.
 
 use std::time::Duration;
 
-use bexley_client::{Client, ClientError, ClientOptions, VerificationError};
+use bexley_client::{
+    Client, ClientError, ClientOptions, FillCursor, SubmitError, VerificationError, get_wall_time,
+};
+use bexley_ledger::fixtures::assemble_batch;
 use bexley_types::{
-    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, Epoch,
-    client_protocol::AccountSelector,
+    AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ClientOrderId, Epoch,
+    FillId, MarketId, SECOND_US, client_protocol::AccountSelector,
 };
 
 use crate::mock::*;
@@ -97,4 +100,39 @@ async fn reads_at_the_height_of_a_single_ack_and_never_below_a_proven_one() {
     assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
     cluster.set_fault(MATCHERS, Fault::Stale);
     assert!(client.get_order(AccountId(0), ClientOrderId(0)).await.is_err());
+}
+
+#[tokio::test]
+async fn ignores_an_ack_from_a_matcher_that_did_not_get_the_request() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault([0], Fault::IgnoresCalls);
+    cluster.set_fault([3], Fault::SendsUnsolicitedAcks);
+    let ack = client.submit_request(create_request(0, 0)).await.unwrap();
+    assert_eq!(ack.log_height, ACK_LOG_HEIGHT);
+}
+
+#[tokio::test]
+async fn never_reports_a_relayed_request_as_refused() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let mut signed = create_request(0, 0);
+    signed.request.expires_at = get_wall_time().add_us(2 * SECOND_US);
+    assert_eq!(client.submit_request(signed).await, Err(SubmitError::Timeout));
+}
+
+#[tokio::test]
+async fn ignores_a_batch_that_retired_keys_certified() {
+    let cluster = start_rotated_cluster().await;
+    cluster.update(|state| {
+        let header = BatchHeader { epoch: Epoch(0), ..state.chain.create_batch_header() };
+        state.chain.batches.push(assemble_batch(header, [create_receipt(0, 1..2).encode()]));
+        state.chain.create_batch(&[create_receipt(0, 1..2)]);
+    });
+    let (book_generation, market) = (BookGeneration(0), MarketId(0));
+    let next_fill = FillId { book_generation, market, fill_sequence: 1 };
+    let mut fills =
+        cluster.connect().await.stream_fills(FillCursor { next_fill, height_hint: None });
+    assert_eq!(limit_time(fills.recv()).await.epoch, Epoch(1));
 }

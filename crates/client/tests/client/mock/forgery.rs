@@ -1,6 +1,6 @@
 //! The false answers of Byzantine mock nodes.
 
-use bexley_types::client_protocol::Response;
+use bexley_types::client_protocol::{CallError, Response};
 
 use super::{ClusterState, FALSE_HEIGHT, Fault};
 
@@ -11,6 +11,9 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::ForgesMatcherSet, Response::Ledger(view)) => {
             let members = state.chain.genesis.matchers.set.members.clone();
             view.epochs.last_mut().unwrap().matcher_set.members = members;
+        }
+        (Fault::AbandonsRequests, response @ Response::Request(_)) => {
+            *response = Response::Error(CallError::Unavailable { reason: "no quorum".into() });
         }
         (Fault::ForgesGeneration, Response::Ledger(view)) => view.book_generation.0 += 1,
         (Fault::HidesRotation, Response::Ledger(view)) => {

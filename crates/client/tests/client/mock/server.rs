@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use bexley_ledger::fixtures::derive_fixture_seed;
 use bexley_network::{ClientAcceptor, FrameWriter, NetworkError};
 use bexley_types::{
-    Tier,
+    RequestAck, Tier,
     client_protocol::{Call, ClientFrame, Query, Response, ServerFrame, Subscription},
     decode_value, encode_value,
 };
 use tokio::net::{TcpListener, TcpStream};
 
-use super::{Fault, MockCluster};
+use super::{FALSE_HEIGHT, Fault, MockCluster};
 
 pub async fn accept_clients(
     cluster: MockCluster,
@@ -66,6 +66,10 @@ async fn serve_client(
                 let changes_chain = matches!(query, Query::SubmitTransaction(_));
                 let response = cluster.state.lock().answer_query(node, query);
                 response.into_iter().for_each(|item| queue_response(&mut writer, call_id, item));
+                for call_id in (1..8).filter(|_| fault == Fault::SendsUnsolicitedAcks) {
+                    let ack = RequestAck { log_height: FALSE_HEIGHT, results: Vec::new() };
+                    queue_response(&mut writer, call_id, Response::Request(Ok(ack)));
+                }
                 cluster.changes.send_if_modified(|()| changes_chain);
             }
             Call::Subscribe(subscription) => drop(subscriptions.insert(call_id, (subscription, 0))),

@@ -46,6 +46,10 @@ pub enum Fault {
     ForgesGeneration,
     /// Answers `GetLedger` with the genesis state.
     HidesRotation,
+    /// Answers each request with `Unavailable`, as a matcher does that has already relayed it.
+    AbandonsRequests,
+    /// Follows each response with acks for the first few call IDs.
+    SendsUnsolicitedAcks,
 }
 
 pub struct ClusterState {
