@@ -70,6 +70,8 @@ wire_types! {
         OwnerKeyRequired,
         #[error("settlement is behind; send the action again in a new request")]
         SettlementBacklog,
+        #[error("the account's rejected orders searched too much of the book; send it again")]
+        ScanLimitExceeded,
     }
 
     /// Why a whole request did not execute on this attempt. It is not recorded, so another copy

@@ -81,7 +81,8 @@ impl AccountIndex {
         market: Option<MarketId>,
     ) -> impl Iterator<Item = OrderSlot> {
         let filter = self.summaries.get(account.0).map_or(0, |summary| summary.market_filter);
-        let markets = market.map_or(0..self.market_count, |id| id.0..id.0.saturating_add(1));
+        let market_count = if filter == 0 { 0 } else { self.market_count };
+        let markets = market.map_or(0..market_count, |id| id.0..id.0.saturating_add(1));
         (markets.map(MarketId))
             .filter(move |market| filter & get_filter_bit(*market) != 0)
             .flat_map(move |market| self.iter_list((account, market)))

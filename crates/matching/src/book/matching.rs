@@ -1,10 +1,25 @@
 //! The matching rules. A function that returns `Err` has changed nothing.
 
+use std::cell::Cell;
+
 use bexley_types::{
     ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce, client_protocol::OrderStatus,
 };
 
 use super::{BookListener, Order, OrderBooks, OrderSlot, levels::Level};
+
+/// Counts the levels and orders that one check visits.
+struct Scan {
+    limit: usize,
+    visit_count: Cell<usize>,
+}
+
+impl Scan {
+    fn try_visit(&self) -> bool {
+        self.visit_count.set(self.visit_count.get() + 1);
+        self.visit_count.get() <= self.limit
+    }
+}
 
 impl OrderBooks {
     /// Matches `order`, whose quantity is above zero and whose key is not in use, and rests its
@@ -37,46 +52,56 @@ impl OrderBooks {
         Ok(self.enter_order(amended, listener))
     }
 
+    /// A check that passes is paid for by the orders that then leave the book. One that fails
+    /// changes nothing, so the listener limits it.
     fn check_time_in_force(
         &self,
         taker: &Order,
-        listener: &impl BookListener,
+        listener: &mut impl BookListener,
     ) -> Result<(), ActionError> {
-        match taker.terms.time_in_force {
-            TimeInForce::PostOnly if self.would_cross(taker, listener) => {
-                Err(ActionError::PostOnlyWouldCross)
-            }
-            TimeInForce::Fok if !self.can_fill(taker, listener) => Err(ActionError::FokNotFillable),
-            _ => Ok(()),
+        let is_fok = taker.terms.time_in_force == TimeInForce::Fok;
+        let crosses_as_post_only = taker.terms.time_in_force == TimeInForce::PostOnly
+            && self.levels.find_maker_slot(&taker.terms).is_some();
+        if !is_fok && !crosses_as_post_only {
+            return Ok(());
         }
+        let scan = Scan { limit: listener.get_scan_limit(taker.account), visit_count: 0.into() };
+        let error = match is_fok {
+            true => (!self.can_fill(taker, &scan, listener)).then_some(ActionError::FokNotFillable),
+            false => (self.iter_makers(taker, &scan, listener).next())
+                .map(|_| ActionError::PostOnlyWouldCross),
+        };
+        let visit_count = scan.visit_count.get();
+        let error = (visit_count > scan.limit).then_some(ActionError::ScanLimitExceeded).or(error);
+        error.map_or(Ok(()), |error| {
+            listener.record_failed_scan(taker.account, visit_count);
+            Err(error)
+        })
     }
 
-    fn iter_crossed_levels(&self, taker: &Order) -> impl Iterator<Item = &Level> {
+    fn iter_crossed_levels(&self, taker: &Order, scan: &Scan) -> impl Iterator<Item = &Level> {
         (self.levels.iter_levels(taker.terms.market, taker.terms.side.get_opposite()))
-            .take_while(|level| taker.accepts_price(level.price_ticks))
+            .take_while(|level| taker.accepts_price(level.price_ticks) && scan.try_visit())
     }
 
     /// Yields the resting orders that `taker` crosses and that may still match, in match order.
     fn iter_makers(
         &self,
         taker: &Order,
+        scan: &Scan,
         listener: &impl BookListener,
     ) -> impl Iterator<Item = &Order> {
-        (self.iter_crossed_levels(taker))
+        (self.iter_crossed_levels(taker, scan))
             .flat_map(|level| self.levels.iter_queue(level))
+            .take_while(|_| scan.try_visit())
             .map(|slot| self.get_order(slot))
             .filter(|maker| listener.find_closing_status(maker).is_none())
     }
 
-    fn would_cross(&self, taker: &Order, listener: &impl BookListener) -> bool {
-        self.levels.find_maker_slot(&taker.terms).is_some()
-            && self.iter_makers(taker, listener).next().is_some()
-    }
-
-    fn can_fill(&self, taker: &Order, listener: &impl BookListener) -> bool {
+    fn can_fill(&self, taker: &Order, scan: &Scan, listener: &impl BookListener) -> bool {
         let skips_own_orders = taker.terms.self_trade_mode == SelfTradeMode::CancelMaker;
-        let level_lots = self.iter_crossed_levels(taker).map(|level| level.total_lots);
-        let maker_lots = (self.iter_makers(taker, listener))
+        let level_lots = self.iter_crossed_levels(taker, scan).map(|level| level.total_lots);
+        let maker_lots = (self.iter_makers(taker, scan, listener))
             .take_while(|maker| skips_own_orders || maker.account != taker.account)
             .filter(|maker| maker.account != taker.account)
             .map(|maker| u128::from(maker.remaining_lots));

@@ -77,6 +77,14 @@ pub trait BookListener {
         None
     }
 
+    /// Returns how many levels and orders a `fok` or `post_only` check of `account` may visit.
+    fn get_scan_limit(&self, _account: AccountId) -> usize {
+        usize::MAX
+    }
+
+    /// A check visited `visit_count` levels and orders, and rejected the order.
+    fn record_failed_scan(&mut self, _account: AccountId, _visit_count: usize) {}
+
     fn record_fill(&mut self, market: MarketId, fill: Fill);
 
     /// The quantity that `order` has in the book changed from `previous_lots` to its

@@ -1,5 +1,7 @@
 //! Turns changes to the books into reservations, receipts, order records and events.
 
+use std::collections::BTreeMap;
+
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, Side, Timestamp,
@@ -15,6 +17,12 @@ use crate::{
     book::{BookListener, Order},
     collections::RetentionLog,
 };
+
+/// A `fok` or `post_only` check may always visit this many levels and orders. Like the next
+/// constant, it is a consensus rule.
+const SHORT_SCAN_LENGTH: usize = 64;
+/// Once an account's longer failed checks reach this total in a block, it gets only short ones.
+const MAX_FAILED_VISITS_PER_BLOCK: usize = 16_384;
 
 /// One change to the books, for market data feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +59,8 @@ pub struct Clearing {
     /// `None` while recording is off.
     pub events: Option<Vec<BookEvent>>,
     pub block_fill_count: u64,
+    /// Empty between blocks.
+    pub failed_visit_counts: BTreeMap<AccountId, usize>,
 }
 
 impl Clearing {
@@ -98,6 +108,19 @@ impl BookListener for Clearing {
             return Some(OrderStatus::Expired);
         }
         self.find_account_closing_status(order.account)
+    }
+
+    fn get_scan_limit(&self, account: AccountId) -> usize {
+        match self.failed_visit_counts.get(&account) {
+            Some(MAX_FAILED_VISITS_PER_BLOCK..) => SHORT_SCAN_LENGTH,
+            _ => usize::MAX,
+        }
+    }
+
+    fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {
+        if visit_count > SHORT_SCAN_LENGTH {
+            *self.failed_visit_counts.entry(account).or_default() += visit_count;
+        }
     }
 
     fn record_fill(&mut self, market: MarketId, fill: Fill) {

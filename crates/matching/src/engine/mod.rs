@@ -85,6 +85,7 @@ impl MatchingEngine {
                 request_expires_at: Timestamp(0),
                 events: None,
                 block_fill_count: 0,
+                failed_visit_counts: Default::default(),
             },
         };
         engine.refresh_from_ledger();
@@ -138,6 +139,7 @@ impl MatchingEngine {
         }
         self.retained_results.free_expired_segments(log_time);
         clearing.closed_orders.free_expired_segments(log_time);
+        clearing.failed_visit_counts.clear();
         LogBlockResult {
             results,
             closed_batches: std::mem::take(&mut clearing.batcher.newly_closed),

@@ -130,3 +130,26 @@ fn million_orders_at_one_price_cancel_from_the_middle() {
     assert_eq!(makers.0, [0, 1, ORDER_COUNT - 2, ORDER_COUNT - 1]);
     assert_eq!(books.iter_levels(MARKET, Side::Sell).count(), 0);
 }
+
+#[test]
+fn limits_the_failed_scans_of_one_account_in_one_block() {
+    let mut exchange = Exchange::new();
+    for id in 0..200 {
+        exchange.enter_order(ALICE, create_ask(id, 100, 1));
+    }
+    let create_fok =
+        |lots| Action::Place(set_time_in_force(TimeInForce::Fok, create_bid(999, 100, lots)));
+    let requests = vec![
+        exchange.create_request(ALICE, vec![create_fok(200); 256]),
+        exchange.create_request(ALICE, vec![create_fok(201)]),
+        exchange.create_request(BOB, vec![create_fok(100)]),
+    ];
+    let acks: Vec<_> = exchange.submit_requests(requests).into_iter().flatten().collect();
+    // Each failure visits the level twice and its 200 orders.
+    let (scanned, refused) = acks[0].results.split_at(16_384_usize.div_ceil(202));
+    assert!(scanned.iter().all(|result| *result == Err(ActionError::FokNotFillable)));
+    assert!(refused.iter().all(|result| *result == Err(ActionError::ScanLimitExceeded)));
+    assert_eq!(acks[1].results, [Err(ActionError::FokNotFillable)]);
+    assert!(acks[2].results[0].is_ok());
+    assert_eq!(exchange.submit_action(ALICE, create_fok(100)), Err(ActionError::FokNotFillable));
+}
