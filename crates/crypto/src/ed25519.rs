@@ -3,12 +3,14 @@
 //! The library prefixes each message with its namespace's length. With the empty namespace that
 //! prefix is the leading 0 of a [`SigningMessage`], so the signatures are plain RFC 8032 ones.
 
+use std::sync::LazyLock;
+
 use bexley_types::{Ed25519PublicKey, Ed25519Signature, SigningMessage};
 use commonware_codec::{Copying, Read};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Ed25519Check, Ed25519Signer, SecretSeed};
@@ -48,6 +50,23 @@ fn get_body(message: &SigningMessage) -> &[u8] {
 
 pub fn is_valid_key(public_key: &Ed25519PublicKey) -> bool {
     CompressedEdwardsY(public_key.0).decompress().is_some_and(|point| !point.is_small_order())
+}
+
+/// Returns whether anyone can sign for `public_key`. It compares bytes, so it suits millions of keys.
+pub fn has_small_order(public_key: &Ed25519PublicKey) -> bool {
+    static Y_COORDINATES: LazyLock<Vec<[u8; 32]>> = LazyLock::new(|| {
+        // ZIP-215 also accepts y = 0 and y = 1 encoded as p and p + 1.
+        let unreduced = [0xed, 0xee]
+            .map(|low_byte| std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff }));
+        let canonical = EIGHT_TORSION.iter().map(|point| point.compress().0);
+        canonical.chain(unreduced).map(clear_sign_bit).collect()
+    });
+    Y_COORDINATES.contains(&clear_sign_bit(public_key.0))
+}
+
+fn clear_sign_bit(mut point: [u8; 32]) -> [u8; 32] {
+    point[31] &= 0x7f;
+    point
 }
 
 pub fn verify_signature(check: &Ed25519Check) -> bool {

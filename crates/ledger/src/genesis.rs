@@ -1,7 +1,8 @@
 //! Builds the chunks of the ledger at height 0.
 //!
 //! The builder accepts any values. `LedgerRestorer` applies the rules, so a generator restores
-//! its chunks once before it publishes them. Neither checks that a genesis key is a valid point.
+//! its chunks once before it publishes them. It refuses keys of small order, for which anyone can
+//! sign, but not keys that are off the curve, for which nobody can.
 
 use std::sync::Arc;
 

@@ -6,9 +6,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_crypto::SharedCrypto;
+use bexley_crypto::{SharedCrypto, has_small_order};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, GenesisHeader, LedgerTime, client_protocol::AccountView,
+    AccountId, BlockHeight, ChainId, GenesisHeader, LedgerTime,
+    client_protocol::{AccountView, AssetView},
     decode_value, encode_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -191,6 +192,11 @@ impl LedgerRestorer {
         let parameters = &self.chain.genesis.parameters;
         (globals.listings.check_rules(parameters.max_fee_rate_ppm))
             .map_err(|error| SnapshotError::InvalidState { reason: error.to_string() })?;
+        for AssetView { asset, .. } in globals.listings.assets.iter() {
+            require_state(!has_small_order(&asset.issuer_key), || {
+                format!("the issuer_key of {} has small order", asset.symbol)
+            })?;
+        }
         require_state(parameters.fee_account.0 < globals.account_count, || {
             format!("fee_account {} does not exist", parameters.fee_account)
         })?;
@@ -211,6 +217,9 @@ impl LedgerRestorer {
             require_state(record.is_well_formed(asset_count), || {
                 let account = self.accounts.get_count();
                 format!("account {account} has an unlisted or repeated asset, or too many keys")
+            })?;
+            require_state(!has_small_order(&record.credentials.owner_key), || {
+                format!("the owner_key of account {} has small order", self.accounts.get_count())
             })?;
             self.accounts.push_record(record);
         }

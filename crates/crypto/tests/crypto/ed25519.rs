@@ -139,3 +139,21 @@ fn locates_invalid_signatures_at_batch_boundaries() {
         }
     }
 }
+
+#[test]
+fn byte_comparison_finds_every_encoding_of_small_order() {
+    let near_limits = (0..=u8::MAX).flat_map(|low_byte| {
+        [0, 0xff].map(|fill| std::array::from_fn(|index| if index == 0 { low_byte } else { fill }))
+    });
+    let mut small_order_keys = std::collections::BTreeSet::new();
+    for mut bytes in near_limits.chain(EIGHT_TORSION.map(|point| point.compress().0)) {
+        for _ in 0..2 {
+            bytes[31] ^= 0x80;
+            let point = curve25519_dalek::edwards::CompressedEdwardsY(bytes).decompress();
+            let expected = point.is_some_and(|point| point.is_small_order());
+            assert_eq!(has_small_order(&Ed25519PublicKey(bytes)), expected, "{bytes:?}");
+            small_order_keys.extend(expected.then_some(bytes));
+        }
+    }
+    assert_eq!(small_order_keys.len(), 14);
+}

@@ -7,7 +7,7 @@ use bexley_ledger::{
     get_account_chunk_index,
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, Digest, Ed25519PublicKey, Epoch, LedgerTime,
+    AccountId, Amount, Asset, AssetId, Digest, Ed25519PublicKey, Epoch, LedgerTime,
     MAX_SNAPSHOT_CHUNK_BYTES, Market,
     client_protocol::{AccountSelector, BalanceView},
     encode_value,
@@ -118,7 +118,15 @@ fn refuses_an_invalid_genesis() {
         let balances: Vec<_> = assets.iter().map(create_balance).collect();
         builder.add_account(Ed25519PublicKey([key_byte; 32]), LedgerTime(0), &balances);
     }
-    let cases: [(ModifyBuilder, &str); 6] = [
+    let cases: [(ModifyBuilder, &str); 8] = [
+        (|builder| add_account(builder, 0, &[], 0), "owner_key of account 0 has small order"),
+        (
+            |builder| {
+                let issuer_key = Ed25519PublicKey::ZERO;
+                builder.add_asset(Asset { symbol: "X".into(), decimals: 0, issuer_key });
+            },
+            "issuer_key of X has small order",
+        ),
         (|_| {}, "fee_account 0 does not exist"),
         (
             |builder| [1, 2, 1].into_iter().for_each(|byte| add_account(builder, byte, &[], 0)),
