@@ -25,7 +25,7 @@ pub(super) struct InboundHandshakes {
 }
 
 /// One IPv6 host commonly controls a /64 prefix.
-fn get_source(address: SocketAddr) -> IpAddr {
+pub(super) fn get_source(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

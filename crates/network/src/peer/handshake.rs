@@ -5,13 +5,14 @@
 //! cross, the dial of the lower key wins. Otherwise the newest link replaces the established one,
 //! which is how a restarted peer reconnects.
 
-use std::time::Instant;
+use std::{collections::HashMap, net::IpAddr, time::Instant};
 
 use bexley_types::NodeKey;
 use mio::{Interest, Token};
 
 use super::{
     PeerEvent, PeerTransport,
+    accept::get_source,
     state::{DialState, Link, LinkId, LinkPhase},
 };
 use crate::{
@@ -47,6 +48,9 @@ impl PeerTransport {
         let peer_key = link.session.get_remote_key()?;
         let remote_hello_id = self.hello.check_remote_hello(frame);
         if !link.is_outbound {
+            if remote_hello_id.is_ok() && !self.peers.contains_key(&peer_key) {
+                self.evict_unregistered_peer(get_source(link.remote_address));
+            }
             let refusal =
                 remote_hello_id.as_ref().ok().and_then(|id| self.find_refusal(peer_key, *id));
             let mut reply = self.create_hello();
@@ -56,6 +60,26 @@ impl PeerTransport {
         }
         self.establish_link(link_id, peer_key, remote_hello_id?, now);
         Ok(())
+    }
+
+    /// At the limit, closes the newest link of the source address with the most unregistered
+    /// peers, unless `new_source` would then have more than it. One host cannot hold every slot.
+    fn evict_unregistered_peer(&mut self, new_source: IpAddr) {
+        if self.statistics.unregistered_peer_count < self.limits.max_unregistered_peer_count {
+            return;
+        }
+        let mut links_by_source = HashMap::<IpAddr, Vec<LinkId>>::new();
+        let unregistered_peers = self.peers.values().filter(|peer| !peer.is_registered());
+        for link_id in unregistered_peers.filter_map(|peer| peer.link_id) {
+            let source = get_source(self.links[&link_id].remote_address);
+            links_by_source.entry(source).or_default().push(link_id);
+        }
+        let new_count = links_by_source.get(&new_source).map_or(0, Vec::len) + 1;
+        let largest = links_by_source.into_values().max_by_key(Vec::len);
+        let evictable = largest.filter(|link_ids| link_ids.len() > new_count);
+        if let Some(link_id) = evictable.and_then(|link_ids| link_ids.into_iter().max()) {
+            self.fail_link(link_id, NetworkError::ConnectionLimit);
+        }
     }
 
     fn find_refusal(&self, peer_key: NodeKey, hello_id: HelloId) -> Option<Refusal> {

@@ -13,6 +13,7 @@ pub struct PeerLimits {
     pub max_send_queue_bytes: usize,
     /// Send queues and partial frames of all registered peers. On overflow the largest is reset.
     pub max_registered_buffer_bytes: usize,
+    /// At the limit, a new peer displaces one from a source address that has at least two more.
     pub max_unregistered_peer_count: usize,
     /// For frames from an unregistered peer. It fits a receipt batch with its certificate.
     pub max_unregistered_frame_bytes: usize,

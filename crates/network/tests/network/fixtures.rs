@@ -1,6 +1,6 @@
 use std::{
     io::{ErrorKind, Read, Write},
-    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     thread,
     time::{Duration, Instant},
 };
@@ -9,6 +9,7 @@ use bexley_crypto::SecretSeed;
 use bexley_network::{PeerEvent, PeerLimits, PeerTransport};
 use bexley_types::{ChainId, NodeKey};
 use bytes::Bytes;
+use rustix::net::{AddressFamily, SocketType};
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -103,11 +104,23 @@ pub fn is_stream_closed(mut stream: &TcpStream) -> bool {
 /// Relays one connection to `target`. `filter` maps each byte of the dialer, with its offset, to
 /// the byte to forward. Later connections are never accepted.
 pub fn start_proxy(target: SocketAddr, filter: fn(usize, u8) -> Option<u8>) -> String {
+    start_proxy_from(Ipv4Addr::LOCALHOST, target, filter)
+}
+
+/// Like `start_proxy`, and `target` sees the loopback address `source`.
+pub fn start_proxy_from(
+    source: Ipv4Addr,
+    target: SocketAddr,
+    filter: fn(usize, u8) -> Option<u8>,
+) -> String {
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&socket, &SocketAddr::from((source, 0))).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
-        let (inbound, outbound) =
-            (listener.accept().unwrap().0, TcpStream::connect(target).unwrap());
+        let inbound = listener.accept().unwrap().0;
+        rustix::net::connect(&socket, &target).unwrap();
+        let outbound = TcpStream::from(socket);
         thread::scope(|scope| {
             scope.spawn(|| copy_stream(&outbound, &inbound, |_, byte| Some(byte)));
             copy_stream(&inbound, &outbound, filter);

@@ -179,3 +179,17 @@ fn reads_other_links_while_one_has_a_backlog() {
     let index = listener.frames.iter().position(|frame| frame == "light").unwrap();
     assert!(index < 100, "the frame arrived at index {index}");
 }
+
+#[test]
+fn one_source_address_cannot_hold_every_unregistered_slot() {
+    let limits = PeerLimits { max_unregistered_peer_count: 2, ..PeerLimits::default() };
+    let mut listener = TestPeer::with_limits(1, limits);
+    let [mut older, mut newer, mut gateway] = [2, 3, 4].map(TestPeer::new);
+    connect_peers(&mut older, &mut listener);
+    connect_peers(&mut newer, &mut listener);
+    let source = [127, 0, 0, 2].into();
+    let address = start_proxy_from(source, listener.get_address(), |_, byte| Some(byte));
+    gateway.transport.add_peer(listener.key, address, true);
+    poll_until([&mut gateway, &mut listener], |[_, listener]| listener.link_changes.len() == 4);
+    assert_eq!(listener.link_changes[2..], [(newer.key, false), (gateway.key, true)]);
+}
