@@ -22,7 +22,7 @@ const LOG_BLOCK_INTERVAL_US: u64 = 2 * MILLISECOND_US;
 const SETTLEMENT_INTERVAL_US: u64 = 20 * MILLISECOND_US;
 
 fn create_owner_key(account: AccountId) -> Ed25519PublicKey {
-    Ed25519PublicKey(std::array::from_fn(|index| account.0.to_le_bytes()[index % 4]))
+    Ed25519PublicKey(std::array::from_fn(|index| (account.0 + 1).to_le_bytes()[index % 4]))
 }
 
 pub fn create_genesis(trace: &GenerateArguments) -> Result<TestGenesis> {
