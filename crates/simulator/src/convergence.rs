@@ -79,7 +79,8 @@ impl Simulation {
             Goal::Probe => self.run_probe(),
             Goal::ViewCount => {
                 let view_count = self.checkers.chains.count_views();
-(view_count < MIN_VIEW_COUNT).then(|| format!("only {view_count} views have passed"))
+                (view_count < MIN_VIEW_COUNT)
+                    .then(|| format!("only {view_count} views have passed"))
             }
             Goal::Resolution => {
                 if let Some(id) = self.checkers.find_unresolved_fill()? {

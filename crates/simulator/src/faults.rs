@@ -116,9 +116,11 @@ impl Simulation {
             (self.random.choose_item(&self.scenario.faults), self.draw_fault_end());
         self.print_trace(format_args!("fault {fault:?} until_us={until_us}"));
         let mut path = self.apply_fault(fault, until_us);
-// The first injection precedes the healing, so every run has a fault.
-if path.is_none() && self.coverage.get_count("fault.any") == 0 { path = self.apply_fault(Fault::Crash, until_us); }
-if let Some(path) = path {
+        // The first injection precedes the healing, so every run has a fault.
+        if path.is_none() && self.coverage.get_count("fault.any") == 0 {
+            path = self.apply_fault(Fault::Crash, until_us);
+        }
+        if let Some(path) = path {
             self.coverage.record_path(path);
             self.coverage.record_path("fault.any");
         }
@@ -147,8 +149,9 @@ if let Some(path) = path {
                 "fault.slow_disks"
             }
             Fault::HeldReceipts => {
-                let last_us = if random.draw_bool(30) { self.scenario.healing_at_us } else { until_us };
-conditions.receipts_held_until_us = conditions.receipts_held_until_us.max(last_us);
+                let last_us =
+                    if random.draw_bool(30) { self.scenario.healing_at_us } else { until_us };
+                conditions.receipts_held_until_us = conditions.receipts_held_until_us.max(last_us);
                 "fault.held_receipts"
             }
             Fault::HandoverCrash => {
@@ -276,16 +279,22 @@ conditions.receipts_held_until_us = conditions.receipts_held_until_us.max(last_u
     }
 
     /// Copies the disks of random nodes, for later rollbacks.
-pub fn take_backups(&mut self) {
-if self.scenario.faults.contains(&Fault::RolledBackDisk) && !self.is_healed() {
-for node in &mut self.nodes {
-if self.random.draw_bool(if node.backup.is_none() { 50 } else { 10 }) { node.backup = Some(node.disk.lock_contents().clone()); }
-}}}
+    pub fn take_backups(&mut self) {
+        if self.scenario.faults.contains(&Fault::RolledBackDisk) && !self.is_healed() {
+            for node in &mut self.nodes {
+                if self.random.draw_bool(if node.backup.is_none() { 50 } else { 10 }) {
+                    node.backup = Some(node.disk.lock_contents().clone());
+                }
+            }
+        }
+    }
 
-/// Returns `None` if the fault would exceed `f`.
+    /// Returns `None` if the fault would exceed `f`.
     fn fail_disk(&mut self, node: NodeId, fault: Fault, until_us: u64) -> Option<&'static str> {
         let disk = self.nodes[node].disk.clone();
-        if !self.can_lose_disk(node) || (fault == Fault::RolledBackDisk && self.nodes[node].backup.is_none()) {
+        if !self.can_lose_disk(node)
+            || (fault == Fault::RolledBackDisk && self.nodes[node].backup.is_none())
+        {
             return None;
         }
         self.print_trace(format_args!("node {node} gets {fault:?}"));

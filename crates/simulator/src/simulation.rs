@@ -143,7 +143,8 @@ impl Simulation {
             Event::Tick => {
                 self.events.schedule_after(TICK_INTERVAL_US, Event::Tick);
                 self.run_operator();
-                self.run_forger(); self.take_backups();
+                self.run_forger();
+                self.take_backups();
                 self.check_convergence()?;
             }
         }

@@ -89,12 +89,12 @@ impl ChainChecker {
     }
 
     /// Sums the last final view of each epoch of both chains.
-pub fn count_views(&self) -> u64 {
-let headers = self.blocks.values().map(|known| known.block.get_header());
-headers.map(|header| header.view.0 - header.parent_view.0).sum()
-}
+    pub fn count_views(&self) -> u64 {
+        let headers = self.blocks.values().map(|known| known.block.get_header());
+        headers.map(|header| header.view.0 - header.parent_view.0).sum()
+    }
 
-pub fn get_tip(&self, tier: Tier) -> &BlockHeader {
+    pub fn get_tip(&self, tier: Tier) -> &BlockHeader {
         let last = self.blocks.range(..=(tier, BlockHeight(u64::MAX))).next_back();
         last.expect("each chain has an anchor").1.block.get_header()
     }

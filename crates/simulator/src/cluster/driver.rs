@@ -296,7 +296,8 @@ impl Simulation {
     }
 
     fn send_frame(&mut self, node: NodeId, recipients: Vec<NodeKey>, frame: Bytes) -> CheckResult {
-        (self.get_now_us(), node, &frame[frame.len().saturating_sub(128)..]).hash(&mut self.trace_hasher);
+        (self.get_now_us(), node, &frame[frame.len().saturating_sub(128)..])
+            .hash(&mut self.trace_hasher);
         let message: PeerMessage = decode_value(&frame)
             .map_err(|error| create_violation!(NoInternalError, "node {node} sends a {error}"))?;
         if self.verbosity > 1 {

@@ -118,7 +118,11 @@ impl Simulation {
             } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {
                 self.coverage.record_path("network.frame_reordered");
                 let arrival_us = now_us + self.random.draw_duration(0..400);
-                self.schedule_process_event(recipient, arrival_us, ProcessEvent::Input(input.into()));
+                self.schedule_process_event(
+                    recipient,
+                    arrival_us,
+                    ProcessEvent::Input(input.into()),
+                );
             } else {
                 self.deliver_in_order(recipient, sender, input);
             }
