@@ -36,6 +36,8 @@ struct Entry {
     /// `None` for a batch that was only pulled for a vote; this node does not propose it.
     origin: Option<NodeKey>,
     previous: Option<Digest>,
+    /// Two matchers claim the batch, so one is Byzantine, and `previous` may be false.
+    is_contested: bool,
     received_at: MonotonicTime,
 }
 
@@ -116,7 +118,7 @@ impl RequestPool {
                 *self.bytes_by_origin.entry(None).or_default() -= entry.byte_count;
                 *self.bytes_by_origin.entry(Some(origin)).or_default() += entry.byte_count;
             }
-            Some(_) => {}
+            Some(entry) => entry.is_contested = true,
             None => self.insert_entry(now, Some(origin), batch, previous, state),
         }
     }
@@ -137,8 +139,10 @@ impl RequestPool {
             self.queued_signature_count += batch.get_requests().len();
         }
         self.arrival_order.push_back(digest);
-        self.entries
-            .insert(digest, Entry { batch, byte_count, state, origin, previous, received_at });
+        self.entries.insert(
+            digest,
+            Entry { batch, byte_count, state, origin, previous, is_contested: false, received_at },
+        );
     }
 
     fn remove_entry(&mut self, digest: &Digest) {
@@ -174,9 +178,10 @@ impl RequestPool {
     ) -> impl Iterator<Item = &RequestBatch> {
         self.arrival_order.iter().filter_map(move |digest| {
             let entry = self.entries.get(digest)?;
-            let is_next = (entry.previous).is_none_or(|previous| {
-                included.contains(&previous) || self.committed.contains(&previous)
-            });
+            let is_next = entry.is_contested
+                || (entry.previous).is_none_or(|previous| {
+                    included.contains(&previous) || self.committed.contains(&previous)
+                });
             let is_ready = entry.state == CheckState::Valid && entry.origin.is_some() && is_next;
             (is_ready && included.insert(*digest)).then_some(&entry.batch)
         })
