@@ -95,15 +95,21 @@ impl TransactionPool {
             entry.should_forward |= should_forward;
             return Ok(());
         }
-        match ledger.check_transaction(&transaction) {
+        // Entries that are not next in sequence may never execute, so they get only half of the pool.
+        let capacity_divisor = match ledger.check_transaction(&transaction) {
             // A used sequence may be of a speculative block, so a commit decides.
-            Ok(()) | Err(TransactionError::SequenceUsed { .. }) => {}
+            Ok(()) => 1,
+            Err(TransactionError::SequenceUsed { .. }) => 2,
             Err(TransactionError::SequenceAhead { expected })
-                if key.1 - expected <= MAX_SEQUENCE_LEAD => {}
+                if key.1 - expected <= MAX_SEQUENCE_LEAD =>
+            {
+                2
+            }
             Err(error) => return Err(refuse(error)),
-        }
+        };
         let byte_count = borsh::object_length(&transaction).unwrap_or(usize::MAX);
-        let is_full = self.entries.len() >= MAX_ENTRY_COUNT || self.total_bytes >= MAX_POOL_BYTES;
+        let is_full = self.entries.len() >= MAX_ENTRY_COUNT / capacity_divisor
+            || self.total_bytes >= MAX_POOL_BYTES / capacity_divisor;
         let siblings =
             self.entries.range((key.0, 0, Digest::ZERO)..).take_while(|(k, _)| k.0 == key.0);
         if byte_count > MAX_BLOCK_TRANSACTION_BYTES
