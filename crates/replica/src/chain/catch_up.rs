@@ -8,6 +8,7 @@ use bexley_types::{
     BlockHeight, Epoch, FinalizedBlock, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, Tier,
     Timestamp, decode_value,
 };
+use rand::Rng;
 
 use super::{
     Application, Chain, ChainCompletion, Completion, commit::MAX_READY_LAG_US,
@@ -185,7 +186,9 @@ impl<A: Application> Chain<A> {
             return;
         }
         let archive = context.environment.choose_peer(&archives);
-        let peer = (state.productive_peer.take())
+        // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
+        let keeps_peer = context.environment.rng.random_ratio(3, 4);
+        let peer = (state.productive_peer.take().filter(|_| keeps_peer))
             .or(archive.filter(|_| state.prefers_archive))
             .or_else(|| context.environment.choose_peer(&self.sync_peers));
         // Alternating reaches the archives even if every sync peer is gone.
