@@ -11,6 +11,8 @@ mod message;
 mod record;
 mod role;
 mod settlement;
+#[cfg(test)]
+mod tests;
 mod validator;
 
 pub use config::*;

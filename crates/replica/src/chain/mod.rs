@@ -15,6 +15,8 @@ mod proposal;
 mod pruning;
 mod serving;
 mod state_sync;
+#[cfg(test)]
+mod tests;
 mod voter;
 
 use std::{collections::BTreeMap, sync::Arc};

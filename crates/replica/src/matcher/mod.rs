@@ -8,6 +8,8 @@ mod handover;
 mod ingress;
 mod queries;
 mod request_pool;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

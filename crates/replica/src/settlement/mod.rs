@@ -4,6 +4,8 @@ mod application;
 mod batch_pool;
 mod executor;
 mod queries;
+#[cfg(test)]
+mod tests;
 mod transaction_pool;
 
 pub(crate) use application::{BookStart, SettlementApplication};

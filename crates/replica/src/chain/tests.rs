@@ -1,0 +1,110 @@
+use bexley_types::{
+    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, BookGeneration, Checkpoint, Digest,
+    ReceiptBatch, SECOND_US, SettlementContent, Tier, View,
+};
+
+use super::{
+    checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
+    pool::{BlockPool, BranchError},
+    pruning::has_history_through,
+};
+use crate::tests::{Fixture, RangeStore};
+
+const ROOT: Digest = Digest([7; 32]);
+
+/// Returns the child of `parent` by a leader that holds the started checkpoint's root.
+fn create_child(
+    fixture: &Fixture,
+    parent: &BlockHeader,
+    elapsed_seconds: u64,
+    edit_content: impl FnOnce(&mut SettlementContent),
+) -> BlockHeader {
+    let mut content = parent.as_settlement().expect("the parent is a settlement block").clone();
+    edit_content(&mut content);
+    let mut child = BlockHeader {
+        height: parent.height.next(),
+        view: parent.view.next(),
+        parent_digest: parent.compute_digest(),
+        timestamp: parent.timestamp.add_us(elapsed_seconds * SECOND_US),
+        content: BlockContent::Settlement(content),
+        ..parent.clone()
+    };
+    let advanced = advance_checkpoints(
+        &fixture.genesis.header.parameters,
+        parent,
+        child.timestamp,
+        Some(ROOT),
+    );
+    child.checkpoints = apply_checkpoint_suspension(parent, &child, advanced);
+    child
+}
+
+#[test]
+fn starts_a_checkpoint_after_the_interval_and_publishes_it_after_the_delay() {
+    let fixture = Fixture::new();
+    let mut header = BlockHeader::from_genesis(&fixture.genesis.header);
+    for (elapsed_seconds, started_height, published_height) in
+        [(59, 0, 0), (1, 2, 0), (19, 2, 0), (1, 2, 2)]
+    {
+        header = create_child(&fixture, &header, elapsed_seconds, |_| {});
+        assert_eq!(header.checkpoints.started_height.0, started_height);
+        assert_eq!(header.checkpoints.published.map(|c| c.height.0), Some(published_height));
+    }
+}
+
+#[test]
+fn suspends_checkpoints_from_a_new_generation_to_its_first_batch() {
+    let fixture = Fixture::new();
+    let genesis = BlockHeader::from_genesis(&fixture.genesis.header);
+    let closure = create_child(&fixture, &genesis, 100, |content| content.book_generation.0 += 1);
+    let idle = create_child(&fixture, &closure, 1_000, |_| {});
+    assert_eq!(idle.checkpoints.started_height, BlockHeight(0));
+    let certificate = bexley_types::AggregateCertificate {
+        signers: bexley_types::SignerBitmap::new(4),
+        signature: bexley_types::BlsSignature::ZERO,
+    };
+    let run = BatchRun { epoch: idle.epoch, matcher_set_digest: ROOT, batch_count: 1, certificate };
+    let trading = create_child(&fixture, &idle, 1, |content| content.batch_runs.push(run));
+    let started = create_child(&fixture, &trading, 60, |_| {});
+    let published = create_child(&fixture, &started, 20, |_| {}).checkpoints.published;
+    assert_eq!(published, Some(Checkpoint { height: started.height, root: ROOT }));
+}
+
+#[test]
+fn history_is_complete_only_without_a_gap_in_any_generation() {
+    let anchor = BookGeneration(1).get_anchor_height().0;
+    let cases: [(&[(u64, u64)], u64, bool); 6] = [
+        (&[(1, 10)], 9, true),
+        (&[(1, 10)], 10, false),
+        (&[(2, 10)], 9, false),
+        (&[(1, 5), (6, 10)], 4, true),
+        (&[(1, 10), (anchor + 1, anchor + 5)], anchor + 4, true),
+        (&[(1, 5), (6, 10), (anchor + 1, anchor + 5)], anchor + 4, false),
+    ];
+    for (ranges, height, expected) in cases {
+        let store = RangeStore(
+            ranges.iter().map(|(start, end)| BlockHeight(*start)..BlockHeight(*end)).collect(),
+        );
+        assert_eq!(
+            has_history_through(&store, Tier::OrderLog, BlockHeight(height)),
+            expected,
+            "{ranges:?}"
+        );
+    }
+}
+
+#[test]
+fn a_flood_of_proposals_evicts_no_block_of_the_vote_log() {
+    let (fixture, mut pool) = (Fixture::new(), BlockPool::<ReceiptBatch>::new());
+    let committed = Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header));
+    let child = create_child(&fixture, committed.get_header(), 1, |_| {});
+    let create_block = |view| Block::from_header(BlockHeader { view: View(view), ..child.clone() });
+    pool.insert_block(create_block(1), &[]).is_in_vote_log = true;
+    for view in 2..1_000 {
+        pool.insert_block(create_block(view), &[]);
+    }
+    assert!(pool.iter_blocks().count() < 100);
+    assert!(pool.collect_branch(&committed, create_block(1).get_digest()).is_ok());
+    let evicted = pool.collect_branch(&committed, create_block(2).get_digest());
+    assert!(matches!(evicted, Err(BranchError::Incomplete(_))));
+}

@@ -1,0 +1,113 @@
+use std::collections::BTreeSet;
+
+use bexley_types::{
+    AccountId, Action, BookGeneration, Digest, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, NodeKey,
+    Request, RequestBatch, RequestError, SignedRequest, Timestamp,
+};
+
+use super::{
+    ingress::Ingress,
+    request_pool::{CheckState, RequestPool},
+};
+use crate::{
+    Caller,
+    tests::{Fixture, START},
+};
+
+const HONEST: NodeKey = Ed25519PublicKey([1; 32]);
+const BYZANTINE: NodeKey = Ed25519PublicKey([2; 32]);
+const CANCEL: Action = Action::CancelAll { market: None };
+
+fn sign_request(fixture: &Fixture, actions: Vec<Action>) -> SignedRequest {
+    let owner = fixture.genesis.create_owner(AccountId(1));
+    let request = Request {
+        book_generation: BookGeneration(0),
+        account: AccountId(1),
+        public_key: owner.get_public_key(),
+        request_id: 1,
+        expires_at: Timestamp(0),
+        actions,
+    };
+    let signature = owner.sign_message(&request.create_signing_message(&fixture.genesis.chain_id));
+    SignedRequest { request, signature }
+}
+
+fn create_batches<const COUNT: usize>(fixture: &Fixture) -> [RequestBatch; COUNT] {
+    std::array::from_fn(|nonce| {
+        RequestBatch::new(nonce as u128, vec![sign_request(fixture, vec![CANCEL])])
+    })
+}
+
+fn list_proposable(pool: &RequestPool) -> Vec<RequestBatch> {
+    pool.iter_proposable(BTreeSet::new()).cloned().collect()
+}
+
+#[test]
+fn proposes_a_batch_only_after_its_predecessor() {
+    let (mut pool, [first, second]) = (RequestPool::new(), create_batches(&Fixture::new()));
+    pool.add_batch(START, HONEST, second.clone(), Some(first.get_digest()), CheckState::Valid);
+    assert_eq!(list_proposable(&pool), []);
+    pool.record_commit(START, &[first.get_digest()]);
+    pool.add_batch(START, HONEST, first, None, CheckState::Valid);
+    assert_eq!(list_proposable(&pool), [second]);
+}
+
+#[test]
+fn a_copy_with_a_false_predecessor_does_not_block_the_batch() {
+    let (mut pool, [batch]) = (RequestPool::new(), create_batches(&Fixture::new()));
+    for (origin, previous) in
+        [(BYZANTINE, Some(Digest::ZERO)), (HONEST, None), (BYZANTINE, Some(Digest::ZERO))]
+    {
+        pool.add_batch(START, origin, batch.clone(), previous, CheckState::Valid);
+    }
+    assert_eq!(list_proposable(&pool), [batch]);
+}
+
+#[test]
+fn an_invalid_batch_does_not_taint_the_others_of_its_job() {
+    let (mut fixture, mut pool) = (Fixture::new(), RequestPool::new());
+    let [valid] = create_batches(&fixture);
+    let mut forged = sign_request(&fixture, vec![CANCEL]);
+    forged.request.request_id += 1;
+    let invalid = [forged, sign_request(&fixture, Vec::new())]
+        .map(|signed| RequestBatch::new(0, vec![signed]));
+    for batch in [&invalid[0], &valid, &invalid[1]] {
+        pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Queued);
+    }
+    pool.start_checks(&mut fixture.create_context());
+    fixture.run_jobs().into_iter().for_each(|checked| pool.finish_checks(START, checked));
+    assert!(invalid.iter().all(|batch| pool.require_check(START, batch) == CheckState::Invalid));
+    assert_eq!(list_proposable(&pool), [valid]);
+}
+
+#[test]
+fn one_origin_cannot_fill_the_request_pool() {
+    let (fixture, mut pool) = (Fixture::new(), RequestPool::new());
+    let requests = vec![sign_request(&fixture, vec![CANCEL; 256]); 256];
+    let batches: Vec<_> =
+        (0..200).map(|nonce| RequestBatch::new(nonce, requests.clone())).collect();
+    for batch in &batches {
+        pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Valid);
+    }
+    assert!(pool.find_batch(&batches[199].get_digest()).is_none());
+    pool.add_batch(START, HONEST, batches[199].clone(), None, CheckState::Valid);
+    assert!(pool.find_batch(&batches[199].get_digest()).is_some());
+    pool.record_commit(START.add_us(MAX_REQUEST_LIFETIME_US + 1), &[]);
+    assert_eq!(list_proposable(&pool), []);
+}
+
+#[test]
+fn ingress_accepts_cancels_under_overload_and_answers_each_caller() {
+    let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+    let unlock = Action::Unlock { asset: Default::default(), amount: Default::default() };
+    let caller = Caller { connection_id: 0, call_id: 0 };
+    let mut add_request =
+        |action| ingress.add_request(START, caller, sign_request(&fixture, vec![action; 256]));
+    let accepted_count = (0..10_000).take_while(|_| add_request(unlock).is_ok()).count();
+    assert_eq!(add_request(unlock), Err(RequestError::Overloaded));
+    assert_eq!(add_request(CANCEL), Ok(()));
+    ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
+    let responses =
+        fixture.outputs.iter().filter(|output| matches!(output, crate::Output::Respond { .. }));
+    assert_eq!(responses.count(), accepted_count + 1);
+}

@@ -1,0 +1,169 @@
+use bexley_ledger::{
+    Ledger, SignatureVerifier,
+    fixtures::{assemble_batch, create_unlock_receipt},
+};
+use bexley_types::{
+    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, LedgerTime, OwnerCommand,
+    OwnerOperation, Payload, ReceiptBatch, SECOND_US, Transaction, TransactionError,
+    client_protocol::{CallError, Response},
+};
+
+use super::{BatchSource, batch_pool::BatchPool, transaction_pool::TransactionPool};
+use crate::{
+    Caller, Output,
+    tests::{Fixture, START},
+};
+
+struct Pools {
+    fixture: Fixture,
+    ledger: Ledger,
+    verifier: SignatureVerifier,
+    batches: BatchPool,
+    transactions: TransactionPool,
+}
+
+impl Pools {
+    fn new() -> Self {
+        let fixture = Fixture::new();
+        Self {
+            ledger: fixture.genesis.create_ledger(),
+            verifier: SignatureVerifier::new(
+                fixture.genesis.crypto.clone(),
+                fixture.genesis.chain_id,
+            ),
+            batches: BatchPool::new(),
+            transactions: TransactionPool::new(),
+            fixture,
+        }
+    }
+
+    fn sign_command(&self, account: u32, nonce: u64) -> Transaction {
+        let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+        self.fixture.genesis.sign_command(OwnerCommand {
+            account: AccountId(account),
+            nonce,
+            operation,
+        })
+    }
+
+    fn add_command(&mut self, account: u32, nonce: u64) -> Result<(), Response> {
+        let (transaction, caller) =
+            (self.sign_command(account, nonce), Caller { connection_id: 0, call_id: nonce });
+        let state = (&self.ledger, &mut self.verifier);
+        self.transactions.add_transaction(START, state, transaction, Some(caller), true)
+    }
+
+    fn create_batch(&self, parent: Option<&ReceiptBatch>, receipt_count: u64) -> ReceiptBatch {
+        let header = BatchHeader {
+            chain_id: self.fixture.genesis.chain_id,
+            epoch: Default::default(),
+            book_generation: Default::default(),
+            batch_sequence: parent.map_or(0, |parent| parent.get_header().batch_sequence + 1),
+            parent_digest: parent.map_or(Digest::ZERO, Payload::get_digest),
+            deadline: Default::default(),
+            receipt_count: 0,
+            receipts_root: Digest::ZERO,
+            log_block_digest: Digest::ZERO,
+            log_time: Default::default(),
+        };
+        let receipt = create_unlock_receipt(0, AccountId(1), AssetId(0), 1).encode();
+        assemble_batch(header, (0..receipt_count).map(|_| receipt.clone()))
+    }
+
+    /// `batch` gets the certificate of `certified`.
+    fn add_batch(&mut self, sender_byte: u8, batch: &ReceiptBatch, certified: &ReceiptBatch) {
+        let sender = Ed25519PublicKey([sender_byte; 32]);
+        let certificate = Some(self.fixture.genesis.matchers.certify_batch(certified));
+        self.batches.insert_batch(
+            START,
+            BatchSource { sender, origin: sender },
+            batch.clone(),
+            certificate,
+            false,
+        );
+    }
+
+    /// Returns the number of certificate checks, and the run that a leader then proposes.
+    fn select_run(&mut self) -> (usize, Vec<ReceiptBatch>) {
+        let Self { fixture, ledger, verifier, batches, .. } = self;
+        let mut check_count = 0;
+        while batches
+            .start_certificate_check(&mut fixture.create_context(), ledger, verifier)
+            .is_some()
+        {
+            for checked in fixture.run_jobs() {
+                batches.finish_certificate_check(&mut fixture.create_context(), verifier, checked);
+                check_count += 1;
+            }
+        }
+        let run = batches.select_run(&mut fixture.create_context(), ledger, verifier);
+        (check_count, run.map(|(_, batches)| batches).unwrap_or_default())
+    }
+}
+
+#[test]
+fn selects_consecutive_nonces_up_to_the_first_gap() {
+    let mut pools = Pools::new();
+    for nonce in [3, 1, 0] {
+        assert_eq!(pools.add_command(1, nonce), Ok(()));
+    }
+    let expected = [pools.sign_command(1, 0), pools.sign_command(1, 1)];
+    assert_eq!(pools.transactions.select_transactions(&pools.ledger), expected);
+    let outcome = Err(TransactionError::SequenceAhead { expected: 0 });
+    assert_eq!(
+        pools.add_command(1, u64::MAX),
+        Err(Response::Transaction { height: None, outcome })
+    );
+}
+
+#[test]
+fn nonces_that_are_ahead_cannot_fill_the_transaction_pool() {
+    let mut pools = Pools::new();
+    let mut commands = (1..32).flat_map(|account| (1..=512).map(move |nonce| (account, nonce)));
+    let refusal = commands.find_map(|(account, nonce)| pools.add_command(account, nonce).err());
+    assert_eq!(refusal, Some(Response::Error(CallError::Overloaded)));
+    assert_eq!(pools.add_command(0, 0), Ok(()));
+}
+
+#[test]
+fn answers_the_caller_of_an_expired_transaction() {
+    let mut pools = Pools::new();
+    assert_eq!(pools.add_command(1, 1), Ok(()));
+    pools.fixture.now = START.add_us(31 * SECOND_US);
+    pools.transactions.forward_transactions(&mut pools.fixture.create_context(), None);
+    assert!(matches!(
+        pools.fixture.outputs[..],
+        [Output::Respond { response: Response::Error(CallError::Unavailable { .. }), .. }]
+    ));
+}
+
+#[test]
+fn checks_one_certificate_for_a_run_within_the_block_limit() {
+    let mut pools = Pools::new();
+    let first = pools.create_batch(None, 20_000);
+    let successors =
+        std::iter::successors(Some(first), |parent| Some(pools.create_batch(Some(parent), 20_000)));
+    let chain: Vec<_> = successors.take(8).collect();
+    chain.iter().for_each(|batch| pools.add_batch(1, batch, batch));
+    let fitting_count = bexley_types::MAX_BLOCK_BATCH_BYTES / chain[0].count_bytes();
+    assert!(pools.select_run() == (1, chain[..fitting_count].to_vec()));
+}
+
+#[test]
+fn forgeries_neither_displace_nor_taint_the_genuine_batch() {
+    let mut pools = Pools::new();
+    let (genuine, forged) = (pools.create_batch(None, 1), pools.create_batch(None, 2));
+    pools.add_batch(1, &forged, &genuine);
+    pools.add_batch(2, &genuine, &forged);
+    pools.add_batch(3, &genuine, &genuine);
+    let mut flood = pools.create_batch(Some(&forged), 20_000);
+    for _ in 0..200 {
+        pools.add_batch(1, &flood, &genuine);
+        let header = BatchHeader {
+            batch_sequence: flood.get_header().batch_sequence + 1,
+            ..*flood.get_header()
+        };
+        flood = ReceiptBatch::new(header, flood.get_body().clone());
+    }
+    assert_eq!(pools.select_run().1, [genuine]);
+}

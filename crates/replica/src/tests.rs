@@ -1,0 +1,117 @@
+//! The fixture of the component tests, and the tests of `Budget`. The simulator tests whole
+//! replicas; these tests cover the limits that its small workloads do not reach.
+
+use std::{any::Any, ops::Range, sync::Arc};
+
+use bexley_crypto::FakeCrypto;
+use bexley_ledger::fixtures::{TestConfig, TestGenesis};
+use bexley_types::{BlockHeight, Digest, Epoch, MonotonicTime, SECOND_US, SnapshotId, Store, Tier};
+
+use crate::{
+    EpochKey, KeySource, Now, Output, ReplicaConfig, ReplicaSetup, Role,
+    budget::Budget,
+    context::{Context, Environment},
+};
+
+pub(crate) const START: MonotonicTime = MonotonicTime(SECOND_US);
+
+/// Lists these block ranges, and holds no data and no key.
+#[derive(Default)]
+pub(crate) struct RangeStore(pub Vec<Range<BlockHeight>>);
+
+impl Store for RangeStore {
+    fn read_block(&self, _: Tier, _: BlockHeight) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn list_block_ranges(&self, _: Tier) -> Vec<Range<BlockHeight>> {
+        self.0.clone()
+    }
+
+    fn get_durable_end(&self, _: Tier) -> BlockHeight {
+        BlockHeight(0)
+    }
+
+    fn list_snapshots(&self, _: Tier) -> Vec<BlockHeight> {
+        Vec::new()
+    }
+
+    fn read_snapshot_manifest(&self, _: SnapshotId) -> Option<Vec<Digest>> {
+        None
+    }
+
+    fn read_snapshot_chunk(&self, _: SnapshotId, _: u32) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn write_snapshot(&self, _: SnapshotId, _: &mut dyn Iterator<Item = Vec<u8>>) -> Vec<Digest> {
+        Vec::new()
+    }
+
+    fn delete_snapshot(&self, _: SnapshotId) {}
+}
+
+impl KeySource for RangeStore {
+    fn load_epoch_key(&self, _: Epoch) -> Option<EpochKey> {
+        None
+    }
+}
+
+pub(crate) struct Fixture {
+    pub genesis: TestGenesis,
+    pub now: MonotonicTime,
+    pub outputs: Vec<Output>,
+    environment: Environment,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let config = TestConfig { account_count: 32, ..TestConfig::default() };
+        let genesis = TestGenesis::new(FakeCrypto::new_shared(), config);
+        let environment = Environment::new(ReplicaSetup {
+            config: ReplicaConfig::new(Role::Validator),
+            genesis: genesis.header.clone(),
+            crypto: genesis.crypto.clone(),
+            node_signer: genesis.validators.node_signers[0].clone(),
+            keys: Arc::new(RangeStore::default()),
+            store: Arc::new(RangeStore::default()),
+            vote_records: Vec::new(),
+            random_seed: [0; 32],
+        });
+        Self { genesis, now: START, outputs: Vec::new(), environment }
+    }
+
+    pub fn create_context(&mut self) -> Context<'_> {
+        let now = Now { wall: self.genesis.header.timestamp, monotonic: self.now };
+        Context::new(now, &mut self.environment, &mut self.outputs)
+    }
+
+    /// Runs the requested jobs, each of which returns a `T`, and drops the other outputs.
+    pub fn run_jobs<T: Any>(&mut self) -> Vec<T> {
+        let run_job = |output| match output {
+            Output::RunJob { job, .. } => job(&RangeStore::default()).downcast().ok(),
+            _ => None,
+        };
+        self.outputs.drain(..).filter_map(run_job).collect()
+    }
+}
+
+#[test]
+fn budget_refuses_only_the_sender_in_debt_until_it_repays() {
+    let mut budget = Budget::new(10);
+    budget.charge_sender(START, 1, 10);
+    assert!(budget.has_allowance(START, &1));
+    budget.charge_sender(START, 1, 10);
+    assert!(!budget.has_allowance(START.add_us(SECOND_US - 1), &1));
+    assert!(budget.has_allowance(START, &2));
+    assert!(budget.has_allowance(START.add_us(SECOND_US), &1));
+}
+
+#[test]
+fn budget_refuses_unknown_senders_while_its_table_is_full() {
+    let mut budget = Budget::new(1);
+    (0..20_000).for_each(|sender| budget.charge_sender(START, sender, 1));
+    assert!(budget.has_allowance(START, &0));
+    assert!(!budget.has_allowance(START, &20_000));
+    assert!(budget.has_allowance(START.add_us(2 * SECOND_US), &20_000));
+}
