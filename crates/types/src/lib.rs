@@ -4,6 +4,7 @@
 //! every validator downloads every fill. This crate checks no signature.
 
 mod amount;
+mod batch_hash;
 mod block;
 mod byte_arrays;
 mod certificate;

@@ -1,17 +1,19 @@
 //! Binary Merkle trees. A node without a sibling moves up unchanged, and the root binds the
 //! leaf count.
 
-use crate::{Digest, HashDomain, hash_bytes, wire_types};
+use crate::{Digest, HashDomain, batch_hash::hash_messages, hash_bytes, wire_types};
 
 pub fn hash_leaf(bytes: &[u8]) -> Digest {
     hash_bytes(HashDomain::MerkleLeaf, bytes)
 }
 
+/// Equals `hash_leaf` of each leaf, but is faster for many short ones.
+pub fn hash_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
+    hash_messages(HashDomain::MerkleLeaf, leaves)
+}
+
 fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    let mut input = [HashDomain::MerkleNode as u8; 65];
-    input[1..33].copy_from_slice(&left.0);
-    input[33..].copy_from_slice(&right.0);
-    Digest(*blake3::hash(&input).as_bytes())
+    hash_bytes(HashDomain::MerkleNode, [left.0, right.0].as_flattened())
 }
 
 fn hash_root(leaf_count: u32, top_node: &Digest) -> Digest {
@@ -19,11 +21,12 @@ fn hash_root(leaf_count: u32, top_node: &Digest) -> Digest {
 }
 
 fn hash_level(level: &[Digest]) -> Vec<Digest> {
-    let hash_pair = |pair: &[Digest]| match pair {
-        [left, right] => hash_node(left, right),
-        _ => pair[0],
-    };
-    level.chunks(2).map(hash_pair).collect()
+    let (pairs, unpaired) = level.as_chunks();
+    let pairs: Vec<_> = pairs.iter().map(|[left, right]| [left.0, right.0]).collect();
+    let messages: Vec<_> = pairs.iter().map(|pair| pair.as_flattened()).collect();
+    let mut parents = hash_messages(HashDomain::MerkleNode, &messages);
+    parents.extend(unpaired);
+    parents
 }
 
 /// Every level of a tree, from the leaf digests up.

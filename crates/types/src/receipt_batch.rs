@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     AggregateCertificate, BlockHeight, BookGeneration, ChainId, Digest, Epoch, HashDomain,
     LedgerTime, Payload, SigningDomain, SigningMessage, Timestamp, hash_value,
-    merkle::{MerkleTree, hash_leaf},
+    merkle::{MerkleTree, hash_leaves},
     wire_types,
 };
 
@@ -110,7 +110,7 @@ impl BatchBody {
     }
 
     pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.iter().map(hash_leaf).collect())
+        MerkleTree::new(hash_leaves(&self.iter().collect::<Vec<_>>()))
     }
 }
 

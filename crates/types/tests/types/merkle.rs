@@ -45,3 +45,15 @@ fn root_binds_order_and_length() {
     let roots = BTreeSet::from(lists.map(|leaves| build_tree(leaves.iter().copied()).get_root()));
     assert_eq!(roots.len(), lists.len());
 }
+
+#[test]
+fn batched_leaf_hashes_equal_single_ones_at_every_length() {
+    let bytes: Vec<_> = (0..1_200_u32).map(|index| (index * 37 % 251) as u8).collect();
+    let leaves: Vec<_> = (0..1_200).map(|index| &bytes[index * 49 % 1_200..]).collect();
+    for leaf_count in [1, 3, 16, 17, 1_200] {
+        for group in leaves.chunks(leaf_count) {
+            let expected: Vec<_> = group.iter().map(|leaf| hash_leaf(leaf)).collect();
+            assert_eq!(bexley_types::merkle::hash_leaves(group), expected);
+        }
+    }
+}
