@@ -78,6 +78,22 @@ pub(crate) struct AccountRecord {
     pub locked: Vec<AssetAmount>,
 }
 
+/// Has the encoding of an `AccountRecord`.
+#[derive(BorshSerialize)]
+pub(crate) struct BorrowedRecord<'a> {
+    pub credentials: &'a Credentials,
+    pub lock: LockStatus,
+    pub available: &'a [AssetAmount],
+    pub locked: &'a [AssetAmount],
+}
+
+impl From<BorrowedRecord<'_>> for AccountRecord {
+    fn from(BorrowedRecord { credentials, lock, available, locked }: BorrowedRecord<'_>) -> Self {
+        let credentials = credentials.clone();
+        Self { credentials, lock, available: available.to_vec(), locked: locked.to_vec() }
+    }
+}
+
 impl AccountRecord {
     pub fn is_well_formed(&self, asset_count: usize) -> bool {
         let is_canonical = |amounts: &[AssetAmount]| {
@@ -101,9 +117,7 @@ impl AccountRecord {
                 amounts.retain(|entry| entry.asset.0 != asset.0);
                 amounts.extend((amount.0 != 0).then_some(AssetAmount { asset, amount }));
             }
-            Write::Lock { deadline, generation, .. } => {
-                self.lock = LockStatus { deadline, generation }
-            }
+            Write::Lock { ref status, .. } => self.lock = **status,
             Write::Credentials { ref credentials, .. } => {
                 self.credentials = (**credentials).clone()
             }

@@ -4,13 +4,15 @@
 //! duplicates at most that table. `asset_totals` follows every amount that is stored, whatever the
 //! rule that stored it, which makes it an independent check of each asset's supply.
 
-use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, LedgerTime};
+use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey};
 use borsh::BorshSerialize;
 
 use crate::{
     LockStatus, MAX_ASSET_COUNT,
-    account_record::{AccountRecord, Credentials},
+    account_record::{AccountRecord, BorrowedRecord, Credentials},
     account_table::{AccountTable, AssetAmount},
+    lock_row::LockRow,
+    overlay_vector::OverlayVector,
     owner_index::OwnerIndex,
 };
 
@@ -21,6 +23,7 @@ pub(crate) enum BalanceKind {
 }
 
 /// A change to the accounts. `state_digest` hashes its encoding; the undo log holds its inverse.
+/// The rare variants are boxed, which keeps it at 16 bytes.
 #[derive(Clone, BorshSerialize)]
 pub(crate) enum Write {
     Balance {
@@ -31,8 +34,7 @@ pub(crate) enum Write {
     },
     Lock {
         account: AccountId,
-        deadline: LedgerTime,
-        generation: u32,
+        status: Box<LockStatus>,
     },
     Credentials {
         account: AccountId,
@@ -54,23 +56,12 @@ impl Write {
     }
 }
 
-/// A `LockStatus` in 12 bytes, from 16.
-#[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
-struct PackedLock(LedgerTime, u32);
-
-impl From<PackedLock> for LockStatus {
-    fn from(PackedLock(deadline, generation): PackedLock) -> Self {
-        Self { deadline, generation }
-    }
-}
-
 #[derive(Clone)]
 pub(crate) struct AccountStore {
     /// Credentials with available amounts.
     owners: AccountTable<Credentials>,
     /// Lock status with locked amounts.
-    locks: AccountTable<PackedLock>,
+    locks: OverlayVector<LockRow>,
     owner_index: OwnerIndex,
     asset_totals: Vec<u128>,
 }
@@ -79,7 +70,7 @@ impl AccountStore {
     pub fn new() -> Self {
         Self {
             owners: AccountTable::default(),
-            locks: AccountTable::default(),
+            locks: OverlayVector::default(),
             owner_index: OwnerIndex::default(),
             asset_totals: vec![0; MAX_ASSET_COUNT],
         }
@@ -98,28 +89,34 @@ impl AccountStore {
     }
 
     /// Returns the stored status, without the effect of an expiry.
+    #[inline]
     pub fn get_lock(&self, account: AccountId) -> Option<LockStatus> {
-        self.locks.get_record(account.0 as usize).map(|lock| (*lock).into())
+        self.locks.get(account.0 as usize).map(LockRow::get_lock)
+    }
+
+    fn get_lock_row(&self, account: AccountId) -> &LockRow {
+        self.locks.get(account.0 as usize).expect("the account exists")
     }
 
     /// `account` must exist, here and in the other methods that return no `Option`.
     pub fn get_balance(&self, kind: BalanceKind, account: AccountId, asset: AssetId) -> Amount {
         match kind {
             BalanceKind::Available => self.owners.get_amount(account.0 as usize, asset),
-            BalanceKind::Locked => self.locks.get_amount(account.0 as usize, asset),
+            BalanceKind::Locked => self.get_lock_row(account).get_amount(asset),
         }
     }
 
     pub fn get_locked_amounts(&self, account: AccountId) -> &[AssetAmount] {
-        self.locks.get_amounts(account.0 as usize)
+        self.get_lock_row(account).get_amounts()
     }
 
-    pub fn get_record(&self, account: AccountId) -> Option<AccountRecord> {
-        Some(AccountRecord {
-            credentials: self.get_credentials(account)?.clone(),
-            lock: self.get_lock(account)?,
-            available: self.owners.get_amounts(account.0 as usize).to_vec(),
-            locked: self.get_locked_amounts(account).to_vec(),
+    pub fn get_record(&self, account: AccountId) -> Option<BorrowedRecord<'_>> {
+        let row = self.locks.get(account.0 as usize)?;
+        Some(BorrowedRecord {
+            credentials: self.get_credentials(account)?,
+            lock: row.get_lock(),
+            available: self.owners.get_amounts(account.0 as usize),
+            locked: row.get_amounts(),
         })
     }
 
@@ -132,7 +129,7 @@ impl AccountStore {
     }
 
     /// Returns the old and the new amount, or `None`, changing nothing, if `update` does.
-    #[inline]
+    #[inline(always)]
     pub fn update_balance(
         &mut self,
         kind: BalanceKind,
@@ -142,7 +139,9 @@ impl AccountStore {
     ) -> Option<(Amount, Amount)> {
         let (old_amount, new_amount) = match kind {
             BalanceKind::Available => self.owners.update_amount(account.0 as usize, asset, update),
-            BalanceKind::Locked => self.locks.update_amount(account.0 as usize, asset, update),
+            BalanceKind::Locked => {
+                self.locks.get_mut(account.0 as usize).update_amount(asset, update)
+            }
         }?;
         let total = &mut self.asset_totals[usize::from(asset.0)];
         *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
@@ -156,10 +155,10 @@ impl AccountStore {
                 let change = self.update_balance(kind, account, asset, |_| Some(amount));
                 Write::Balance { kind, account, asset, amount: change.expect("update is Some").0 }
             }
-            Write::Lock { account, deadline, generation } => {
-                let lock = self.locks.get_record_mut(account.0 as usize);
-                let old_lock = std::mem::replace(lock, PackedLock(deadline, generation));
-                Write::Lock { account, deadline: old_lock.0, generation: old_lock.1 }
+            Write::Lock { account, mut status } => {
+                let row = self.locks.get_mut(account.0 as usize);
+                row.set_lock(std::mem::replace(&mut status, row.get_lock()));
+                Write::Lock { account, status }
             }
             Write::Credentials { account, mut credentials } => {
                 std::mem::swap(self.owners.get_record_mut(account.0 as usize), &mut credentials);
@@ -168,11 +167,11 @@ impl AccountStore {
             Write::OpenAccount { owner_key } => {
                 self.owner_index.insert(&owner_key, AccountId(self.get_count()));
                 self.owners.push(Credentials::new(*owner_key), &[]);
-                self.locks.push(PackedLock::default(), &[]);
+                self.locks.push(LockRow::default());
                 Write::RemoveLastAccount
             }
             Write::RemoveLastAccount => {
-                self.locks.pop();
+                assert!(self.locks.pop().get_amounts().is_empty(), "a removed account holds funds");
                 let owner_key = Box::new(self.owners.pop().owner_key);
                 self.owner_index.remove(&owner_key, AccountId(self.get_count()));
                 Write::OpenAccount { owner_key }
@@ -186,7 +185,7 @@ impl AccountStore {
             self.asset_totals[usize::from(entry.asset.0)] += u128::from(entry.amount.0);
         }
         self.owners.push(record.credentials, &record.available);
-        self.locks.push(PackedLock(record.lock.deadline, record.lock.generation), &record.locked);
+        self.locks.push(LockRow::new(record.lock, &record.locked));
     }
 
     /// Fails with the lowest account that has the owner key of an earlier one.
@@ -197,25 +196,25 @@ impl AccountStore {
         self.owner_index.iter_collisions().filter(is_duplicate).min().map_or(Ok(()), Err)
     }
 
-    pub fn into_records(self) -> impl Iterator<Item = AccountRecord> {
-        let rows = self.owners.into_rows().zip(self.locks.into_rows());
-        rows.map(|((credentials, available), (lock, locked))| AccountRecord {
-            credentials,
-            lock: lock.into(),
-            available,
-            locked,
-        })
+    /// For a snapshot that has encoded every account below `account`, and calls this per chunk.
+    pub fn release_encoded_accounts(&mut self, account: AccountId) {
+        self.locks.release_previous_segment(account.0 as usize);
     }
 
     pub fn prefetch_credentials(&self, account: AccountId) {
         self.owners.prefetch_record(account.0 as usize);
     }
 
+    #[inline]
     pub fn prefetch_lock(&self, account: AccountId) {
-        self.locks.prefetch_record(account.0 as usize);
+        self.locks.prefetch_element(account.0 as usize);
     }
 
-    pub fn prefetch_locked_amounts(&self, account: AccountId, asset: AssetId) {
-        self.locks.prefetch_amounts(account.0 as usize, asset);
+    /// It stalls unless `prefetch_lock` ran earlier.
+    #[inline]
+    pub fn prefetch_locked_amounts(&self, account: AccountId, assets: [AssetId; 2]) {
+        if let Some(row) = self.locks.get(account.0 as usize) {
+            row.prefetch_amounts(assets);
+        }
     }
 }

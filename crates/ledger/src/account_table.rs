@@ -11,8 +11,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// A longer page makes `Clone` cheaper and an insertion dearer; see `journal/lock-model.md`.
 const PAGE_LENGTH: usize = 32;
 const COMPACTION_PAGE_COUNT: usize = 256;
-const CACHE_LINE_BYTES: usize = 64;
-const MAX_PREFETCH_LINE_COUNT: usize = 8;
 
 /// Packed to 10 bytes, from 16.
 #[derive(Clone, Copy, Default, BorshDeserialize)]
@@ -23,18 +21,16 @@ pub(crate) struct AssetAmount {
 }
 
 impl BorshSerialize for AssetAmount {
+    #[inline]
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        (self.asset, self.amount).serialize(writer)
+        let bits = u128::from(self.asset.0) | u128::from(self.amount.0) << u16::BITS;
+        writer.write_all(&bits.to_le_bytes()[..size_of::<Self>()])
     }
 }
 
 /// Assets ascend, so an asset's index is at most its ID, and equal if the account holds them all.
-fn select_candidates(amounts: &[AssetAmount], asset: AssetId) -> &[AssetAmount] {
-    &amounts[..amounts.len().min(usize::from(asset.0) + 1)]
-}
-
 fn find_amount(amounts: &[AssetAmount], asset: AssetId) -> Result<usize, usize> {
-    let candidates = select_candidates(amounts, asset);
+    let candidates = &amounts[..amounts.len().min(usize::from(asset.0) + 1)];
     match candidates.last() {
         Some(entry) if entry.asset.0 == asset.0 => Ok(candidates.len() - 1),
         _ => candidates.binary_search_by_key(&asset, |entry| entry.asset),
@@ -98,10 +94,6 @@ pub(crate) struct AccountTable<R> {
 }
 
 impl<R: Clone + Default> AccountTable<R> {
-    pub fn len(&self) -> usize {
-        self.length
-    }
-
     pub fn get_record(&self, index: usize) -> Option<&R> {
         (index < self.length).then(|| &self.pages[index / PAGE_LENGTH].records[index % PAGE_LENGTH])
     }
@@ -188,37 +180,12 @@ impl<R: Clone + Default> AccountTable<R> {
         record
     }
 
-    /// Yields each account, and releases each page after its last account.
-    pub fn into_rows(self) -> impl Iterator<Item = (R, Vec<AssetAmount>)> {
-        let into_page_rows = |page: Arc<Page<R>>| {
-            (0..PAGE_LENGTH)
-                .map(move |slot| (page.records[slot].clone(), page.get_amounts(slot).to_vec()))
-        };
-        self.pages.into_iter().flat_map(into_page_rows).take(self.length)
-    }
-
-    /// Starts loading the account's record and the location of its amounts.
+    /// Starts loading the account's record.
     pub fn prefetch_record(&self, index: usize) {
         if let Some(page) = self.pages.get(index / PAGE_LENGTH) {
-            // The two reference counts precede the page.
-            prefetch_address(Arc::as_ptr(page).cast::<usize>().wrapping_sub(2));
-            prefetch_address(&raw const page.lengths[index % PAGE_LENGTH]);
-            prefetch_address(&raw const page.offsets[index % PAGE_LENGTH]);
-            prefetch_address(&raw const page.records[index % PAGE_LENGTH]);
-        }
-    }
-
-    /// Starts loading the amounts that a search for `asset`, or a lower one, reads. It stalls unless
-    /// `prefetch_record` ran earlier.
-    pub fn prefetch_amounts(&self, index: usize, asset: AssetId) {
-        if index < self.length {
-            let candidates = select_candidates(self.get_amounts(index), asset).as_ptr_range();
-            prefetch_address(candidates.end.wrapping_byte_sub(1));
-            let byte_count = candidates.end.addr() - candidates.start.addr();
-            let step = CACHE_LINE_BYTES.max(byte_count / MAX_PREFETCH_LINE_COUNT);
-            for offset in (0..byte_count).step_by(step) {
-                prefetch_address(candidates.start.wrapping_byte_add(offset));
-            }
+            let record = &raw const page.records[index % PAGE_LENGTH];
+            prefetch_address(record);
+            prefetch_address(record.wrapping_add(1).wrapping_byte_sub(1));
         }
     }
 }

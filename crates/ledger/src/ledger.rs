@@ -16,6 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchError, LockStatus, ReplayPosition, ReplayRecord,
+    account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
     listings::Listings,
@@ -108,7 +109,7 @@ impl Ledger {
             AccountSelector::OwnerKey(owner_key) => self.accounts.find_account(&owner_key),
         };
         let account = account.filter(|account| account.0 < globals.account_count)?;
-        let mut record = self.accounts.get_record(account)?;
+        let mut record = AccountRecord::from(self.accounts.get_record(account)?);
         let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).rev();
         undo_writes
             .filter(|write| write.modifies_account(account))
@@ -214,9 +215,12 @@ impl Ledger {
         self.accounts.prefetch_lock(account);
     }
 
-    /// Starts loading what `get_locked` reads. Call it some time after `prefetch_account`.
-    pub fn prefetch_locked_amounts(&self, account: AccountId) {
-        self.accounts.prefetch_locked_amounts(account, AssetId(u16::MAX));
+    /// Starts loading what `get_locked` reads for the assets of `market`. Call it some time after
+    /// `prefetch_account`.
+    pub fn prefetch_locked_amounts(&self, account: AccountId, market: MarketId) {
+        if let Some(market) = self.get_markets().get(usize::from(market.0)) {
+            self.accounts.prefetch_locked_amounts(account, [market.base_asset, market.quote_asset]);
+        }
     }
 
     /// Returns the set that must certify `header`, whose digest is `digest`. It checks no

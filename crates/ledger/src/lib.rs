@@ -15,9 +15,13 @@ pub mod fixtures;
 mod genesis;
 mod ledger;
 mod listings;
+mod lock_row;
+mod overlay_vector;
 mod owner_index;
 mod replay_record;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod verifier;
 mod write_set;
 

@@ -29,7 +29,7 @@ const EPOCH_BYTES_PER_CHUNK: usize = 1 << 20;
 const CHUNK_TAG: &[u8] = b"ledger/1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Chunk {
+pub(crate) enum Chunk<R = AccountRecord> {
     /// The globals that the genesis header, which hashes this chunk, does not determine.
     Genesis {
         listings: Listings,
@@ -41,7 +41,7 @@ pub(crate) enum Chunk {
     },
     Accounts {
         first_account: AccountId,
-        records: Vec<AccountRecord>,
+        records: Vec<R>,
     },
     Epochs {
         bytes: Vec<u8>,
@@ -49,7 +49,7 @@ pub(crate) enum Chunk {
     },
 }
 
-impl Chunk {
+impl<R: BorshSerialize> Chunk<R> {
     pub fn encode(&self) -> Vec<u8> {
         let length = borsh::object_length(self).expect("a chunk has an encoding");
         let mut bytes = Vec::with_capacity(CHUNK_TAG.len() + length);
@@ -60,23 +60,26 @@ impl Chunk {
 }
 
 impl Ledger {
-    /// Encodes the state lazily, and releases each page after use. There must be no speculative
+    /// Encodes the state lazily, and releases the locked amounts as it goes. There must be no speculative
     /// block; see `clone_finalized`.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
         assert!(self.undo_frames.is_empty(), "a snapshot holds only finalized state");
         let first_accounts = (0..self.globals.account_count).step_by(ACCOUNTS_PER_CHUNK as usize);
-        let mut records = self.accounts.into_records();
-        let account_chunks = first_accounts.map(move |first_account| Chunk::Accounts {
-            first_account: AccountId(first_account),
-            records: records.by_ref().take(ACCOUNTS_PER_CHUNK as usize).collect(),
+        let mut accounts = self.accounts;
+        let account_chunks = first_accounts.map(AccountId).map(move |first_account| {
+            accounts.release_encoded_accounts(first_account);
+            let ids = (first_account.0..).take(ACCOUNTS_PER_CHUNK as usize).map(AccountId);
+            let mut records = Vec::with_capacity(ACCOUNTS_PER_CHUNK as usize);
+            records.extend(ids.map_while(|account| accounts.get_record(account)));
+            Chunk::Accounts { first_account, records }.encode()
         });
         let registry = self.globals.epoch_registry.clone();
         let epoch_chunks = std::iter::once(registry).flat_map(|registry| split_registry(&registry));
-        let globals = Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
-        std::iter::once(globals)
+        let globals: Chunk =
+            Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
+        (std::iter::once(globals).map(|chunk| chunk.encode()))
             .chain(account_chunks)
-            .chain(epoch_chunks)
-            .map(|chunk| chunk.encode())
+            .chain(epoch_chunks.map(|chunk| chunk.encode()))
     }
 }
 
@@ -99,7 +102,7 @@ pub fn decode_account_from_chunk(
     account: AccountId,
     ledger_clock: LedgerTime,
 ) -> Option<AccountView> {
-    let Chunk::Accounts { first_account, records } =
+    let Chunk::<AccountRecord>::Accounts { first_account, records } =
         decode_value(chunk.strip_prefix(CHUNK_TAG)?).ok()?
     else {
         return None;

@@ -31,12 +31,13 @@ impl<'a> WriteSet<'a> {
     }
 
     pub fn apply_write(&mut self, write: Write) {
-        self.encode_write(&write);
+        write.serialize(self.encoded_writes).expect("writing to a Vec cannot fail");
         self.undo_log.push(self.accounts.apply_write(write));
     }
 
     /// Returns `None`, changing nothing, if the balance is below `amount`.
     #[must_use]
+    #[inline(always)]
     pub fn debit_balance(
         &mut self,
         kind: BalanceKind,
@@ -48,6 +49,7 @@ impl<'a> WriteSet<'a> {
     }
 
     /// `amount` was debited or added to the supply, whose cap therefore bounds the sum.
+    #[inline(always)]
     pub fn credit_balance(
         &mut self,
         kind: BalanceKind,
@@ -73,7 +75,7 @@ impl<'a> WriteSet<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn update_balance(
         &mut self,
         kind: BalanceKind,
@@ -83,14 +85,21 @@ impl<'a> WriteSet<'a> {
     ) -> Option<()> {
         let (old_amount, amount) = self.accounts.update_balance(kind, account, asset, update)?;
         if amount != old_amount {
-            self.encode_write(&Write::Balance { kind, account, asset, amount });
+            self.encoded_writes.extend_from_slice(&encode_balance(kind, account, asset, amount));
             self.undo_log.push(Write::Balance { kind, account, asset, amount: old_amount });
         }
         Some(())
     }
+}
 
-    #[inline]
-    fn encode_write(&mut self, write: &Write) {
-        write.serialize(self.encoded_writes).expect("writing to a Vec cannot fail");
-    }
+/// Returns the Borsh encoding of a `Write::Balance`, computed in registers.
+#[inline(always)]
+fn encode_balance(
+    kind: BalanceKind,
+    account: AccountId,
+    asset: AssetId,
+    amount: Amount,
+) -> [u8; 16] {
+    let key = (kind as u64) << 8 | u64::from(account.0) << 16 | u64::from(asset.0) << 48;
+    (u128::from(key) | u128::from(amount.0) << 64).to_le_bytes()
 }

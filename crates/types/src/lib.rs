@@ -22,6 +22,7 @@ mod prefetch;
 mod proof;
 mod receipt;
 mod receipt_batch;
+mod receipt_decoder;
 mod request;
 mod request_result;
 mod signing;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AssetId, BookGeneration, ClientOrderId, DecodeError, FeeRates, MarketId, Side,
-    wire_types,
+    receipt_decoder::ReceiptDecoder, wire_types,
 };
 
 /// A fill takes at most 51 bytes, so a receipt's length fits its `u16` prefix.
@@ -92,15 +92,25 @@ impl Receipt {
 
     /// Decodes all of `bytes`. The ledger checks the values.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match postcard::take_from_bytes(bytes).map_err(DecodeError::new::<Self>)? {
-            (receipt, []) => Ok(receipt),
-            (_, rest) => Err(DecodeError::new::<Self>(format!("{} trailing bytes", rest.len()))),
+        let mut decoded_fills = Vec::new();
+        let mut receipt = Self::decode_into(bytes, &mut decoded_fills).ok_or_else(|| {
+            DecodeError::new::<Self>(format!("{} bytes are not one Postcard value", bytes.len()))
+        })?;
+        if let ReceiptBody::Fills { fills, .. } = &mut receipt.body {
+            *fills = decoded_fills;
         }
+        Ok(receipt)
+    }
+
+    /// Like `decode`, but appends the fills to `fills`, even on failure, and leaves the receipt's
+    /// own list empty.
+    pub fn decode_into(bytes: &[u8], fills: &mut Vec<Fill>) -> Option<Self> {
+        ReceiptDecoder::new(bytes).read_receipt(fills)
     }
 
     /// Decodes only `market` and `sequence`, which a receipt with a malformed body still has.
     pub fn decode_id(bytes: &[u8]) -> Option<(MarketId, u64)> {
-        postcard::from_bytes(bytes).ok()
+        ReceiptDecoder::new(bytes).read_id()
     }
 
     /// Yields each fill with its `fill_sequence`.

@@ -4,6 +4,8 @@
 //! apply whole or not at all, and only if `clock <= deadline <= lock_deadline` for each account.
 //! A refund needs `clock > lock_deadline`, so no atom is both settled and refunded.
 
+use std::ops::Range;
+
 use bexley_types::{
     AccountId, Amount, AssetId, ChainParameters, FeeRates, Fill, LedgerTime, MAX_FILLS_PER_RECEIPT,
     Market, MarketId, Receipt, ReceiptBatch, ReceiptBody, ReceiptFailureRange, ReceiptOutcome,
@@ -12,19 +14,27 @@ use bexley_types::{
 
 use crate::{
     Ledger,
-    account_store::{
-        AccountStore,
-        BalanceKind::{Available, Locked},
-    },
+    account_store::BalanceKind::{Available, Locked},
     ledger::Globals,
     write_set::{WriteLog, WriteSet},
 };
 
-/// The receipts whose accounts are prefetched together. A longer group was no faster.
-const PREFETCH_GROUP_LENGTH: usize = 6;
+/// Receipts are decoded until they have this many fills, whose cache misses then overlap.
+const PREFETCH_FILL_COUNT: usize = 64;
 
-/// A receipt's bytes, and their decoding if they have one.
-type DecodedReceipt<'a> = (&'a [u8], Option<Receipt>);
+struct DecodedReceipt<'a> {
+    bytes: &'a [u8],
+    /// `None` if `bytes` are malformed. Its own list of fills is empty.
+    receipt: Option<Receipt>,
+    /// Indexes of `ReceiptGroup::fills`.
+    fill_range: Range<usize>,
+}
+
+#[derive(Default)]
+struct ReceiptGroup<'a> {
+    receipts: Vec<DecodedReceipt<'a>>,
+    fills: Vec<Fill>,
+}
 
 impl Ledger {
     /// Returns the receipts that did not settle, and the number of fills that did.
@@ -35,14 +45,17 @@ impl Ledger {
     ) -> (Vec<ReceiptFailureRange>, u64) {
         let mut settlement = Settlement {
             parameters: &self.chain.genesis.parameters,
+            fee_totals: vec![0; self.globals.listings.assets.len()],
             globals: &mut self.globals,
             writes: WriteSet::new(&mut self.accounts, log),
             failures: Vec::new(),
             fill_count: 0,
         };
+        let mut group = ReceiptGroup::default();
         for (batch, batch_index) in batches.iter().zip(0..) {
-            settlement.settle_batch(batch, batch_index);
+            settlement.settle_batch(batch, batch_index, &mut group);
         }
+        settlement.credit_fees();
         (settlement.failures, settlement.fill_count)
     }
 }
@@ -51,43 +64,79 @@ struct Settlement<'a> {
     parameters: &'a ChainParameters,
     globals: &'a mut Globals,
     writes: WriteSet<'a>,
+    /// Indexed by asset. No receipt reads an available amount, so they are credited once per block.
+    fee_totals: Vec<u64>,
     failures: Vec<ReceiptFailureRange>,
     fill_count: u64,
 }
 
 impl Settlement<'_> {
-    fn settle_batch(&mut self, batch: &ReceiptBatch, batch_index: u32) {
-        let mut receipts =
-            batch.get_body().iter().map(|bytes| (bytes, Receipt::decode(bytes).ok()));
-        let mut group: Vec<DecodedReceipt<'_>> = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
-        for first_index in (0..batch.get_header().receipt_count).step_by(PREFETCH_GROUP_LENGTH) {
-            group.extend(receipts.by_ref().take(PREFETCH_GROUP_LENGTH));
-            self.prefetch_group(&group, |accounts, account, _| accounts.prefetch_lock(account));
-            self.prefetch_group(&group, AccountStore::prefetch_locked_amounts);
-            for (receipt, receipt_index) in group.drain(..).zip(first_index..) {
-                let outcome = (self.resolve_receipt(receipt, batch.get_header().deadline))
+    fn settle_batch<'a>(
+        &mut self,
+        batch: &'a ReceiptBatch,
+        batch_index: u32,
+        group: &mut ReceiptGroup<'a>,
+    ) {
+        let (mut receipts, mut receipt_index) = (batch.get_body().iter(), 0);
+        while receipt_index < batch.get_header().receipt_count {
+            self.decode_group(&mut receipts, group);
+            self.prefetch_amounts(group);
+            for receipt in &group.receipts {
+                let fills = &group.fills[receipt.fill_range.clone()];
+                let outcome = (self.resolve_receipt(receipt, fills, batch.get_header().deadline))
                     .unwrap_or_else(ReceiptOutcome::Rejected);
                 if outcome != ReceiptOutcome::Settled {
                     self.record_failure(batch_index, receipt_index, outcome);
                 }
+                receipt_index += 1;
             }
         }
     }
 
-    /// Passes each account to `prefetch`, with the higher of its market's two assets.
-    fn prefetch_group(
+    /// Replaces `group` with the next receipts, and starts loading their accounts' rows.
+    fn decode_group<'a>(
         &self,
-        group: &[DecodedReceipt<'_>],
-        prefetch: impl Fn(&AccountStore, AccountId, AssetId),
+        receipts: impl Iterator<Item = &'a [u8]>,
+        group: &mut ReceiptGroup<'a>,
     ) {
-        for receipt in group.iter().flat_map(|(_, receipt)| receipt) {
-            let market = self.globals.listings.markets.get(usize::from(receipt.market.0));
-            let asset =
-                market.map_or(AssetId(0), |market| market.base_asset.max(market.quote_asset));
-            for (_, fill) in receipt.iter_fills() {
-                prefetch(self.writes.get_accounts(), fill.maker_account, asset);
-                prefetch(self.writes.get_accounts(), fill.taker_account, asset);
+        group.receipts.clear();
+        group.fills.clear();
+        for bytes in receipts.take(PREFETCH_FILL_COUNT) {
+            let start = group.fills.len();
+            let receipt = Receipt::decode_into(bytes, &mut group.fills);
+            for fill in &group.fills[start..] {
+                self.writes.get_accounts().prefetch_lock(fill.maker_account);
+                self.writes.get_accounts().prefetch_lock(fill.taker_account);
             }
+            group.receipts.push(DecodedReceipt {
+                bytes,
+                receipt,
+                fill_range: start..group.fills.len(),
+            });
+            if group.fills.len() >= PREFETCH_FILL_COUNT {
+                break;
+            }
+        }
+    }
+
+    fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
+        let (accounts, markets) = (self.writes.get_accounts(), &self.globals.listings.markets);
+        for DecodedReceipt { receipt, fill_range, .. } in &group.receipts {
+            let market =
+                receipt.as_ref().and_then(|receipt| markets.get(usize::from(receipt.market.0)));
+            let Some(market) = market else { continue };
+            let assets = [market.base_asset, market.quote_asset];
+            for fill in &group.fills[fill_range.clone()] {
+                accounts.prefetch_locked_amounts(fill.maker_account, assets);
+                accounts.prefetch_locked_amounts(fill.taker_account, assets);
+            }
+        }
+    }
+
+    fn credit_fees(&mut self) {
+        let account = self.parameters.fee_account;
+        for (total, asset) in self.fee_totals.iter().zip(0..).filter(|(total, _)| **total > 0) {
+            self.writes.credit_balance(Available, account, AssetId(asset), Amount(*total));
         }
     }
 
@@ -110,21 +159,23 @@ impl Settlement<'_> {
 
     fn resolve_receipt(
         &mut self,
-        (bytes, receipt): DecodedReceipt<'_>,
+        DecodedReceipt { bytes, receipt, .. }: &DecodedReceipt<'_>,
+        fills: &[Fill],
         deadline: LedgerTime,
     ) -> Result<ReceiptOutcome, RejectionReason> {
         let id = receipt.as_ref().map(|receipt| (receipt.market, receipt.sequence));
         let (market, sequence) =
             id.or_else(|| Receipt::decode_id(bytes)).ok_or(RejectionReason::Malformed)?;
         self.globals.replay_record.consume_receipt(market, sequence)?;
-        let receipt = (receipt.filter(|receipt| is_well_formed(receipt, self.globals)))
-            .ok_or(RejectionReason::Malformed)?;
+        let receipt =
+            (receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.globals)))
+                .ok_or(RejectionReason::Malformed)?;
         if self.globals.clock > deadline {
             return Ok(ReceiptOutcome::Expired);
         }
         match receipt.body {
-            ReceiptBody::Fills { fee_rates, fills, .. } => {
-                self.settle_fills(market, fee_rates, &fills, deadline)?;
+            ReceiptBody::Fills { fee_rates, .. } => {
+                self.settle_fills(market, fee_rates, fills, deadline)?;
             }
             ReceiptBody::Unlock { account, asset, atoms } => {
                 check_lock(&self.writes, account, deadline)?;
@@ -146,27 +197,24 @@ impl Settlement<'_> {
             return Err(RejectionReason::FeeRateTooHigh);
         }
         let market = &self.globals.listings.markets[usize::from(market.0)];
-        let fee_account = self.parameters.fee_account;
-        self.writes.run_atomically(|writes| {
-            let mut fee_totals = [(market.base_asset, 0), (market.quote_asset, 0)];
-            for fill in fills {
-                let fees = transfer_fill(writes, market, fee_rates, fill, deadline)?;
+        let [base_fee, quote_fee] = self.writes.run_atomically(|writes| {
+            fills.iter().try_fold([0, 0], |[base_total, quote_total], fill| {
+                let [base_fee, quote_fee] =
+                    transfer_fill(writes, market, fee_rates, fill, deadline)?;
                 // Each fee left a balance, so the supply bounds the totals.
-                fee_totals.iter_mut().zip(fees).for_each(|((_, total), fee)| *total += fee.0);
-            }
-            for (asset, total) in fee_totals {
-                writes.credit_balance(Available, fee_account, asset, Amount(total));
-            }
-            Ok(())
+                Ok([base_total + base_fee.0, quote_total + quote_fee.0])
+            })
         })?;
+        self.fee_totals[usize::from(market.base_asset.0)] += base_fee;
+        self.fee_totals[usize::from(market.quote_asset.0)] += quote_fee;
         self.fill_count += fills.len() as u64;
         Ok(())
     }
 }
 
-fn is_well_formed(receipt: &Receipt, globals: &Globals) -> bool {
+fn is_well_formed(receipt: &Receipt, fills: &[Fill], globals: &Globals) -> bool {
     match &receipt.body {
-        ReceiptBody::Fills { fills, .. } => {
+        ReceiptBody::Fills { .. } => {
             receipt.market != MarketId::UNLOCK
                 && (1..=MAX_FILLS_PER_RECEIPT).contains(&fills.len())
                 && fills.iter().all(|fill| fill.price_ticks > 0 && fill.quantity_lots > 0)
@@ -205,6 +253,7 @@ fn transfer_fill(
     Ok([base_fee, quote_fee])
 }
 
+#[inline(always)]
 fn check_lock(
     writes: &WriteSet<'_>,
     account: AccountId,
@@ -214,6 +263,7 @@ fn check_lock(
     if deadline > lock.deadline { Err(RejectionReason::LockDeadlineTooNear) } else { Ok(()) }
 }
 
+#[inline(always)]
 fn debit_locked(
     writes: &mut WriteSet<'_>,
     account: AccountId,

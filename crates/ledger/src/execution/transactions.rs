@@ -244,7 +244,8 @@ impl Executor<'_> {
         let clock = self.globals.clock;
         let deadline = deadline.max(clock.add_us(self.chain.genesis.parameters.receipt_ttl_us));
         let generation = self.get_lock(account)?.apply_expiry(clock).generation;
-        self.writes.apply_write(Write::Lock { account, deadline, generation });
+        let status = Box::new(LockStatus { deadline, generation });
+        self.writes.apply_write(Write::Lock { account, status });
         Ok(())
     }
 

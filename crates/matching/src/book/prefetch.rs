@@ -9,7 +9,7 @@ use super::{Order, OrderBooks, OrderSlot, levels::LevelKey};
 #[derive(Clone, Copy)]
 pub struct OrderHint {
     pub key: (AccountId, ClientOrderId),
-    market: MarketId,
+    pub market: MarketId,
     /// Where the order may rest.
     level: Option<LevelKey>,
 }

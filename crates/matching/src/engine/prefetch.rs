@@ -54,7 +54,7 @@ impl MatchingEngine {
         self.books.prefetch_indexes(hint);
         self.clearing.closed_orders.prefetch_key((account, id.0));
         if !action.is_cancel() {
-            self.clearing.ledger.prefetch_locked_amounts(account);
+            self.clearing.ledger.prefetch_locked_amounts(account, hint.market);
         }
         if let Action::Place(terms) = action {
             self.prefetch_claims(account, terms);

@@ -3,6 +3,36 @@ use proptest::prelude::*;
 
 use crate::samples::*;
 
+/// Returns a varint of any width, which may be padded, too long or too large for its field.
+fn generate_varint() -> impl Strategy<Value = Vec<u8>> {
+    let encode = |(septets, last_byte): (Vec<u8>, u8)| {
+        septets.into_iter().map(|septet| septet | 0x80).chain([last_byte]).collect()
+    };
+    prop_oneof![
+        30 => (0..2_u8).prop_map(|byte| vec![byte]),
+        3 => (prop::collection::vec(any::<u8>(), 0..11), 0..20_u8).prop_map(encode),
+        1 => (prop::collection::vec(Just(0), 0..11), Just(0)).prop_map(encode),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(50_000))]
+
+    #[test]
+    fn decodes_exactly_what_postcard_decodes(
+        varints in prop::sample::select(&[2, 6, 7, 14][..])
+            .prop_flat_map(|count| prop::collection::vec(generate_varint(), count)),
+        removed_byte_count in prop_oneof![4 => Just(0), 1 => 0..3_usize],
+    ) {
+        let mut bytes = varints.concat();
+        bytes.truncate(bytes.len() - removed_byte_count);
+        let expected = postcard::take_from_bytes::<Receipt>(&bytes).ok();
+        let expected = expected.filter(|(_, rest)| rest.is_empty()).map(|(receipt, _)| receipt);
+        prop_assert_eq!(Receipt::decode(&bytes).ok(), expected);
+        prop_assert_eq!(Receipt::decode_id(&bytes), postcard::from_bytes(&bytes).ok());
+    }
+}
+
 proptest! {
     #[test]
     fn round_trips_and_refuses_other_lengths(values: Vec<(u32, u64, u64)>) {
