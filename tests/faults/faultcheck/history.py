@@ -18,6 +18,7 @@ which holds each distinct Borsh value once.
 import json
 import time
 from collections import defaultdict
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -84,9 +85,19 @@ class History:
                         values[name, offset] = decode_value(FRAME_TYPES[name], frame)
                     event[name] = values[name, offset]
                 self.events[event["kind"]].append(event)
-        self.setup = self.events["setup"][0]
-        self.genesis: Struct = self.setup["genesis"]
-        self.chain_id = compute_digest("GenesisHeader", self.genesis)
+
+    @cached_property
+    def setup(self) -> Struct:
+        return self.events["setup"][0]
+
+    @cached_property
+    def genesis(self) -> Struct:
+        genesis: Struct = self.setup["genesis"]
+        return genesis
+
+    @cached_property
+    def chain_id(self) -> bytes:
+        return compute_digest("GenesisHeader", self.genesis)
 
     def list_responses(self, name: str) -> list[tuple[Struct, Any]]:
         """Return each call or stream item whose Response is the variant name, with its value."""

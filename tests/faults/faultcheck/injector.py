@@ -217,7 +217,7 @@ class Injector:
         process = await asyncio.create_subprocess_exec(
             self.testbed.binary, *command, stdout=asyncio.subprocess.DEVNULL
         )
-        await asyncio.sleep(self.random.uniform(0, 1))
+        await asyncio.sleep(self.random.uniform(0, 0.6))
         standbys = tuple(set(self.cluster.matchers) - set(self.session.active_matchers))
         nodes = self.record_fault("kill", self.choose_minority(spared=standbys))
         await self.testbed.kill_nodes(nodes)

@@ -8,6 +8,7 @@ from .checks import CHECKERS
 from .codec import Variant
 from .history import History
 from .ledger_model import replay_ledger
+from .mutations import MUTATIONS, list_undetected_mutations
 
 PRINTED_VIOLATION_LIMIT = 3
 
@@ -38,13 +39,21 @@ def print_coverage(history: History) -> None:
         print(f"{group}: {', '.join(items)}")
 
 
+def report_violations(name: str, violations: list[str]) -> bool:
+    print(f"{name:20}{f'{len(violations)} VIOLATIONS' if violations else 'ok'}", flush=True)
+    for violation in violations[:PRINTED_VIOLATION_LIMIT]:
+        print(f"    {violation}")
+    return not violations
+
+
 def check_history(directory: Path, *, runs_mutations: bool) -> bool:
-    history, has_passed = History(directory), True
+    """Return whether every promise holds. The mutations need a history with a rotation."""
+    history = History(directory)
+    if not history.events["setup"]:
+        return report_violations("liveness", list(CHECKERS["liveness"](history)))
     print_coverage(history)
-    for name, check_promise in CHECKERS.items():
-        violations = list(check_promise(history))
-        print(f"{name:20}{f'{len(violations)} VIOLATIONS' if violations else 'ok'}", flush=True)
-        for violation in violations[:PRINTED_VIOLATION_LIMIT]:
-            print(f"    {violation}")
-        has_passed &= not violations
-    return has_passed
+    results = [report_violations(name, list(check(history))) for name, check in CHECKERS.items()]
+    if all(results) and runs_mutations:
+        name = f"{len(MUTATIONS)} mutations"
+        return report_violations(name, list(list_undetected_mutations(history)))
+    return all(results)

@@ -69,7 +69,7 @@ def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
         options += ["--trace", output / "trace.csv"]
     run_command(
         *(binary, "cluster", "init", "--directory", output / "cluster", *options),
-        *("--hosts", output / "hosts", "--base-port", 7000),
+        *("--hosts", output / "hosts", "--base-port", 7000, "--gateways", 0),
         *("--matchers", size.matcher_count, "--standby-matchers", size.standby_count),
         *("--validators", size.validator_count, "--archive-validators", 3),
         *("--settlement-interval-ms", size.settlement_interval_ms, "--order-log-interval-ms", 30),
