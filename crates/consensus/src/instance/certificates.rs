@@ -24,10 +24,17 @@ fn is_needed(
     own_index: MemberIndex,
     certificate: &VoteCertificate,
 ) -> bool {
+    chain.needs_certificate(&certificate.vote) || shows_missing_vote(rules, own_index, certificate)
+}
+
+fn shows_missing_vote(
+    rules: &VotingRules,
+    own_index: MemberIndex,
+    certificate: &VoteCertificate,
+) -> bool {
     let vote = &certificate.vote;
-    chain.needs_certificate(vote)
-        || certificate.signature.get_signers().contains(own_index)
-            && rules.is_vote_missing(vote.into(), vote.get_view())
+    certificate.signature.get_signers().contains(own_index)
+        && rules.is_vote_missing(vote.into(), vote.get_view())
 }
 
 impl Consensus {
@@ -61,6 +68,14 @@ impl Consensus {
     fn has_check_capacity(&self, is_urgent: bool) -> bool {
         self.certificate_checks.iter().filter(|check| check.is_urgent == is_urgent).count()
             < MAX_CHECK_COUNT
+    }
+
+    /// Returns whether a delegated check may prove that the vote log is old.
+    pub(super) fn is_checking_own_signature(&self) -> bool {
+        let mut certificates = self.certificate_checks.iter().map(|check| &check.certificate);
+        certificates.any(|certificate| {
+            shows_missing_vote(&self.rules, self.config.member_index, certificate)
+        })
     }
 
     pub(super) fn get_certificate_deadline(&self) -> MonotonicTime {

@@ -67,7 +67,9 @@ impl Consensus {
         match self.is_voting() {
             true => MonotonicTime::MAX,
             false if !self.recovery.responses.is_empty() => MonotonicTime(0),
-            false if self.is_catching_up() => MonotonicTime::MAX,
+            false if self.is_catching_up() || self.is_checking_own_signature() => {
+                MonotonicTime::MAX
+            }
             false => self.recovery.retry_at.min(self.recovery.review_at),
         }
     }
@@ -82,7 +84,7 @@ impl Consensus {
     }
 
     pub(super) fn poll_recovery(&mut self) {
-        if self.is_catching_up() {
+        if self.is_catching_up() || self.is_checking_own_signature() {
             return;
         }
         // A queued certificate may prove that the log is old.
