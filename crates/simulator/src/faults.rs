@@ -23,6 +23,7 @@ pub(crate) enum Fault {
     HeldReceipts,
     ClockStep,
     SlowDisks,
+    SlowJobs,
     Pause,
     Crash,
     TotalPowerLoss,
@@ -34,7 +35,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Loss,
         Self::Delay,
         Self::Reordering,
@@ -42,6 +43,7 @@ impl Fault {
         Self::HeldReceipts,
         Self::ClockStep,
         Self::SlowDisks,
+        Self::SlowJobs,
         Self::Pause,
         Self::Crash,
         Self::TotalPowerLoss,
@@ -85,6 +87,7 @@ pub(crate) struct Conditions {
     pub reordering_percent: Condition,
     pub delay_us: Condition,
     pub disk_delay_us: Condition,
+    pub job_delay_us: Condition,
     pub partition_until_us: u64,
     /// A side then still receives from the sides above it.
     pub is_partition_one_way: bool,
@@ -147,6 +150,10 @@ impl Simulation {
             Fault::SlowDisks => {
                 conditions.disk_delay_us = draw_condition(20_000..500_000);
                 "fault.slow_disks"
+            }
+            Fault::SlowJobs => {
+                conditions.job_delay_us = draw_condition(10_000..400_000);
+                "fault.slow_jobs"
             }
             Fault::HeldReceipts => {
                 let last_us =

@@ -9,6 +9,8 @@ mod chains;
 mod history;
 mod order_log;
 mod receipts;
+#[cfg(test)]
+mod tests;
 mod votes;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -383,16 +383,18 @@ impl Simulation {
 
     fn schedule_job(&mut self, node: NodeId, priority: JobPriority, job: Job) {
         let now_us = self.get_now_us();
-        let time_us = match priority {
-            JobPriority::Critical => now_us + self.random.draw_integer(50..4_000),
-            JobPriority::Read => now_us + self.draw_disk_delay(),
-            JobPriority::Background => {
-                let duration_us = self.random.draw_duration(1..300) + self.draw_disk_delay();
-                let busy_until_us = &mut self.get_process(node).background_busy_until_us;
-                *busy_until_us = now_us.max(*busy_until_us) + duration_us;
-                *busy_until_us
-            }
-        };
+        let duration_us = match priority {
+            JobPriority::Critical | JobPriority::Execution => self.random.draw_integer(50..4_000),
+            JobPriority::Deferred => self.random.draw_integer(50..30_000),
+            JobPriority::Read => self.draw_disk_delay(),
+            JobPriority::Background => self.random.draw_duration(1..300) + self.draw_disk_delay(),
+        } + self.conditions.job_delay_us.draw_value(now_us, &mut self.random);
+        let mut time_us = now_us + duration_us;
+        if priority == JobPriority::Background {
+            let busy_until_us = &mut self.get_process(node).background_busy_until_us;
+            time_us = time_us.max(*busy_until_us + duration_us);
+            *busy_until_us = time_us;
+        }
         self.schedule_process_event(node, time_us, ProcessEvent::RunJob(job));
     }
 }

@@ -1,0 +1,61 @@
+//! A quick fixed set of seeds. `docs/simulator.md` describes the long runs.
+
+use std::{ops::Range, sync::Mutex};
+
+use bexley_simulator::{Coverage, Options, run_simulation};
+
+/// The paths that the seeds of `holds_every_promise_and_reaches_every_path` must reach.
+const REQUIRED_PATHS: &str = include_str!("required_paths.txt");
+
+/// Panics on a violation. Returns the summed coverage.
+fn run_seeds(seeds: Range<u64>, template: &Options) -> Coverage {
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Coverage::default()));
+    let take_seed = || seeds.lock().unwrap().next();
+    let run_remaining_seeds = || {
+        while let Some(seed) = take_seed() {
+            let options = Options { seed, ..template.clone() };
+            let report = run_simulation(&options);
+            assert_eq!(report.violation, None, "replay: {}", options.format_replay_command());
+            assert!(report.view_count >= 100);
+            assert_eq!(report.coverage.get_count("fault.any") == 0, options.no_faults);
+            let mut total = total.lock().unwrap();
+            report.coverage.0.into_iter().for_each(|(path, count)| total.add_count(path, count));
+        }
+    };
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    std::thread::scope(|scope| {
+        (0..thread_count).for_each(|_| _ = scope.spawn(run_remaining_seeds))
+    });
+    total.into_inner().unwrap()
+}
+
+#[test]
+fn holds_every_promise_and_reaches_every_path() {
+    let coverage = run_seeds(0..300, &Options::default());
+    let missed: Vec<_> =
+        REQUIRED_PATHS.lines().filter(|path| coverage.get_count(path) == 0).collect();
+    assert!(missed.is_empty(), "no seed reaches {missed:?}");
+}
+
+#[test]
+fn holds_every_promise_with_a_grid_and_twelve_matchers() {
+    let options = Options { validators: Some(25), matchers: Some(12), ..Options::default() };
+    assert!(run_seeds(0..12, &options).get_count("byzantine.false_vote_sum") > 0);
+}
+
+#[test]
+fn settles_every_receipt_without_faults() {
+    let coverage = run_seeds(0..8, &Options { no_faults: true, ..Options::default() });
+    assert!(coverage.get_count("ledger.receipt_settled") > 0);
+    assert_eq!(coverage.get_count("ledger.receipt_expired"), 0);
+}
+
+#[test]
+fn a_seed_determines_its_run() {
+    let run_seed = |seed| run_simulation(&Options { seed, ..Options::default() });
+    for seed in 0..6 {
+        let report = run_seed(seed);
+        assert_eq!(report, run_seed(seed));
+        assert_ne!(report.trace_hash, run_seed(seed + 1).trace_hash);
+    }
+}
