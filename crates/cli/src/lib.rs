@@ -12,7 +12,7 @@ mod demo;
 pub mod export;
 pub mod files;
 pub mod governance;
-mod heap;
+pub mod heap;
 pub mod history;
 pub mod keys;
 pub mod node;

@@ -42,6 +42,7 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    bexley::heap::disable_purging();
     raise_descriptor_limit();
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

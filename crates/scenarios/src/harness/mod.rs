@@ -54,12 +54,10 @@ impl Harness {
         fills_per_second: u64,
     ) -> Result<Self> {
         let Cluster { manifest, genesis, .. } = &deployment.cluster;
-        let options = ClientOptions {
-            max_pending_request_count: usize::MAX / 2,
-            operation_timeout: WAIT_TIMEOUT,
-            ..ClientOptions::default()
-        };
-        let client = Client::connect_with_options((**genesis).clone(), options).await?;
+        let options = ClientOptions { operation_timeout: WAIT_TIMEOUT, ..ClientOptions::default() };
+        let connect_client = || Client::connect_with_options((**genesis).clone(), options.clone());
+        // The load has its own client, so that a probe never waits in its queue.
+        let (client, load_client) = tokio::try_join!(connect_client(), connect_client())?;
         let ledger = client.get_ledger().await?;
         let sender = OrderSender {
             client,
@@ -73,9 +71,10 @@ impl Harness {
             sender.market_count >= 3 && sender.count_rows() >= 16,
             "the cluster needs 3 markets, and 32 accounts per market"
         );
+        let load_sender = OrderSender { client: load_client, ..sender.clone() };
         let harness = Self {
             report,
-            load: Some(Load::start(&sender, fills_per_second)).into(),
+            load: Some(Load::start(&load_sender, fills_per_second)).into(),
             history: record_blocks(&sender.client),
             sender,
             start_height: ledger.height,
