@@ -25,6 +25,7 @@ fn run_input(input: &[u8]) {
         for tick in first_tick..first_tick + 10 {
             cluster.tick = tick;
             cluster.poll_nodes();
+            cluster.deliver_completions(usize::MAX);
         }
     }
 }

@@ -42,6 +42,8 @@ struct Node {
     store: Arc<MemoryStore>,
     vote_records: Vec<Vec<u8>>,
     replica: Option<Box<dyn Replica>>,
+    /// The results of jobs and syncs, which the replica has not received yet.
+    completions: VecDeque<Input>,
 }
 
 pub struct SentFrame {
@@ -138,15 +140,26 @@ impl Cluster {
         self.run_node(recipient, Some(Input::QueryReceived { caller, query }), Vec::new());
     }
 
-    /// Runs the node until it has no work that is due.
-    fn run_node(&mut self, index: usize, input: Option<Input>, mut outputs: Vec<Output>) {
-        let (now, mut inputs) = (self.get_now(), VecDeque::from_iter(input));
+    /// Delivers each node's oldest completions, including those that they cause.
+    pub fn deliver_completions(&mut self, max_count: usize) {
+        for index in 0..self.nodes.len() {
+            for _ in 0..max_count {
+                let Some(completion) = self.nodes[index].completions.pop_front() else { break };
+                self.run_node(index, Some(completion), Vec::new());
+            }
+        }
+    }
+
+    /// Runs the node until it has no work that is due, apart from its completions.
+    fn run_node(&mut self, index: usize, mut input: Option<Input>, mut outputs: Vec<Output>) {
+        let now = self.get_now();
         loop {
             for output in outputs.drain(..) {
-                inputs.extend(self.apply_output(index, output));
+                let completion = self.apply_output(index, output);
+                self.nodes[index].completions.extend(completion);
             }
             let Some(replica) = &mut self.nodes[index].replica else { return };
-            match inputs.pop_front() {
+            match input.take() {
                 Some(input) => replica.handle_input(now, input, &mut outputs),
                 None if replica.get_deadline() <= now.monotonic => replica.poll(now, &mut outputs),
                 None => return,
@@ -193,6 +206,7 @@ impl Node {
             store,
             vote_records: Vec::new(),
             replica: None,
+            completions: VecDeque::new(),
         }
     }
 }

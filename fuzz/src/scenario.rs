@@ -43,6 +43,8 @@ pub struct Route {
     pub recipient: u8,
     /// Whether the frame at `position` is dropped.
     is_replacement: bool,
+    /// How many pending jobs and syncs complete before the frame arrives.
+    completion_count: u8,
 }
 
 pub type RoutedFrame = (Route, Bytes);
@@ -83,7 +85,7 @@ impl Scenario {
     }
 
     /// Returns the history in short sequences of one link's frames. Some are repeated for every
-    /// recipient, and some from a stranger.
+    /// recipient, from a stranger, or ahead of pending jobs.
     pub fn create_seeds(&self, is_selected: impl Fn(&Route) -> bool) -> Vec<Vec<u8>> {
         let mut links = BTreeMap::<_, Vec<_>>::new();
         for entry @ (route, _) in self.get_history().iter().filter(|(r, _)| is_selected(r)) {
@@ -101,6 +103,8 @@ impl Scenario {
             match index % 8 {
                 0 => add_seed(|route| Route { recipient: ALL_NODES, ..route }),
                 1 | 2 => add_seed(|route| Route { sender: route.sender.max(STRANGER), ..route }),
+                3 => add_seed(|route| Route { completion_count: 0, ..route }),
+                4 => add_seed(|route| Route { completion_count: 1, ..route }),
                 _ => {}
             }
         }
@@ -191,6 +195,9 @@ impl Scenario {
             cluster.poll_nodes();
             let mut calls = self.list_calls(&cluster).into_iter();
             for position in 0.. {
+                if cluster.sent_frames.is_empty() {
+                    cluster.deliver_completions(usize::MAX);
+                }
                 let next = calls.next().or_else(|| cluster.sent_frames.pop_front());
                 let end = (tick, if next.is_some() { position } else { u16::MAX });
                 let (mut is_replaced, mut has_injected) = (false, false);
@@ -201,6 +208,7 @@ impl Scenario {
                 match next {
                     Some(sent) if !is_replaced => {
                         recorded.extend(describe_frame(tick, position, &sent));
+                        cluster.deliver_completions(usize::MAX);
                         deliver_frame(&mut cluster, sent);
                     }
                     None if !has_injected => break,
@@ -262,19 +270,33 @@ impl Route {
     }
 
     pub fn for_client(tick: u8) -> Self {
-        Self { tick, position: 0, sender: CLIENT, recipient: ALL_NODES, is_replacement: false }
+        Self {
+            tick,
+            position: 0,
+            sender: CLIENT,
+            recipient: ALL_NODES,
+            is_replacement: false,
+            completion_count: u8::MAX,
+        }
     }
 }
 
 fn describe_frame(tick: u8, position: u16, sent: &SentFrame) -> impl Iterator<Item = RoutedFrame> {
     let sender = sent.sender as u8;
     sent.recipients.iter().map(move |index| {
-        let route = Route { tick, position, sender, recipient: *index as u8, is_replacement: true };
+        let route = Route {
+            position,
+            sender,
+            recipient: *index as u8,
+            is_replacement: true,
+            ..Route::for_client(tick)
+        };
         (route, sent.frame.clone())
     })
 }
 
 fn inject_frame(cluster: &mut Cluster, route: Route, frame: Bytes) {
+    cluster.deliver_completions(route.completion_count.into());
     let (recipient, node_count) = (usize::from(route.recipient), cluster.node_keys.len());
     let recipients =
         if recipient < node_count { vec![recipient] } else { (0..node_count).collect() };
