@@ -10,13 +10,19 @@ use axum::{
 const SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 macro_rules! embed_files {
-    ($($path:literal => $file_name:literal, $content_type:literal;)*) => {
-        &[$(($path, $content_type, include_str!(concat!("../../../web/", $file_name)))),*]
-    };
+    ($($content_type:literal: $($name:literal),*;)*) => {&[$($(
+        (concat!("/", $name), $content_type, include_str!(concat!("../../../web/", $name))),
+    )*)*]};
 }
 
+/// Each file's path, content type and content.
 const FILES: &[(&str, &str, &str)] = embed_files! {
-    "/" => "index.html", "text/html; charset=utf-8";
+    "text/html; charset=utf-8": "index.html";
+    "text/css; charset=utf-8": "style.css";
+    "image/svg+xml": "icon.svg";
+    "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "chart.js", "cluster.js",
+        "dom.js", "fills.js", "main.js", "market.js", "receipt.js", "signing.js", "ticket.js",
+        "units.js";
 };
 
 pub fn create_web_router() -> Router {
@@ -27,6 +33,6 @@ pub fn create_web_router() -> Router {
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (CACHE_CONTROL, "no-cache"),
         ];
-        router.route(path, get(async move || (headers, content)))
+        router.route(path.trim_end_matches("index.html"), get(async move || (headers, content)))
     })
 }

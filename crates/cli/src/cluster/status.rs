@@ -74,9 +74,23 @@ pub async fn query_statuses(cluster: &Cluster, nodes: &[&NodeEntry]) -> Vec<Opti
     let queries = nodes.iter().map(|node| async move {
         let _permit = permits.acquire().await;
         let connection = NodeConnection::open(node.get_endpoint(), chain_id);
-        connection.run_with_timeout(STATUS_TIMEOUT, connection.get_status()).await.ok()
+        let status = connection.run_with_timeout(STATUS_TIMEOUT, connection.get_status()).await;
+        let mut status = status.ok()?;
+        if let Some(url) = node.url.clone() {
+            let is_ready = tokio::task::spawn_blocking(move || query_gateway_ready(&url)).await;
+            status.is_ready &= matches!(is_ready, Ok(Ok(true)));
+        }
+        Some(status)
     });
     join_all(queries).await
+}
+
+/// Returns whether a gateway's index has caught up too.
+fn query_gateway_ready(url: &str) -> Result<bool> {
+    let config = ureq::Agent::config_builder().timeout_global(Some(STATUS_TIMEOUT)).proxy(None);
+    let mut response = config.build().new_agent().get(format!("{url}/v1/status")).call()?;
+    let status: serde_json::Value = serde_json::from_reader(response.body_mut().as_reader())?;
+    Ok(status["is_ready"] == true)
 }
 
 fn create_node_report(

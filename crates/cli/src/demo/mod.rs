@@ -1,14 +1,17 @@
-//! `bexley demo`: one trade on a temporary cluster, from deposit to verified proof.
+//! `bexley demo`: one trade on a temporary cluster, from deposit to verified proof. Then bots
+//! trade on it, and its web page gives every visitor the key of one funded account.
 //!
 //! Every node reads a pipe whose only write end is in this process, so it exits when the demo
 //! does, even by SIGKILL.
 
-use std::{io, time::Duration};
+mod bots;
+
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, Trader};
-use bexley_crypto::{CryptoProvider, NativeCrypto};
-use bexley_node::keys::generate_seed;
+use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto};
+use bexley_node::{NodeRole, keys::generate_seed};
 use bexley_types::{
     Amount, AssetId, ClientOrderId, FillId, LedgerTime, MarketId, NewOrder, ReceiptOutcome,
     SECOND_US, SelfTradeMode, Side, TimeInForce, TransactionEffect,
@@ -22,7 +25,7 @@ use crate::{
         Cluster, InitOptions, Launcher, NodeFilter, Signal, accounts::QUOTE_ASSET, init_cluster,
         manifest::get_issuer_key_path, reserve_ports, start_cluster, stop_cluster,
     },
-    keys::load_signer,
+    keys::{create_key_file, load_signer},
     output::Output,
     trader::{VerifiedProof, deposit_funds},
 };
@@ -33,6 +36,12 @@ const BASE_ASSET: AssetId = AssetId(1);
 const DEPOSIT_AMOUNT: Amount = Amount(10_000_000);
 const LOCK_DEADLINE: LedgerTime = LedgerTime(86_400 * SECOND_US);
 const PRICE_TICKS: u64 = 100_000;
+/// One per market.
+const FIRST_PRICES_TICKS: [u64; 2] = [PRICE_TICKS, 25_200];
+const VISITOR_KEY_FILE: &str = "visitor.key";
+/// Of each base asset. The quote deposit is a hundred times as much.
+const VISITOR_AMOUNT: Amount = Amount(1_000_000_000);
+const BOT_AMOUNT: Amount = Amount(100_000_000_000_000);
 
 #[derive(Args)]
 pub struct DemoCommand {
@@ -50,17 +59,23 @@ impl DemoCommand {
         let ports = reserve_ports(options.count_port_slots())?;
         options.base_port = Some(ports.base_port);
         options.parameters.checkpoint_interval_ms = Some(15_000);
+        options.markets = FIRST_PRICES_TICKS.len() as u16;
+        let visitor_key_path = directory.path().join(VISITOR_KEY_FILE);
+        create_key_file(&visitor_key_path)?;
+        options.demo_key_file = Some(visitor_key_path);
         let cluster = init_cluster(&options)?;
         let (pipe_reader, _pipe_writer) = io::pipe()?;
         let launcher =
             Launcher { parent_pipe: Some(pipe_reader), ..Launcher::for_current_executable()? };
-        let result = tokio::select! {
+        let mut result = tokio::select! {
             result = run_demo(&cluster, &launcher, output) => result,
             () = &mut stop_signal => Err(anyhow::anyhow!("interrupted")),
         };
         if result.is_ok() && !self.exit {
-            print_next_steps(&cluster);
-            stop_signal.await;
+            tokio::select! {
+                error = serve_visitors(&cluster) => result = error,
+                () = stop_signal => {}
+            }
         }
         // The directory is deleted next, so no node needs an orderly shutdown.
         result.and(stop_cluster(&cluster, &NodeFilter::default(), Signal::KILL).map(drop))
@@ -88,10 +103,14 @@ async fn run_demo(cluster: &Cluster, launcher: &Launcher, output: Output) -> Res
         (genesis.matchers.members.len(), genesis.validators.len());
     eprintln!("{matcher_count} matchers and {validator_count} validators are running");
     let client = &connect_client((**genesis).clone()).await?;
-    let (seller, buyer) = tokio::try_join!(
-        fund_trader(cluster, client, BASE_ASSET),
-        fund_trader(cluster, client, QUOTE_ASSET)
-    )?;
+    let open_account = async |asset| {
+        let deposits = [(asset, DEPOSIT_AMOUNT)];
+        let trader = fund_trader(cluster, client, generate_signer()?, deposits).await?;
+        let account = trader.get_account_id();
+        eprintln!("Account {account} deposited and locked {DEPOSIT_AMOUNT} atoms of asset {asset}");
+        anyhow::Ok(trader)
+    };
+    let (seller, buyer) = tokio::try_join!(open_account(BASE_ASSET), open_account(QUOTE_ASSET))?;
     place_order(&seller, Side::Sell, 25).await?;
     let fill_sequence = place_order(&buyer, Side::Buy, 10).await?;
     let fill_id =
@@ -102,20 +121,51 @@ async fn run_demo(cluster: &Cluster, launcher: &Launcher, output: Output) -> Res
     output.print_report(&VerifiedProof::Fill(fill))
 }
 
-/// Opens an account for a new key, and locks a deposit of `asset`.
-async fn fund_trader(cluster: &Cluster, client: &Client, asset: AssetId) -> Result<Trader> {
-    let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
-    let owner = NativeCrypto.create_ed25519_signer(&generate_seed()?);
-    let deposit =
-        deposit_funds(client, &*issuer, owner.get_public_key(), (asset, DEPOSIT_AMOUNT), None)
-            .await?;
-    let TransactionEffect::Deposited { account } = deposit.effect else {
-        anyhow::bail!("the deposit's effect is {:?}", deposit.effect);
+/// Returns only with an error.
+async fn serve_visitors(cluster: &Cluster) -> Result<()> {
+    let client = &connect_client((*cluster.genesis).clone()).await?;
+    let fund_all_assets = |owner, Amount(atoms)| {
+        let base_assets = (1..=cluster.manifest.market_count).map(AssetId);
+        let base_deposits = base_assets.map(move |asset| (asset, Amount(atoms)));
+        fund_trader(
+            cluster,
+            client,
+            owner,
+            base_deposits.chain([(QUOTE_ASSET, Amount(100 * atoms))]),
+        )
     };
-    let trader = Trader::new(client.clone(), account, owner);
-    trader.lock_funds(asset, DEPOSIT_AMOUNT, LOCK_DEADLINE).await?;
-    eprintln!("Account {account} deposited and locked {DEPOSIT_AMOUNT} atoms of asset {asset}");
-    Ok(trader)
+    let maker = fund_all_assets(generate_signer()?, BOT_AMOUNT).await?;
+    let taker = fund_all_assets(generate_signer()?, BOT_AMOUNT).await?;
+    fund_all_assets(load_signer(&cluster.directory.join(VISITOR_KEY_FILE))?, VISITOR_AMOUNT)
+        .await?;
+    print_next_steps(cluster);
+    bots::run_bots(&maker, &taker, &FIRST_PRICES_TICKS).await;
+    Ok(())
+}
+
+fn generate_signer() -> Result<Arc<dyn Ed25519Signer>> {
+    Ok(NativeCrypto.create_ed25519_signer(&generate_seed()?))
+}
+
+/// Opens an account for `owner`, and locks each of `deposits`.
+async fn fund_trader(
+    cluster: &Cluster,
+    client: &Client,
+    owner: Arc<dyn Ed25519Signer>,
+    deposits: impl IntoIterator<Item = (AssetId, Amount)>,
+) -> Result<Trader> {
+    let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
+    let mut trader = None;
+    for (asset, amount) in deposits {
+        let deposit =
+            deposit_funds(client, &*issuer, owner.get_public_key(), (asset, amount), None).await?;
+        let TransactionEffect::Deposited { account } = deposit.effect else {
+            anyhow::bail!("the deposit's effect is {:?}", deposit.effect);
+        };
+        let trader = trader.insert(Trader::new(client.clone(), account, owner.clone()));
+        trader.lock_funds(asset, amount, LOCK_DEADLINE).await?;
+    }
+    trader.context("deposits is empty")
 }
 
 /// Returns the order's first `fill_sequence`, or 0 if it has no fill.
@@ -139,6 +189,9 @@ async fn place_order(trader: &Trader, side: Side, quantity_lots: u64) -> Result<
 }
 
 fn print_next_steps(cluster: &Cluster) {
+    for url in cluster.list_nodes(NodeRole::Gateway).filter_map(|node| node.url.as_ref()) {
+        eprintln!("\nBots are trading. Watch, and trade with a funded account, at {url}");
+    }
     eprintln!(
         "\nThe cluster runs until Ctrl-C. In another terminal, try:\n  \
          export BEXLEY_DIRECTORY={}\n  \

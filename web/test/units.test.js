@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Unit, describeMarket } from "../units.js";
+
+const listing = {
+  base_asset: 1,
+  quote_asset: 0,
+  base_atoms_per_lot: "1000",
+  quote_atoms_per_tick_lot: "5",
+};
+const { tick, lot } = describeMarket(listing, [{ decimals: 6 }, { decimals: 6 }]);
+
+test("equal decimals give equal ticks", () => {
+  for (const price of ["25.2", "25.20", " 025.2000000 "]) {
+    assert.equal(tick.parseCount("price", price), 5040n);
+  }
+  assert.equal(tick.formatCount("5040"), "25.200");
+  assert.equal(lot.parseCount("size", ".5"), 500n);
+});
+
+test("an amount of 2^53 + 1 keeps every digit", () => {
+  const atom = Unit.forAsset({ decimals: 6 });
+  assert.equal(atom.formatCount("9007199254740993"), "9007199254.740993");
+  assert.equal(atom.parseCount("amount", "9007199254.740993"), 2n ** 53n + 1n);
+});
+
+test("a value is refused instead of rounded or wrapped", () => {
+  assert.throws(() => tick.parseCount("price", "25.201"), /not a multiple of 0.005/);
+  assert.throws(() => lot.parseCount("size", "18446744073709551.616"), /too large/);
+  for (const price of ["", ".", "-1", "1e3", "1,5", "1.2.3", "0x10"]) {
+    assert.throws(() => tick.parseCount("price", price), /not a decimal number/);
+  }
+});
