@@ -82,6 +82,7 @@ pub fn run_gateway(
 pub struct Gateway {
     _index_thread: IndexThread,
     runtime: Runtime,
+    state: SharedState,
     address: SocketAddr,
 }
 
@@ -103,13 +104,17 @@ impl Gateway {
         runtime.spawn(clean_rate_limiter(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(listener, router, settings.max_http_connections));
-        let _index_thread = IndexThread::spawn(state, events, on_failure)?;
+        let _index_thread = IndexThread::spawn(state.clone(), events, on_failure)?;
         tracing::info!(%address, "the gateway is listening");
-        Ok(Self { _index_thread, runtime, address })
+        Ok(Self { _index_thread, runtime, state, address })
     }
 
     pub fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn get_index(&self) -> &Index {
+        &self.state.index
     }
 }
 

@@ -90,6 +90,10 @@ impl Index {
         self.state.lock().fill_count
     }
 
+    pub fn count_disk_bytes(&self) -> Result<u64, IndexError> {
+        Ok(self.database.disk_space()?)
+    }
+
     /// `entries` must be those of the block after `get_height`.
     pub fn append_block(&self, entries: &BlockEntries) -> Result<(), IndexError> {
         let mut last_checkpoint_time = self.last_checkpoint_time.lock();

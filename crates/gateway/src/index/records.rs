@@ -1,9 +1,9 @@
 //! The values of the index, and their extraction from blocks and batches.
 
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, Digest, Epoch, FeeRates, Fill, FillId, LedgerTime,
-    MemberIndex, Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome, RejectionReason,
-    SettlementBlock, SignerBitmap, Timestamp,
+    AccountId, BlockHeight, BookGeneration, Epoch, FeeRates, Fill, FillId, LedgerTime, MemberIndex,
+    Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome, RejectionReason, SettlementBlock,
+    Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,14 +30,14 @@ pub enum FillState {
     Void,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockRecord {
     pub height: BlockHeight,
-    pub digest: Digest,
+    pub digest: [u8; 32],
     pub timestamp: Timestamp,
     pub ledger_clock: LedgerTime,
     pub proposer: MemberIndex,
-    pub signers: SignerBitmap,
+    pub signer_bitmap: Vec<u8>,
     pub matcher_epoch: Epoch,
     pub book_generation: BookGeneration,
     pub transaction_count: u32,
@@ -109,11 +109,11 @@ impl BlockRecord {
         let batch_headers = finalized.payloads.iter().map(ReceiptBatch::get_header);
         Self {
             height: header.height,
-            digest: finalized.block.get_digest(),
+            digest: finalized.block.get_digest().0,
             timestamp: header.timestamp,
             ledger_clock: content.ledger_clock,
             proposer: header.proposer,
-            signers: finalized.proof.certificate.signature.get_signers().clone(),
+            signer_bitmap: finalized.proof.certificate.signature.get_signers().0.clone(),
             matcher_epoch: content.matcher_epoch,
             book_generation: content.book_generation,
             transaction_count: finalized.block.get_transactions().len() as u32,

@@ -101,11 +101,11 @@ impl From<&BlockRecord> for BlockSummary {
     fn from(record: &BlockRecord) -> Self {
         Self {
             height: Uint64(record.height.0),
-            digest: record.digest.to_string(),
+            digest: hex::encode(record.digest),
             time_us: Uint64(record.timestamp.0),
             ledger_clock_us: Uint64(record.ledger_clock.0),
             proposer: record.proposer.0,
-            signer_bitmap: hex::encode(&record.signers.0),
+            signer_bitmap: hex::encode(&record.signer_bitmap),
             matcher_epoch: Uint64(record.matcher_epoch.0),
             book_generation: record.book_generation.0,
             transaction_count: record.transaction_count,

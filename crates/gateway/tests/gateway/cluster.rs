@@ -1,0 +1,242 @@
+//! A `Backend` whose blocks the test makes by hand.
+
+use std::sync::Arc;
+
+use bexley_client::{ClientError, FinalTransaction, SubmitError, get_wall_time};
+use bexley_crypto::FakeCrypto;
+use bexley_gateway::Backend;
+use bexley_ledger::fixtures::{TestChain, TestConfig};
+use bexley_matching::MatchingEngine;
+use bexley_replica::Event;
+use bexley_types::{client_protocol::*, *};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready},
+    stream::{self, BoxStream},
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::broadcast;
+
+/// The default `receipt_batch_interval_us`, so that each log block closes its own batch.
+const BLOCK_INTERVAL_US: u64 = 10 * MILLISECOND_US;
+
+pub struct MockCluster(Mutex<ClusterState>);
+
+pub struct ClusterState {
+    pub chain: TestChain,
+    pub events: broadcast::Sender<Event>,
+    /// While it is false, the gateway misses events.
+    pub is_publishing: bool,
+    /// The follower has pruned the blocks below this height, and only the archives have them.
+    pub first_local_height: BlockHeight,
+    engine: MatchingEngine,
+    log_header: BlockHeader,
+    blocks: Vec<Arc<SettlementBlock>>,
+    unsettled_batches: Vec<ReceiptBatch>,
+}
+
+impl MockCluster {
+    pub fn new(mut config: TestConfig) -> Self {
+        config.timestamp = Timestamp(get_wall_time().0 - 60 * SECOND_US);
+        config.parameters.max_clock_step_us = u64::MAX;
+        let chain = TestChain::new(FakeCrypto::new_shared(), config);
+        let (engine, log_header) = create_engine(&chain);
+        Self(Mutex::new(ClusterState {
+            chain,
+            events: broadcast::Sender::new(1 << 16),
+            is_publishing: true,
+            first_local_height: BlockHeight(0),
+            engine,
+            log_header,
+            blocks: Vec::new(),
+            unsettled_batches: Vec::new(),
+        }))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, ClusterState> {
+        self.0.lock()
+    }
+}
+
+fn create_engine(chain: &TestChain) -> (MatchingEngine, BlockHeader) {
+    let epoch = chain.ledger.get_epochs().last().unwrap().matcher_set.epoch;
+    let anchor = BlockHeader::create_order_log_anchor(&chain.header, epoch);
+    let mut engine = MatchingEngine::new(chain.ledger.clone(), &anchor);
+    engine.set_event_recording(true);
+    (engine, anchor)
+}
+
+impl ClusterState {
+    /// The engine verifies no signature.
+    pub fn create_request(&self, account: u32, actions: Vec<Action>) -> SignedRequest {
+        let request = Request {
+            book_generation: self.engine.get_position().book_generation,
+            account: AccountId(account),
+            public_key: self.chain.genesis.create_owner(AccountId(account)).get_public_key(),
+            request_id: self.log_header.height.0,
+            expires_at: self.log_header.timestamp.add_us(10 * SECOND_US),
+            actions,
+        };
+        SignedRequest { request, signature: Ed25519Signature::ZERO }
+    }
+
+    pub fn execute_request(&mut self, request: SignedRequest) -> RequestResult {
+        let payload = LogPayload::Requests(RequestBatch::new(0, vec![request]));
+        self.execute_log_block(BLOCK_INTERVAL_US, payload).remove(0)
+    }
+
+    /// Commits a block with `transactions` and every unsettled batch, `elapsed_us` later.
+    pub fn commit_block(&mut self, elapsed_us: u64, transactions: &[Transaction]) -> Block {
+        let batches = std::mem::take(&mut self.unsettled_batches);
+        let block = self.publish_block(elapsed_us, transactions, &batches);
+        self.execute_log_block(elapsed_us, LogPayload::Settlement(block.clone()));
+        block.block.clone()
+    }
+
+    /// Closes epoch 0 by force, so its unsettled batches are void and the books restart.
+    pub fn force_rotation(&mut self) {
+        self.unsettled_batches.clear();
+        let close = self.chain.create_proposal(GovernanceOperation::CloseEpoch {
+            epoch: Epoch(0),
+            expected_status: EpochStatus::Active,
+            drain_period_us: 0,
+        });
+        self.publish_block(SECOND_US, &[close], &[]);
+        let schedule = self.chain.create_schedule(10..14);
+        self.publish_block(SECOND_US, &[schedule], &[]);
+        self.chain.batches.clear();
+        (self.engine, self.log_header) = create_engine(&self.chain);
+        self.commit_block(SECOND_US, &[]);
+    }
+
+    fn publish_block(
+        &mut self,
+        elapsed_us: u64,
+        transactions: &[Transaction],
+        batches: &[ReceiptBatch],
+    ) -> Arc<SettlementBlock> {
+        let block = Arc::new(self.chain.commit_block(elapsed_us, transactions, batches).unwrap());
+        self.blocks.push(block.clone());
+        self.publish_event(Event::SettlementFinalized(block.clone()));
+        block
+    }
+
+    fn execute_log_block(&mut self, elapsed_us: u64, payload: LogPayload) -> Vec<RequestResult> {
+        let header = &mut self.log_header;
+        (header.height, header.timestamp) =
+            (header.height.next(), header.timestamp.add_us(elapsed_us));
+        header.payload_digests = vec![payload.get_digest()];
+        let block = Block::new(header.clone(), Vec::new());
+        let mut result = self.engine.execute_block(&block, &[payload]).unwrap();
+        let (position, book_events) = (self.engine.get_position(), result.events.into());
+        let height = position.log_height;
+        self.publish_event(Event::OrderLogExecuted { height, position, book_events });
+        for batch in result.closed_batches {
+            let certificate = self.chain.matchers[&batch.get_header().epoch].certify_batch(&batch);
+            self.unsettled_batches.push(batch.clone());
+            self.publish_event(Event::BatchCertified(CertifiedBatch { batch, certificate }));
+        }
+        result.results.remove(0)
+    }
+
+    fn publish_event(&self, event: Event) {
+        if self.is_publishing {
+            let _ = self.events.send(event);
+        }
+    }
+
+    fn answer_query(&self, query: Query) -> Response {
+        let (engine, position) = (&self.engine, self.engine.get_position());
+        match query {
+            Query::GetOrderBook { min_log_height, .. }
+            | Query::GetTradingAccount { min_log_height, .. }
+                if min_log_height > position.log_height =>
+            {
+                Response::Error(CallError::Behind { height: position.log_height })
+            }
+            Query::GetLedger { .. } => Response::Ledger(Box::new(self.chain.ledger.get_view())),
+            Query::GetAccount { selector, .. } => Response::Account {
+                height: self.chain.header.height,
+                account: self.chain.ledger.get_account_view(selector).map(Box::new),
+            },
+            Query::GetTradingAccount { account, .. } => Response::TradingAccount {
+                position,
+                account: engine.get_trading_account(account).map(Box::new),
+            },
+            Query::GetOrder { account, client_order_id, .. } => Response::Order {
+                position,
+                order: engine.get_order(account, client_order_id).map(Box::new),
+            },
+            Query::GetOrderBook { market, max_level_count, .. } => Response::OrderBook {
+                position,
+                book: engine.get_order_book(market, max_level_count as usize).map(Box::new),
+            },
+            _ => Response::Error(CallError::Unsupported),
+        }
+    }
+}
+
+impl Backend for MockCluster {
+    fn get_genesis(&self) -> Arc<GenesisHeader> {
+        self.lock().chain.genesis.header.clone()
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let state = self.lock();
+        let (header, position) = (&state.chain.header, state.engine.get_position());
+        NodeStatus {
+            is_ready: true,
+            matcher_epoch: state.log_header.epoch,
+            book_generation: position.book_generation,
+            settlement: ChainStatus {
+                height: header.height,
+                block_digest: Digest::ZERO,
+                timestamp: header.timestamp,
+                view: header.view,
+                is_voting: false,
+                is_leader: false,
+                is_archive: false,
+            },
+            order_log: None,
+            log_position: Some(position),
+            accepts_requests: false,
+            unresolved_receipt_count: state.engine.get_unresolved_receipt_count(),
+        }
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'_, Response> {
+        ready(self.lock().answer_query(query)).boxed()
+    }
+
+    fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock> {
+        let state = self.lock();
+        let block = state.blocks.get(height.0 as usize - 1)?;
+        (height >= state.first_local_height).then(|| (**block).clone())
+    }
+
+    fn stream_archived_blocks(&self, height: BlockHeight) -> BoxStream<'_, Arc<SettlementBlock>> {
+        let blocks = self.lock().blocks[height.0 as usize - 1..].to_vec();
+        stream::iter(blocks).chain(stream::pending()).boxed()
+    }
+
+    fn submit_request(
+        &self,
+        request: SignedRequest,
+    ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
+        let result = self.lock().execute_request(request);
+        ready(result.map_err(|error| SubmitError::Rejected(error).into())).boxed()
+    }
+
+    fn submit_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
+        let block = self.lock().commit_block(0, &[transaction]);
+        let height = block.get_header().height;
+        ready(match block.get_transactions()[0].outcome.clone() {
+            Ok(effect) => Ok(FinalTransaction { height, effect }),
+            Err(error) => Err(ClientError::TransactionFailed { height: Some(height), error }),
+        })
+        .boxed()
+    }
+}

@@ -1,0 +1,250 @@
+//! WebSocket topics, and their resumption.
+
+use std::{collections::BTreeMap, thread};
+
+use bexley_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn describe_fills(sequences: impl IntoIterator<Item = u64>, status: &str) -> Vec<String> {
+    list_fill_ids(sequences).iter().map(|id| format!("{id} {status}")).collect()
+}
+
+fn get_cursor(message: &Value) -> Option<&str> {
+    Some(message["cursor"].as_str().unwrap())
+}
+
+#[test]
+fn resuming_at_sequence_10_delivers_exactly_11_to_15() {
+    for topic in ["trades:0", "fills:1", "fills:2"] {
+        let gateway = TestGateway::start();
+        let mut socket = gateway.subscribe(topic, None);
+        gateway.make_trades(10);
+        gateway.settle_fills();
+        assert_eq!(socket.read_fills(10), describe_fills(1..=10, "certified"));
+        assert_eq!(socket.read_fills(9), describe_fills(1..=9, "settled"));
+        let last_message = socket.read_typed("fill");
+        drop(socket);
+        gateway.make_trades(5);
+        gateway.settle_fills();
+        let mut socket = gateway.subscribe(topic, get_cursor(&last_message));
+        assert_eq!(socket.read_fills(5), describe_fills(11..=15, "settled"));
+        gateway.make_trades(1);
+        assert_eq!(socket.read_fills(1), ["0-0-16 certified"]);
+    }
+}
+
+#[test]
+fn a_replay_that_races_new_fills_has_no_gap_or_duplicate() {
+    const BLOCK_COUNT: u64 = 40;
+    const FILLS_PER_BLOCK: u64 = 100;
+    let gateway = TestGateway::start();
+    thread::scope(|scope| {
+        for block_index in 0..BLOCK_COUNT {
+            gateway.make_trades(FILLS_PER_BLOCK);
+            gateway.cluster.lock().commit_block(0, &[]);
+            if block_index % 8 != 0 {
+                continue;
+            }
+            let mut socket = gateway.subscribe("trades:0", Some("start"));
+            scope.spawn(move || {
+                let mut last_settled = 0;
+                while last_settled < BLOCK_COUNT * FILLS_PER_BLOCK {
+                    let fill = &socket.read_unchecked()["data"];
+                    let sequence: u64 = fill["fill_sequence"].as_str().unwrap().parse().unwrap();
+                    assert!(sequence > last_settled, "{fill} follows its settlement");
+                    if fill["status"] == "settled" {
+                        assert_eq!(sequence, last_settled + 1);
+                        last_settled = sequence;
+                    }
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_fill_has_one_id_in_streams_and_polls_before_and_after_settlement() {
+    let gateway = TestGateway::start();
+    let mut sockets = ["trades:0", "fills:1"].map(|topic| gateway.subscribe(topic, None));
+    gateway.make_trades(1);
+    for (status, list_name) in [("certified", "certified"), ("settled", "fills")] {
+        let [fill, other] =
+            sockets.each_mut().map(|socket| socket.read_typed("fill")["data"].take());
+        assert_eq!((&fill["id"], &fill["status"]), (&json!("0-0-1"), &json!(status)));
+        assert_eq!(other, fill);
+        assert_eq!(gateway.get_json("/v1/fills/0-0-1"), fill);
+        for path in ["/v1/markets/0/trades", "/v1/accounts/2/fills"] {
+            let page = gateway.get_json(path);
+            assert_eq!(page[list_name], json!([fill]));
+            assert_eq!(
+                [&page["fills"], &page["certified"]].map(|list| list_fields(list, "id")).concat(),
+                ["0-0-1"]
+            );
+        }
+        gateway.settle_fills();
+    }
+    assert_eq!(list_fields(&gateway.get_json("/v1/receipts/0/0")["fills"], "id"), ["0-0-1"]);
+    let proof = gateway.get_json("/v1/fills/0-0-1/proof");
+    assert_eq!(
+        proof["json"]["fill_id"],
+        json!({ "book_generation": 0, "market": 0, "fill_sequence": 1 })
+    );
+}
+
+#[test]
+fn amending_5_to_3_at_the_same_price_shows_3() {
+    let gateway = TestGateway::start();
+    gateway.place_order(SELLER, Side::Sell, 100, 5);
+    let mut socket = gateway.subscribe("book:0", None);
+    assert_eq!(socket.read_typed("book_snapshot")["data"]["asks"], json!([["100", "5"]]));
+    let (client_order_id, market) = (ClientOrderId(1), MarketId(0));
+    let amend = Action::Amend { client_order_id, market, price_ticks: 100, quantity_lots: 3 };
+    gateway.execute_actions(SELLER, [amend]);
+    assert_eq!(read_book_until(&mut socket, &mut Book::new(), &gateway)[&(1, 100)], 3);
+    assert_eq!(gateway.get_json("/v1/markets/0/book")["asks"], json!([["100", "3"]]));
+}
+
+/// Side index and price to quantity.
+type Book = BTreeMap<(usize, u64), u64>;
+
+fn apply_levels(book: &mut Book, data: &Value) {
+    for (side_index, side) in ["bids", "asks"].into_iter().enumerate() {
+        for level in data[side].as_array().unwrap() {
+            let [price, quantity] =
+                [0, 1].map(|index| level[index].as_str().unwrap().parse().unwrap());
+            book.insert((side_index, price), quantity);
+        }
+    }
+    book.retain(|_, quantity| *quantity > 0);
+}
+
+/// Applies messages until the gateway's current sequence, whose block must change the book.
+fn read_book_until<'a>(
+    socket: &mut TestSocket,
+    book: &'a mut Book,
+    gateway: &TestGateway,
+) -> &'a Book {
+    let last_sequence = gateway.get_json("/v1/status")["log_height"].take();
+    loop {
+        let message = socket.read_unchecked();
+        if message["type"] == "book_snapshot" {
+            book.clear();
+        }
+        apply_levels(book, &message["data"]);
+        if message["cursor"] == last_sequence {
+            return book;
+        }
+    }
+}
+
+#[test]
+fn book_updates_and_a_snapshot_after_lost_events_reproduce_the_book() {
+    let gateway = TestGateway::start();
+    let (mut socket, mut book) = (gateway.subscribe("book:0", None), Book::new());
+    for round in 0..6 {
+        gateway.cluster.lock().is_publishing = round != 3;
+        for step in 0..20 {
+            let (account, side) = [(SELLER, Side::Sell), (BUYER, Side::Buy)][step as usize % 2];
+            gateway.place_order(account, side, 100 + (round * 5 + step * 7) % 13, 1 + step % 4);
+        }
+        gateway.cluster.lock().is_publishing = true;
+        gateway.place_order(BUYER, Side::Buy, 1 + round, 1);
+        let mut expected = Book::new();
+        apply_levels(&mut expected, &gateway.get_json("/v1/markets/0/book"));
+        assert_eq!(*read_book_until(&mut socket, &mut book, &gateway), expected);
+    }
+}
+
+#[test]
+fn a_book_resumes_with_updates_or_else_with_a_snapshot() {
+    let mut gateway = TestGateway::start();
+    let mut observer = gateway.subscribe("book:0", None);
+    gateway.place_order(SELLER, Side::Sell, 100, 5);
+    read_book_until(&mut observer, &mut Book::new(), &gateway);
+    let cursor = gateway.get_json("/v1/markets/0/book")["sequence"].take();
+    gateway.place_order(SELLER, Side::Sell, 101, 7);
+    let update = observer.read_typed("book_update");
+    assert_eq!(
+        (&update["data"]["previous_sequence"], &update["data"]["asks"]),
+        (&cursor, &json!([["101", "7"]]))
+    );
+    assert_eq!(gateway.subscribe("book:0", cursor.as_str()).read_typed("book_update"), update);
+    gateway.restart_gateway(false);
+    let snapshot = gateway.subscribe("book:0", cursor.as_str()).read_typed("book_snapshot");
+    assert_eq!(snapshot["data"]["asks"], json!([["100", "5"], ["101", "7"]]));
+}
+
+#[test]
+fn order_updates_resume_and_a_closed_order_outlives_the_matchers_retention() {
+    let gateway = TestGateway::start();
+    gateway.place_order(SELLER, Side::Sell, 100, 5);
+    let mut socket = gateway.subscribe("orders:1", None);
+    let snapshot = socket.read_typed("orders_snapshot");
+    assert_eq!(list_fields(&snapshot["data"]["orders"], "resting_lots"), ["5"]);
+    gateway.place_order(BUYER, Side::Buy, 100, 2);
+    // The gateway's first block may reset the subscription.
+    while socket.read_unchecked()["data"]["orders"][0]["resting_lots"] != "3" {}
+    gateway.place_order(BUYER, Side::Buy, 100, 3);
+    let last_update = socket.read_typed("orders_update");
+    assert_eq!(list_fields(&last_update["data"]["orders"], "status"), ["filled"]);
+    let mut resumed = gateway.subscribe("orders:1", get_cursor(&snapshot));
+    assert_eq!(
+        list_fields(&resumed.read_typed("orders_update")["data"]["orders"], "resting_lots"),
+        ["3"]
+    );
+    assert_eq!(resumed.read_typed("orders_update"), last_update);
+    gateway.settle_fills_after(100 * SECOND_US);
+    assert_eq!(gateway.get_json("/v1/accounts/1/orders/1")["order"]["status"], "filled");
+    assert_eq!(gateway.get_json("/v1/accounts/1/orders/99")["order"], Value::Null);
+}
+
+#[test]
+fn blocks_resume_from_a_height_until_unsubscribed() {
+    let gateway = TestGateway::start();
+    gateway.settle_fills();
+    let mut socket = gateway.subscribe("blocks", Some("1"));
+    gateway.settle_fills();
+    for height in ["2", "3"] {
+        assert_eq!(socket.read_typed("block")["cursor"], height);
+    }
+    socket.send_message(&json!({ "op": "unsubscribe", "topic": "blocks" }));
+    socket.read_typed("unsubscribed");
+    gateway.settle_fills();
+    socket.send_message(&json!({ "op": "subscribe", "topic": "trades:0" }));
+    socket.read_typed("subscribed");
+}
+
+#[test]
+fn a_late_receipt_shows_as_expired_and_makes_no_candle() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.subscribe("fills:2", None);
+    gateway.make_trades(1);
+    gateway.settle_fills_after(3_600 * SECOND_US);
+    assert_eq!(socket.read_fills(2), ["0-0-1 certified", "0-0-1 expired"]);
+    assert_eq!(gateway.get_json("/v1/markets/0/candles?interval_s=60"), json!([]));
+}
+
+#[test]
+fn a_forced_rotation_voids_certified_fills_and_empties_the_book() {
+    let gateway = TestGateway::start();
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    gateway.place_order(SELLER, Side::Sell, 200, 1);
+    let mut fills = gateway.subscribe("fills:2", Some("0-0-1"));
+    gateway.make_trades(1);
+    let (mut book_socket, mut book) = (gateway.subscribe("book:0", None), Book::new());
+    assert_eq!(read_book_until(&mut book_socket, &mut book, &gateway).len(), 1);
+    gateway.cluster.lock().force_rotation();
+    assert!(read_book_until(&mut book_socket, &mut book, &gateway).is_empty());
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    assert_eq!(
+        fills.read_fills(4),
+        ["0-0-2 certified", "0-0-2 void", "1-0-1 certified", "1-0-1 settled"]
+    );
+    let page = gateway.get_json("/v1/markets/0/trades?after=start");
+    assert_eq!(list_fields(&page["fills"], "id"), ["0-0-1", "1-0-1"]);
+    gateway.call("/v1/fills/0-0-2", None, 404);
+}

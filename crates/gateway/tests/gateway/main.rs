@@ -1,0 +1,10 @@
+//! A gateway on real sockets, in front of a matching engine and a ledger without consensus.
+
+mod cluster;
+mod encoding;
+mod feeds;
+mod harness;
+mod history;
+mod index;
+mod limits;
+mod schema;
