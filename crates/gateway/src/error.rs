@@ -10,7 +10,7 @@ use axum::{
 use bexley_client::{ClientError, SubmitError};
 use bexley_node::NodeError;
 use bexley_types::client_protocol::CallError;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::index::IndexError;
@@ -28,7 +28,7 @@ pub enum GatewayError {
 }
 
 /// Stable across releases, unlike the message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     InvalidArgument,
@@ -68,7 +68,7 @@ impl ErrorCode {
 pub type ApiResult<T> = Result<T, ApiError>;
 
 /// The body of every failed call.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ApiError {
     pub code: ErrorCode,
     /// The protocol's own error name, such as `invalid_signature`.

@@ -16,5 +16,7 @@ mod web;
 
 pub use api::create_openapi_document;
 pub use backend::Backend;
-pub use error::GatewayError;
+pub use error::{ApiError, ErrorCode, GatewayError};
+pub use feeds::{MessageBody, ServerMessage};
 pub use server::{Gateway, run_gateway};
+pub use units::UnitSize;

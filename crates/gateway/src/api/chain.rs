@@ -34,6 +34,9 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         height: Uint64(status.settlement.height.0),
         indexed_height: Uint64(state.index.get_height().0),
         log_height: Uint64(status.log_position.map_or(0, |position| position.log_height.0)),
+        log_settlement_height: Uint64(
+            status.log_position.map_or(0, |position| position.settlement_height.0),
+        ),
         fill_count: Uint64(state.index.get_fill_count()),
         unresolved_receipt_count: Uint64(status.unresolved_receipt_count),
         fills_per_s,

@@ -18,7 +18,7 @@ mod throughput;
 pub use connection::serve_connection;
 pub use order_log::follow_order_log;
 use parking_lot::Mutex;
-pub use protocol::{ClientMessage, ServerMessage};
+pub use protocol::{ClientMessage, MessageBody, ServerMessage};
 pub use settlement::follow_settlement;
 
 #[derive(Default)]

@@ -19,6 +19,9 @@ json_types! {
         pub height: Uint64,
         pub indexed_height: Uint64,
         pub log_height: Uint64,
+        /// The settlement height that the order log has reached. A lock or a key change takes
+        /// effect on orders once this is at least its transaction's height.
+        pub log_settlement_height: Uint64,
         /// Final fills since genesis.
         pub fill_count: Uint64,
         pub unresolved_receipt_count: Uint64,

@@ -12,10 +12,10 @@ pub use fills::*;
 pub use markets::*;
 pub use scalars::*;
 
-/// Derives JSON output and an OpenAPI schema for each enclosed item.
+/// Derives JSON conversions and an OpenAPI schema for each enclosed item.
 macro_rules! json_types {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, serde::Serialize, utoipa::ToSchema)]
+        #[derive(Clone, Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
         #[serde(rename_all = "snake_case")]
         $item
     )*};
