@@ -1,0 +1,131 @@
+"""Trading requests and their actions. Times are microseconds since the Unix epoch."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import ClassVar
+
+from .codec import U16, U32, U64, Bytes32, Bytes64
+
+
+class Side(IntEnum):
+    BUY = 0
+    SELL = 1
+
+
+class SelfTradeMode(IntEnum):
+    CANCEL_MAKER = 0
+    CANCEL_TAKER = 1
+    CANCEL_BOTH = 2
+
+
+@dataclass(frozen=True)
+class Gtc:
+    """Rests until it is filled or cancelled."""
+
+    VARIANT_INDEX: ClassVar[int] = 0
+
+
+@dataclass(frozen=True)
+class GoodTillTime:
+    """Rests until log time passes `expires_at`."""
+
+    VARIANT_INDEX: ClassVar[int] = 1
+    expires_at: U64
+
+
+@dataclass(frozen=True)
+class Ioc:
+    """Drops its remainder. A market order is an `Ioc` whose price is its cap."""
+
+    VARIANT_INDEX: ClassVar[int] = 2
+
+
+@dataclass(frozen=True)
+class Fok:
+    """Executes in full or is rejected."""
+
+    VARIANT_INDEX: ClassVar[int] = 3
+
+
+@dataclass(frozen=True)
+class PostOnly:
+    """Is rejected if it would cross the book."""
+
+    VARIANT_INDEX: ClassVar[int] = 4
+
+
+TimeInForce = Gtc | GoodTillTime | Ioc | Fok | PostOnly
+
+
+@dataclass(frozen=True)
+class Place:
+    VARIANT_INDEX: ClassVar[int] = 0
+    client_order_id: U64
+    market: U16
+    side: Side
+    time_in_force: TimeInForce
+    self_trade_mode: SelfTradeMode
+    price_ticks: U64
+    quantity_lots: U64
+
+
+@dataclass(frozen=True)
+class Amend:
+    """`quantity_lots` is the new remaining quantity."""
+
+    VARIANT_INDEX: ClassVar[int] = 1
+    client_order_id: U64
+    market: U16
+    price_ticks: U64
+    quantity_lots: U64
+
+
+@dataclass(frozen=True)
+class Cancel:
+    VARIANT_INDEX: ClassVar[int] = 2
+    client_order_id: U64
+    market: U16
+
+
+@dataclass(frozen=True)
+class CancelAll:
+    """A `market` of `None` selects every market."""
+
+    VARIANT_INDEX: ClassVar[int] = 3
+    market: U16 | None = None
+
+
+@dataclass(frozen=True)
+class ScheduleCancelAll:
+    """Replaces the scheduled cancel-all. A `trigger_at` of `None` removes it."""
+
+    VARIANT_INDEX: ClassVar[int] = 4
+    trigger_at: U64 | None
+
+
+@dataclass(frozen=True)
+class Unlock:
+    """Releases unreserved locked funds. It needs the owner key."""
+
+    VARIANT_INDEX: ClassVar[int] = 5
+    asset: U16
+    amount: U64
+
+
+Action = Place | Amend | Cancel | CancelAll | ScheduleCancelAll | Unlock
+
+
+@dataclass(frozen=True)
+class Request:
+    book_generation: U32
+    account: U32
+    public_key: Bytes32
+    request_id: U64
+    expires_at: U64
+    actions: list[Action]
+
+
+@dataclass(frozen=True)
+class SignedRequest:
+    request: Request
+    signature: Bytes64

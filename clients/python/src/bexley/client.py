@@ -1,0 +1,170 @@
+"""A blocking client of one gateway. Only `get_verified_fill` returns verified data."""
+
+import http.client
+import json
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections.abc import Collection
+from typing import Any
+
+from . import views
+from .actions import SignedRequest
+from .codec import decode_json, encode_borsh
+from .errors import GatewayError, ProofError
+from .genesis import GenesisHeader
+from .receipts import FillId
+from .signing import SigningDomain, SigningKey
+from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription, decode_error
+from .transactions import Deposit, SignedDeposit, Transaction
+from .verifier import VerifiedFill, Verifier
+
+_MAX_RESPONSE_BYTES = 32 << 20
+_AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
+
+
+class Client:
+    """Reads wait for this client's earlier writes, and retry temporary errors for `timeout_s`."""
+
+    def __init__(self, gateway_url: str, genesis: GenesisHeader, timeout_s: float = 30) -> None:
+        if not gateway_url.startswith(("http://", "https://")):
+            raise ValueError(f"gateway_url {gateway_url!r} must start with http:// or https://")
+        self._url = gateway_url.rstrip("/") + "/v1"
+        self._timeout_s = timeout_s
+        self._min_height = self._min_log_height = 0
+        self._verifier = Verifier(genesis)
+        self.chain_id = self._verifier.chain_id
+        if (chain_id := self.get_status().chain_id) != self.chain_id:
+            message = f"the gateway has chain ID {chain_id.hex()}; expected {self.chain_id.hex()}"
+            raise GatewayError("chain_mismatch", message)
+
+    def get_json(self, path: str, **parameters: int | str) -> Any:
+        """Returns the JSON of any `GET` under `/v1`, such as `/markets/0/candles`."""
+        return self._get_with_retries(path + "?" + urllib.parse.urlencode(parameters))
+
+    def get_status(self) -> views.Status:
+        return decode_json(views.Status, self.get_json("/status"))
+
+    def list_assets(self) -> list[views.Asset]:
+        return decode_json(list[views.Asset], self.get_json("/assets"))
+
+    def list_markets(self) -> list[views.Market]:
+        return decode_json(list[views.Market], self.get_json("/markets"))
+
+    def get_book(self, market: int, depth: int = 100) -> views.Book:
+        return decode_json(views.Book, self._read(f"/markets/{market}/book", depth=depth))
+
+    def get_account(self, account: int) -> views.Account:
+        body = self._read(f"/accounts/{account}", min_height=self._min_height)
+        return decode_json(views.Account, body)
+
+    def list_orders(self, account: int) -> list[views.Order]:
+        return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
+
+    def get_order(self, account: int, client_order_id: int) -> views.OrderLookup:
+        body = self._read(f"/accounts/{account}/orders/{client_order_id}")
+        return decode_json(views.OrderLookup, body)
+
+    def subscribe(self, topic: str, after: str | None = None) -> Subscription:
+        """Subscribes to a topic such as `book:0`, after the cursor `after`."""
+        url = "ws" + self._url.removeprefix("http") + "/stream"
+        return Subscription(url, topic, after or self._get_newest_cursor(topic), self._timeout_s)
+
+    def wait_for_matchers(self) -> None:
+        """Waits until the order log includes this client's transactions, such as a lock."""
+        deadline = time.monotonic() + self._timeout_s
+        while self.get_status().log_settlement_height < self._min_height:
+            if time.monotonic() > deadline:
+                message = f"the order log has not reached settlement height {self._min_height}"
+                raise GatewayError("unavailable", message)
+            time.sleep(RETRY_INTERVAL_S)
+
+    def get_fill_proof(self, fill_id: FillId) -> bytes:
+        """Waits until the fill is final, and returns its Borsh proof without verifying it."""
+        body = self._get_with_retries(f"/fills/{fill_id}/proof", ["not_found"])
+        return decode_json(views.Encoded, body).borsh
+
+    def get_verified_fill(self, fill_id: FillId) -> VerifiedFill:
+        """Waits until the fill is final, and verifies its proof against the genesis header."""
+        verified = self._verifier.verify_fill_proof(self.get_fill_proof(fill_id))
+        if verified.fill_id != fill_id:
+            raise ProofError(f"the proof is of fill {verified.fill_id}; expected {fill_id}")
+        return verified
+
+    def submit_request(self, signed: SignedRequest) -> views.RequestAck:
+        """Sends the same bytes until they get an answer or expire, so they execute at most once."""
+        may_have_executed = False
+        while True:
+            try:
+                ack = decode_json(views.RequestAck, self._call("/requests", encode_borsh(signed)))
+            except GatewayError as error:
+                may_have_executed |= error.code in _AMBIGUOUS_ERROR_CODES
+                is_expired = time.time_ns() // 1000 > signed.request.expires_at
+                if is_expired or error.code not in TEMPORARY_ERROR_CODES:
+                    if may_have_executed:
+                        raise GatewayError("outcome_unknown", str(error)) from error
+                    raise
+                time.sleep(RETRY_INTERVAL_S)
+            else:
+                self._min_log_height = max(self._min_log_height, ack.log_height)
+                return ack
+
+    def submit_transaction(self, transaction: Transaction) -> views.TransactionResult:
+        """Sends a transaction once, and returns when it is final."""
+        try:
+            body = self._call("/transactions", encode_borsh(transaction, Transaction))
+        except GatewayError as error:
+            if error.code == "connection_failed":
+                raise GatewayError("outcome_unknown", str(error)) from error
+            raise
+        result = decode_json(views.TransactionResult, body)
+        self._min_height = max(self._min_height, result.height)
+        return result
+
+    def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> views.TransactionResult:
+        signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
+        return self.submit_transaction(SignedDeposit(deposit, issuer_key.public_key, signature))
+
+    def _get_newest_cursor(self, topic: str) -> str | None:
+        """Without a cursor, a disconnection before the first message would leave a gap."""
+        match topic.split(":"):
+            case ["blocks"]:
+                return str(self.get_status().indexed_height)
+            case ["trades", market]:
+                page = self.get_json(f"/markets/{market}/trades", limit=1)
+            case ["fills", account]:
+                page = self.get_json(f"/accounts/{account}/fills", limit=1)
+            case _:
+                return None  # The other topics start with a snapshot.
+        fills = decode_json(views.FillPage, page).fills
+        return fills[-1].id if fills else "start"
+
+    def _read(self, path: str, **parameters: int) -> Any:
+        return self.get_json(path, min_log_height=self._min_log_height, **parameters)
+
+    def _get_with_retries(self, path: str, extra_codes: Collection[str] = ()) -> Any:
+        deadline = time.monotonic() + self._timeout_s
+        while True:
+            try:
+                return self._call(path)
+            except GatewayError as error:
+                is_temporary = error.code in TEMPORARY_ERROR_CODES or error.code in extra_codes
+                if not is_temporary or time.monotonic() > deadline:
+                    raise
+            time.sleep(RETRY_INTERVAL_S)
+
+    def _call(self, path: str, borsh: bytes | None = None) -> Any:
+        body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
+        request = urllib.request.Request(
+            self._url + path, body, {"Content-Type": "application/json"}
+        )
+        try:
+            try:
+                with urllib.request.urlopen(request, timeout=self._timeout_s) as response:
+                    return json.loads(response.read(_MAX_RESPONSE_BYTES))
+            except urllib.error.HTTPError as failure:
+                with failure:
+                    raise decode_error(json.loads(failure.read(_MAX_RESPONSE_BYTES))) from None
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            raise GatewayError("connection_failed", f"{request.full_url}: {error}") from error

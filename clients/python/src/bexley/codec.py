@@ -1,0 +1,180 @@
+"""Borsh, Postcard and JSON codecs, driven by the annotations of dataclasses.
+
+A struct is a dataclass. An enum without fields is an `IntEnum`. Any other enum is a union of
+dataclasses that each have a `VARIANT_INDEX`. No decoder allocates more than its input justifies.
+"""
+
+import dataclasses
+import enum
+import functools
+import types
+import typing
+from typing import Annotated, Any, TypeVar, cast
+
+from .errors import CodecError
+
+T = TypeVar("T")
+
+# The metadata is the size in bytes.
+U8 = Annotated[int, 1]
+U16 = Annotated[int, 2]
+U32 = Annotated[int, 4]
+U64 = Annotated[int, 8]
+Bytes8 = Annotated[bytes, 8]
+Bytes32 = Annotated[bytes, 32]
+Bytes48 = Annotated[bytes, 48]
+Bytes64 = Annotated[bytes, 64]
+Bytes96 = Annotated[bytes, 96]
+
+
+@functools.cache
+def _get_field_types(struct: Any) -> dict[str, Any]:
+    hints = typing.get_type_hints(struct, include_extras=True)
+    return {field.name: hints[field.name] for field in dataclasses.fields(struct)}
+
+
+def _classify_type(schema: Any) -> tuple[str, Any]:
+    """Returns the kind of `schema`, and its size, item type, variants or fields."""
+    if schema is Any:
+        return "any", None
+    origin, arguments = typing.get_origin(schema), typing.get_args(schema)
+    if origin is Annotated:
+        return ("integer" if arguments[0] is int else "array"), arguments[1]
+    if origin is list:
+        return "list", arguments[0]
+    if origin in (typing.Union, types.UnionType):
+        if types.NoneType in arguments:
+            return "option", arguments[0]
+        return "union", {variant.VARIANT_INDEX: variant for variant in arguments}
+    if hasattr(schema, "__dataclass_fields__"):
+        return "struct", _get_field_types(schema)
+    return ("enum" if issubclass(schema, enum.IntEnum) else schema.__name__), None
+
+
+def encode_borsh(value: Any, schema: Any = None) -> bytes:
+    """Encodes `value` as `schema`, which defaults to the value's class."""
+    schema = schema or type(value)
+    match _classify_type(schema):
+        case "integer", size if type(value) is int and 0 <= value < 256**size:
+            return value.to_bytes(size, "little")
+        case "array", size if isinstance(value, bytes) and len(value) == size:
+            return value
+        case "bytes", _ if isinstance(value, bytes):
+            return encode_borsh(len(value), U32) + value
+        case "str", _ if isinstance(value, str):
+            return encode_borsh(value.encode())
+        case "enum", _ if isinstance(value, schema):
+            return bytes([value])
+        case "list", item_type if isinstance(value, list):
+            items = b"".join(encode_borsh(item, item_type) for item in value)
+            return encode_borsh(len(value), U32) + items
+        case "option", item_type:
+            return b"\0" if value is None else b"\1" + encode_borsh(value, item_type)
+        case "union", variants if type(value) in variants.values():
+            return bytes([value.VARIANT_INDEX]) + encode_borsh(value)
+        case "struct", fields if isinstance(value, schema):
+            return b"".join(encode_borsh(getattr(value, name), fields[name]) for name in fields)
+    raise CodecError(f"{value!r} is not a valid {schema}")
+
+
+class _BorshReader:
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._offset = 0
+
+    def read_bytes(self, size: int) -> bytes:
+        start, self._offset = self._offset, self._offset + size
+        if self._offset > len(self._data):
+            raise ValueError(f"the input ends before offset {self._offset}")
+        return self._data[start : self._offset]
+
+    def read_integer(self, size: int) -> int:
+        return int.from_bytes(self.read_bytes(size), "little")
+
+    def read_variant_index(self) -> int:
+        return self.read_integer(1)
+
+    def read_value(self, schema: Any) -> Any:
+        match _classify_type(schema):
+            case "integer", size:
+                return self.read_integer(size)
+            case "array", size:
+                return self.read_bytes(size)
+            case "bytes", _:
+                return self.read_bytes(self.read_integer(4))
+            case "str", _:
+                return self.read_value(bytes).decode()
+            case "enum", _:
+                return schema(self.read_variant_index())
+            case "list", item_type:
+                return [self.read_value(item_type) for _ in range(self.read_integer(4))]
+            case "option", item_type:
+                is_present = {0: False, 1: True}[self.read_variant_index()]
+                return self.read_value(item_type) if is_present else None
+            case "union", variants:
+                return self.read_value(variants[self.read_variant_index()])
+            case _, fields:
+                return schema(*[self.read_value(field_type) for field_type in fields.values()])
+
+    def read_input(self, schema: type[T]) -> T:
+        try:
+            value = self.read_value(schema)
+        except (KeyError, ValueError) as error:
+            message = f"invalid {schema.__name__} at offset {self._offset}: {error!r}"
+            raise CodecError(message) from error
+        if self._offset < len(self._data):
+            raise CodecError(f"{len(self._data) - self._offset} bytes follow {schema.__name__}")
+        return cast(T, value)
+
+
+class _PostcardReader(_BorshReader):
+    def read_integer(self, size: int) -> int:
+        value = 0
+        for shift in range(0, 8 * size, 7):
+            byte = self.read_bytes(1)[0]
+            value |= (byte & 0x7F) << shift
+            if byte < 0x80 and value < 256**size:
+                return value
+        raise ValueError(f"the varint exceeds {8 * size} bits")
+
+    def read_variant_index(self) -> int:
+        return self.read_integer(4)
+
+
+def decode_borsh(schema: type[T], data: bytes) -> T:
+    """Decodes all of `data` as `schema`."""
+    return _BorshReader(data).read_input(schema)
+
+
+def decode_postcard(schema: type[T], data: bytes) -> T:
+    """Decodes all of `data` as `schema`. Only receipts use this encoding."""
+    return _PostcardReader(data).read_input(schema)
+
+
+def decode_json(schema: type[T], value: Any) -> T:
+    """Converts parsed JSON to `schema`. Integers may be strings; unknown keys are ignored."""
+    try:
+        return cast(T, _convert_json(schema, value))
+    except (AttributeError, KeyError, TypeError, ValueError) as error:
+        raise CodecError(f"invalid JSON for {schema.__name__}: {error!r}") from error
+
+
+def _convert_json(schema: Any, value: Any) -> Any:
+    match _classify_type(schema):
+        case "any", _:
+            return value
+        case "integer" | "int", _:
+            return int(str(value))
+        case "array" | "bytes", _:
+            return bytes.fromhex(value)
+        case "enum", _:
+            return schema[value.upper()]
+        case "list", item_type:
+            return [_convert_json(item_type, item) for item in value]
+        case "option", item_type:
+            return None if value is None else _convert_json(item_type, value)
+        case "struct", fields:
+            return schema(*[_convert_json(fields[name], value.get(name)) for name in fields])
+    if not isinstance(value, schema):
+        raise TypeError(f"{value!r} is not a {schema.__name__}")
+    return value

@@ -1,0 +1,30 @@
+"""The exceptions that the package raises."""
+
+
+class BexleyError(Exception):
+    """The base class of the package's exceptions."""
+
+
+class CodecError(BexleyError):
+    """A value does not fit its type, or bytes or JSON do not decode."""
+
+
+class ProofError(BexleyError):
+    """A proof does not verify against the genesis header."""
+
+
+class GatewayError(BexleyError):
+    """A call failed. `code` is a gateway error code, or `connection_failed`."""
+
+    def __init__(self, code: str, message: str, reason: str | None = None) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.reason = reason
+
+
+class ActionError(BexleyError):
+    """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
+
+    def __init__(self, reason: str, message: str) -> None:
+        super().__init__(f"{reason}: {message}")
+        self.reason = reason

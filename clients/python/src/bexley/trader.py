@@ -1,0 +1,116 @@
+"""Signs and submits the requests and owner commands of one account."""
+
+import contextlib
+import secrets
+import time
+from dataclasses import dataclass
+
+from . import views
+from .actions import (
+    Action,
+    Gtc,
+    Place,
+    Request,
+    SelfTradeMode,
+    Side,
+    SignedRequest,
+    TimeInForce,
+)
+from .client import Client
+from .errors import ActionError, GatewayError
+from .receipts import FillId
+from .signing import SigningDomain, SigningKey
+from .transactions import OwnerCommand, OwnerOperation, SignedOwnerCommand
+
+_REQUEST_LIFETIME_US = 10_000_000
+
+
+@dataclass(frozen=True)
+class PlacedOrder:
+    """The ack of an order. Its fills are matched, but not yet final."""
+
+    client_order_id: int
+    resting_lots: int
+    filled_lots: int
+    fill_ids: list[FillId]
+
+
+class Trader:
+    """`key` is the account's owner key, or a trading key, which can only trade."""
+
+    def __init__(self, client: Client, account: int, key: SigningKey) -> None:
+        self.account = account
+        self._client, self._key = client, key
+        self._book_generation = client.get_status().book_generation
+
+    def sign_actions(self, actions: list[Action]) -> SignedRequest:
+        """Signs 1 to 256 actions, with a random `request_id` and an expiry by the local clock."""
+        request = Request(
+            book_generation=self._book_generation,
+            account=self.account,
+            public_key=self._key.public_key,
+            request_id=secrets.randbits(64),
+            expires_at=time.time_ns() // 1000 + _REQUEST_LIFETIME_US,
+            actions=actions,
+        )
+        signature = self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
+        return SignedRequest(request, signature)
+
+    def submit_actions(self, actions: list[Action]) -> list[views.ActionResult]:
+        """Returns one result per action. A rejected action has the `type` `error`."""
+        try:
+            return self._client.submit_request(self.sign_actions(actions)).results
+        except GatewayError as error:
+            if error.code in ("request_rejected", "outcome_unknown"):
+                self._refresh_book_generation()
+            raise
+
+    def submit_action(self, action: Action) -> views.ActionResult:
+        """Raises `ActionError` if the matchers reject the action."""
+        [result] = self.submit_actions([action])
+        if result.type == "error":
+            raise ActionError(str(result.reason), str(result.message))
+        return result
+
+    def place_order(
+        self,
+        market: int,
+        side: Side,
+        *,
+        price_ticks: int,
+        quantity_lots: int,
+        time_in_force: TimeInForce = Gtc(),  # noqa: B008 (immutable)
+        self_trade_mode: SelfTradeMode = SelfTradeMode.CANCEL_MAKER,
+        client_order_id: int | None = None,
+    ) -> PlacedOrder:
+        """`client_order_id` defaults to a random value."""
+        order_id = secrets.randbits(63) if client_order_id is None else client_order_id
+        generation = self._book_generation
+        result = self.submit_action(
+            Place(
+                order_id, market, side, time_in_force, self_trade_mode, price_ticks, quantity_lots
+            )
+        )
+        first_sequence = result.first_fill_sequence or 0
+        sequences = range(first_sequence, first_sequence + (result.fill_count or 0))
+        fill_ids = [FillId(generation, market, sequence) for sequence in sequences]
+        return PlacedOrder(order_id, result.resting_lots or 0, result.filled_lots or 0, fill_ids)
+
+    def execute_operation(
+        self, operation: OwnerOperation, nonce: int | None = None
+    ) -> views.TransactionResult:
+        """Needs the owner key. To retry, pass the same `nonce`; it defaults to the gateway's."""
+        if nonce is None:
+            nonce = self._client.get_account(self.account).next_nonce
+        command = OwnerCommand(self.account, nonce, operation)
+        signature = self._key.sign_value(
+            SigningDomain.OWNER_COMMAND, self._client.chain_id, command
+        )
+        return self._client.submit_transaction(
+            SignedOwnerCommand(command, self._key.public_key, signature)
+        )
+
+    def _refresh_book_generation(self) -> None:
+        """Follows a restart of the books. A failure must not hide the error being handled."""
+        with contextlib.suppress(GatewayError):
+            self._book_generation = self._client.get_status().book_generation

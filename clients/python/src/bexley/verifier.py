@@ -1,0 +1,195 @@
+"""Offline verification of fill proofs against a genesis header.
+
+The step numbers are those of "Verifying proofs" in docs/protocol.md.
+"""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .certificates import verify_certificate
+from .codec import U64, decode_borsh, decode_postcard, encode_borsh
+from .errors import CodecError, ProofError
+from .genesis import GenesisHeader
+from .hashes import HashDomain, hash_value
+from .proofs import (
+    AggregateSignature,
+    BatchExtract,
+    BatchRun,
+    BlockExtract,
+    FillProof,
+    Finalize,
+    SettlementContent,
+    Vote,
+)
+from .receipts import (
+    FeeRates,
+    Fill,
+    FillId,
+    FillsBody,
+    Receipt,
+    ReceiptOutcome,
+    Rejected,
+    RejectionReason,
+    Settled,
+)
+from .signing import PROTOCOL_VERSION, SigningDomain, create_message
+
+_SETTLEMENT_TIER = b"\0"
+
+
+@dataclass(frozen=True)
+class VerifiedFill:
+    """A final fill. It moved funds only if `is_settled`."""
+
+    fill_id: FillId
+    fill: Fill
+    fee_rates: FeeRates
+    outcome: ReceiptOutcome
+    height: int
+    epoch: int
+    signer_count: int
+    validator_signer_count: int
+
+    @property
+    def is_settled(self) -> bool:
+        return self.outcome == Settled()
+
+
+def _require(condition: bool, message: str) -> None:
+    if not condition:
+        raise ProofError(message)
+
+
+class Verifier:
+    def __init__(self, genesis: GenesisHeader) -> None:
+        self._validators = genesis.validators
+        self.chain_id = genesis.compute_chain_id()
+
+    def verify_fill_proof(self, proof_bytes: bytes) -> VerifiedFill:
+        """Verifies a Borsh `FillProof`, or raises `ProofError`. Check the result's `fill_id`."""
+        try:
+            proof = decode_borsh(FillProof, proof_bytes)
+        except CodecError as error:
+            raise ProofError(str(error)) from error
+        version, block, matchers = proof.protocol_version, proof.block, proof.matcher_set
+        _require(version == PROTOCOL_VERSION, f"protocol_version {version} is unsupported")
+        content = block.header.content
+        if not isinstance(content, SettlementContent):
+            raise ProofError("the header is not a settlement block's")
+        # The pairings come last, because they take nearly all of the time.
+        runs = self._assign_runs(block, content.batch_runs)
+        for batch in block.batches:
+            _verify_receipt_paths(batch)
+        batch_index, fill, fee_rates, outcome = _find_fill(block, content, proof.fill_id)
+        run, last_digest = runs[batch_index]
+        _require(
+            run.epoch == matchers.epoch
+            and run.matcher_set_digest == hash_value(HashDomain.MATCHER_SET, matchers),
+            f"matcher_set is not the set of epoch {run.epoch}",
+        )
+        validator_signer_count = self._verify_finality(block)
+        payload = run.matcher_set_digest + last_digest
+        message = create_message(SigningDomain.BATCH, self.chain_id, payload)
+        return VerifiedFill(
+            fill_id=proof.fill_id,
+            fill=fill,
+            fee_rates=fee_rates,
+            outcome=outcome,
+            height=block.header.height,
+            epoch=run.epoch,
+            signer_count=verify_certificate(matchers.members, message, run.certificate),
+            validator_signer_count=validator_signer_count,
+        )
+
+    def _verify_finality(self, block: BlockExtract) -> int:
+        """Step 1. Returns the count of validators that signed."""
+        digest = hash_value(HashDomain.BLOCK, block.header)
+        for header in block.proof.descendants:
+            _require(header.parent_digest == digest, f"block {header.height} is not a descendant")
+            digest = hash_value(HashDomain.BLOCK, header)
+        certificate = block.proof.certificate
+        vote = certificate.vote
+        _require(
+            isinstance(vote, Finalize) and vote.digest == digest,
+            f"the certificate does not finalize block digest {digest.hex()}",
+        )
+        _require(block.header.epoch == certificate.epoch == 0, "the validators' epoch is not 0")
+        if not isinstance(certificate.signature, AggregateSignature):
+            raise ProofError("the finality certificate is not an aggregate")
+        payload = _SETTLEMENT_TIER + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
+        message = create_message(SigningDomain.VOTE, self.chain_id, payload)
+        return verify_certificate(self._validators, message, certificate.signature.certificate)
+
+    def _assign_runs(
+        self, block: BlockExtract, runs: list[BatchRun]
+    ) -> list[tuple[BatchRun, bytes]]:
+        """Steps 2 and 3. Returns each batch's run, and the digest of that run's last batch."""
+        headers = [batch.header for batch in block.batches]
+        digests = [hash_value(HashDomain.BATCH, header) for header in headers]
+        _require(digests == block.header.payload_digests, "the batches differ from payload_digests")
+        counts = [run.batch_count for run in runs]
+        _require(all(counts) and sum(counts) == len(headers), "batch_runs do not split the batches")
+        assignments: list[tuple[BatchRun, bytes]] = []
+        for run in runs:
+            start, end = len(assignments), len(assignments) + run.batch_count
+            for index, header in enumerate(headers[start:end], start):
+                _require(header.chain_id == self.chain_id, f"batch {index} has another chain_id")
+                _require(header.epoch == run.epoch, f"batch {index} is not of epoch {run.epoch}")
+                is_linked = index == start or (
+                    header.parent_digest == digests[index - 1]
+                    and header.batch_sequence == headers[index - 1].batch_sequence + 1
+                )
+                _require(is_linked, f"batch {index} does not follow batch {index - 1}")
+            assignments += [(run, digests[end - 1])] * run.batch_count
+        return assignments
+
+
+def _verify_receipt_paths(batch: BatchExtract) -> None:
+    """Step 4."""
+    indexes = [proven.path.leaf_index for proven in batch.receipts]
+    is_ascending = all(left < right for left, right in itertools.pairwise(indexes))
+    _require(is_ascending, "the receipts' leaf_index does not ascend")
+    for proven in batch.receipts:
+        _require(
+            proven.path.compute_root(proven.receipt) == batch.header.receipts_root,
+            f"receipt {proven.path.leaf_index} does not lead to receipts_root",
+        )
+
+
+def _find_outcome(content: SettlementContent, batch_index: int, leaf_index: int) -> ReceiptOutcome:
+    """Step 5."""
+    for failure in content.receipt_failures:
+        offset = leaf_index - failure.first_receipt_index
+        if failure.batch_index == batch_index and 0 <= offset < failure.receipt_count:
+            return failure.outcome
+    return Settled()
+
+
+def _decode_receipts(batch: BatchExtract) -> Iterator[tuple[int, Receipt]]:
+    """Yields each receipt that decodes, after its `leaf_index`."""
+    for proven in batch.receipts:
+        try:
+            yield proven.path.leaf_index, decode_postcard(Receipt, proven.receipt)
+        except CodecError:
+            continue
+
+
+def _find_fill(
+    block: BlockExtract, content: SettlementContent, fill_id: FillId
+) -> tuple[int, Fill, FeeRates, ReceiptOutcome]:
+    """Step 6. The first item of the result is the batch's index."""
+    for batch_index, batch in enumerate(block.batches):
+        for leaf_index, receipt in _decode_receipts(batch):
+            outcome, body = _find_outcome(content, batch_index, leaf_index), receipt.body
+            if (
+                outcome != Rejected(RejectionReason.UNEXPECTED_SEQUENCE)
+                and batch.header.book_generation == fill_id.book_generation
+                and receipt.market == fill_id.market
+                and isinstance(body, FillsBody)
+                and 0
+                <= (index := fill_id.fill_sequence - body.first_fill_sequence)
+                < len(body.fills)
+            ):
+                return batch_index, body.fills[index], body.fee_rates, outcome
+    raise ProofError(f"no receipt holds fill {fill_id}")

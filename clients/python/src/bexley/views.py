@@ -1,0 +1,138 @@
+"""The gateway's answers. Each is an unverified claim."""
+
+from dataclasses import dataclass
+
+from .actions import SelfTradeMode, Side
+
+
+@dataclass(frozen=True)
+class Status:
+    chain_id: bytes
+    is_ready: bool
+    book_generation: int
+    height: int
+    indexed_height: int
+    log_height: int
+    log_settlement_height: int
+    server_time_us: int
+
+
+@dataclass(frozen=True)
+class Asset:
+    asset: int
+    symbol: str
+    decimals: int
+    supply: int
+    next_deposit_sequence: int
+
+
+@dataclass(frozen=True)
+class Market:
+    market: int
+    symbol: str
+    base_asset: int
+    quote_asset: int
+    tick_size: str | None
+    lot_size: str
+    maker_fee_ppm: int
+    taker_fee_ppm: int
+    status: str
+
+
+@dataclass(frozen=True)
+class Book:
+    """Each level is `[price_ticks, quantity_lots]`, best price first."""
+
+    sequence: int
+    bids: list[list[int]]
+    asks: list[list[int]]
+
+
+@dataclass(frozen=True)
+class Balance:
+    asset: int
+    available: int
+    locked: int
+    reserved: int
+    pending: int
+
+
+@dataclass(frozen=True)
+class Account:
+    account: int
+    owner_key: bytes
+    next_nonce: int
+    lock_deadline_us: int
+    balances: list[Balance]
+    cancel_all_time_us: int | None
+
+
+@dataclass(frozen=True)
+class Order:
+    client_order_id: int
+    market: int
+    side: Side
+    time_in_force: str
+    self_trade_mode: SelfTradeMode
+    price_ticks: int
+    quantity_lots: int
+    filled_lots: int
+    resting_lots: int
+    status: str
+
+
+@dataclass(frozen=True)
+class OrderList:
+    orders: list[Order]
+
+
+@dataclass(frozen=True)
+class OrderLookup:
+    """`time_us` is the log time of the answer."""
+
+    order: Order | None
+    time_us: int
+
+
+@dataclass(frozen=True)
+class ActionResult:
+    """`type` determines which fields are set: see `ActionResult` in `/openapi.json`."""
+
+    type: str
+    filled_lots: int | None
+    resting_lots: int | None
+    first_fill_sequence: int | None
+    fill_count: int | None
+    order_count: int | None
+    receipt_sequence: int | None
+    reason: str | None
+    message: str | None
+
+
+@dataclass(frozen=True)
+class RequestAck:
+    log_height: int
+    results: list[ActionResult]
+
+
+@dataclass(frozen=True)
+class TransactionResult:
+    """`account` is set for a deposit."""
+
+    height: int
+    account: int | None
+
+
+@dataclass(frozen=True)
+class Encoded:
+    borsh: bytes
+
+
+@dataclass(frozen=True)
+class FillReference:
+    id: str
+
+
+@dataclass(frozen=True)
+class FillPage:
+    fills: list[FillReference]

@@ -1,0 +1,92 @@
+"""The encodings and signatures against docs/protocol-vectors.json."""
+
+from dataclasses import replace
+
+import pytest
+
+import bexley
+from bexley import CodecError, SelfTradeMode, Side, SigningKey
+from bexley.actions import Request
+from bexley.codec import decode_borsh, decode_json, decode_postcard, encode_borsh
+from bexley.hashes import MerklePath
+from bexley.receipts import FeeRates
+from bexley.signing import SigningDomain, create_message
+from bexley.transactions import (
+    Deposit,
+    OwnerCommand,
+    SignedDeposit,
+    SignedOwnerCommand,
+    Transaction,
+)
+
+
+def sign_and_compare(vectors, vector, domain, value):
+    chain_id, key = bytes.fromhex(vectors["chain_id"]), SigningKey(bytes.fromhex(vector["seed"]))
+    signature = key.sign_value(domain, chain_id, value)
+    assert key.public_key.hex() == vector["public_key"]
+    assert create_message(domain, chain_id, encode_borsh(value)).hex() == vector["message"]
+    assert signature.hex() == vector["signature"]
+    return key.public_key, signature
+
+
+def test_genesis_encoding_and_chain_id(vectors, vector_genesis):
+    assert encode_borsh(vector_genesis).hex() == vectors["genesis"]["borsh"]
+    assert vector_genesis.compute_chain_id().hex() == vectors["chain_id"]
+    with pytest.raises(CodecError, match="protocol_version 2"):
+        replace(vector_genesis, protocol_version=2)
+
+
+def test_request_signature(vectors):
+    vector, expires_at = vectors["request"], 1_800_000_010_000_000
+    time_in_force = bexley.GoodTillTime(expires_at)
+    order = bexley.Place(7, 0, Side.SELL, time_in_force, SelfTradeMode.CANCEL_BOTH, 100_000, 25)
+    public_key = bytes.fromhex(vector["public_key"])
+    request = Request(0, 1, public_key, 9, expires_at, [bexley.CancelAll(0), order])
+    sign_and_compare(vectors, vector, SigningDomain.REQUEST, request)
+    assert decode_borsh(Request, encode_borsh(request)) == request
+
+
+def test_transaction_signatures(vectors):
+    deposit = decode_json(Deposit, vectors["transactions"][0]["signatures"][0]["payload"])
+    command = OwnerCommand(1, 0, bexley.Lock(0, 5000, 900_000_000))
+    cases = [
+        (SigningDomain.DEPOSIT, deposit, SignedDeposit),
+        (SigningDomain.OWNER_COMMAND, command, SignedOwnerCommand),
+    ]
+    for vector, (domain, value, variant) in zip(vectors["transactions"], cases, strict=False):
+        signed = variant(value, *sign_and_compare(vectors, vector["signatures"][0], domain, value))
+        assert encode_borsh(signed, Transaction).hex() == vector["transaction"]["borsh"]
+
+
+def test_merkle_paths(vectors):
+    for tree in vectors["merkle_trees"]:
+        for leaf, path in zip(tree["leaves"], tree["paths"], strict=True):
+            root = decode_json(MerklePath, path).compute_root(bytes.fromhex(leaf))
+            assert root.hex() == tree["root"]
+
+
+@pytest.mark.parametrize("client_order_id", [-1, 2**64, 1.0, True, "1", None])
+def test_encoder_refuses_invalid_integer(client_order_id):
+    with pytest.raises(CodecError):
+        encode_borsh(bexley.Cancel(client_order_id, 0))
+
+
+def test_postcard_accepts_non_minimal_varint():
+    assert decode_postcard(FeeRates, bytes.fromhex("8100ffffffff0f")) == FeeRates(1, 2**32 - 1)
+
+
+@pytest.mark.parametrize("encoding", ["01", "010203", "01ffffffff10", "01808080808000"])
+def test_postcard_refuses_invalid_input(encoding):
+    with pytest.raises(CodecError):
+        decode_postcard(FeeRates, bytes.fromhex(encoding))
+
+
+def test_key_file_is_private_and_never_overwritten(tmp_path):
+    key, path = SigningKey.generate(), tmp_path / "owner.key"
+    key.write_file(path)
+    assert SigningKey.read_file(path).public_key == key.public_key
+    with pytest.raises(FileExistsError):
+        key.write_file(path)
+    path.chmod(0o644)
+    with pytest.raises(PermissionError, match="0644"):
+        SigningKey.read_file(path)
