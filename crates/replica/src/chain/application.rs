@@ -64,6 +64,12 @@ pub(crate) trait Application: Sized + 'static {
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
 
+    /// Returns whether `tip`, which its epoch's committee has finalized, may name the snapshot that
+    /// replaces this node's state. Unlike a block, a snapshot need not extend the committed one.
+    fn is_trusted_tip(&self, _tip: &Block) -> bool {
+        true
+    }
+
     /// Returns whether an execution job holds the state. Until it returns, the state may lack the
     /// committed block, and the chain neither commits, captures nor installs.
     fn is_executing(&self) -> bool;

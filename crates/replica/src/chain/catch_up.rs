@@ -297,9 +297,10 @@ impl<A: Application> Chain<A> {
             self.catch_up.next_request_at = MonotonicTime(0);
             self.catch_up.is_urgent = tip_header.is_some_and(|tip| tip.height > last_height);
         }
-        let Some(tip_header) = tip_header else { return };
+        self.catch_up.prefers_archive |= tip.is_some() && last_height.is_none();
+        let trusted_tip = tip.as_ref().filter(|tip| self.application.is_trusted_tip(&tip.block));
+        let Some(tip_header) = trusted_tip.map(|tip| tip.block.get_header()) else { return };
         self.catch_up.note_final_height(tip_header.height);
-        self.catch_up.prefers_archive |= last_height.is_none();
         let lag_us = tip_header.timestamp.get_us_since(self.committed.get_header().timestamp);
         // A pause of the whole chain separates two consecutive blocks by any time.
         self.has_caught_up &=

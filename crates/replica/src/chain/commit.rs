@@ -142,7 +142,8 @@ impl<A: Application> Chain<A> {
             let (height, encoded_block) = (header.height, encode_value(&*finalized));
             context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
-            let skipped_view_count = header.view.0.saturating_sub(header.parent_view.0 + 1);
+            let skipped_view_count =
+                header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
             context.increment_counter(A::METRIC_NAMES.skipped_views, skipped_view_count);
         }
         if let Err(reason) = self.application.commit_block(context, &finalized, source) {

@@ -45,7 +45,8 @@ pub(super) struct StateSync<State> {
 impl<A: Application> Chain<A> {
     /// `tip` is a verified final header, from a peer that has the next block or lacks it.
     pub(super) fn consider_state_sync(&mut self, tip: &BlockHeader, has_next_block: bool) {
-        let Some(checkpoint) = tip.checkpoints.published else { return };
+        let checkpoint = tip.checkpoints.published.filter(|it| it.height <= tip.height);
+        let Some(checkpoint) = checkpoint else { return };
         let committed = self.committed.get_header();
         let is_far_behind = tip.timestamp.get_us_since(committed.timestamp) > MAX_REPLAY_LAG_US;
         let skips_required_block = self.config.is_archive

@@ -8,9 +8,9 @@ use std::{
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_matching::{EngineRestorer, LogBlockResult, MatchingEngine};
 use bexley_types::{
-    Block, BlockContent, BlockHeader, BlockHeight, Digest, Epoch, GenesisHeader, LogPayload,
-    MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload, ReceiptBatch,
-    SettlementBlock, Tier, Timestamp, client_protocol::LogPosition,
+    Block, BlockContent, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader,
+    LogPayload, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload,
+    ReceiptBatch, SettlementBlock, Tier, Timestamp, client_protocol::LogPosition,
 };
 
 use super::{
@@ -42,6 +42,8 @@ pub(super) struct OrderLogApplication {
     pub ingress: Ingress,
     /// Every epoch that has been active, by the settlement chain.
     pub committees: BTreeMap<Epoch, Arc<Committee>>,
+    /// `None` while the settlement chain is behind, or no epoch is active.
+    pub active_epoch: Option<ActiveEpoch>,
     /// Whether a quorum of the scheduled set has reported to this node that it has caught up.
     pub may_end_epoch: bool,
     /// The matcher drains these: batches to certify, and blocks that only a proposal has shown.
@@ -52,6 +54,14 @@ pub(super) struct OrderLogApplication {
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
+}
+
+/// What the ledger vouches for. The keys of any other epoch may be compromised.
+pub(super) struct ActiveEpoch {
+    pub epoch: Epoch,
+    pub book_generation: BookGeneration,
+    /// The previous epoch's last block, by its seal.
+    pub sealed_digest: Option<Digest>,
 }
 
 /// The engine's state after its last block, which stays readable during an execution job.
@@ -95,6 +105,7 @@ impl OrderLogApplication {
             requests: RequestPool::new(),
             ingress: Ingress::new(),
             committees: BTreeMap::new(),
+            active_epoch: None,
             may_end_epoch: false,
             closed_batches: Vec::new(),
             unverified_settlement: Vec::new(),
@@ -331,6 +342,13 @@ impl Application for OrderLogApplication {
             BlockExecution { engine, block: finalized.block.clone(), started_at, result }
         });
         Ok(())
+    }
+
+    fn is_trusted_tip(&self, tip: &Block) -> bool {
+        let (header, Some(active)) = (tip.get_header(), &self.active_epoch) else { return false };
+        let book_generation = BookGeneration::from_log_height(header.height);
+        (header.epoch, book_generation) == (active.epoch, active.book_generation)
+            || active.sealed_digest == Some(tip.get_digest())
     }
 
     fn is_executing(&self) -> bool {

@@ -5,8 +5,10 @@ use bexley_types::{
     Digest, EpochStatus, MILLISECOND_US, MatcherSet, SECOND_US, client_protocol::EpochStart,
 };
 
-use super::{Matcher, certifier::EpochCommittee, handover::HandoverInputs};
-use crate::{context::Context, settlement::BookStart};
+use super::{
+    Matcher, application::ActiveEpoch, certifier::EpochCommittee, handover::HandoverInputs,
+};
+use crate::{context::Context, role::create_status, settlement::BookStart};
 
 /// The operator may create an epoch's key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -111,6 +113,20 @@ impl Matcher {
             let engine = MatchingEngine::new(ledger, &anchor);
             self.order_log.install_state(context, anchor, engine);
         }
+    }
+
+    /// Tells the order log whose snapshots it may load.
+    pub(super) fn update_active_epoch(&mut self) {
+        let view = self.settlement.application.get_last_epoch();
+        let is_active = self.settlement.is_ready() && view.status == EpochStatus::Active;
+        self.order_log.application.active_epoch = is_active.then(|| ActiveEpoch {
+            epoch: view.matcher_set.epoch,
+            book_generation: create_status(&self.settlement).book_generation,
+            sealed_digest: match view.start {
+                EpochStart::Handover { final_log_digest, .. } => Some(final_log_digest),
+                EpochStart::EmptyBooks { .. } => None,
+            },
+        });
     }
 
     /// Votes in the active epoch, once the log has reached the state from which the epoch starts.

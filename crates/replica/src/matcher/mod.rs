@@ -298,6 +298,7 @@ impl RoleLogic for Matcher {
         self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
         self.settlement.poll(context);
         self.refresh_epochs(context);
+        self.update_active_epoch();
         self.restart_books(context);
         self.collect_closed_batches(context);
         self.feed_order_log(context);

@@ -1,0 +1,4 @@
+//! One whole replica against a peer that the test plays.
+
+mod node;
+mod state_sync;

@@ -1,0 +1,151 @@
+//! Drives one replica, and runs its jobs at once.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
+use bexley_crypto::FakeCrypto;
+use bexley_ledger::fixtures::{TestChain, TestConfig, derive_fixture_seed};
+use bexley_replica::*;
+use bexley_types::{merkle::hash_leaf, *};
+
+/// Holds only settlement blocks and snapshots.
+#[derive(Default)]
+pub struct MemoryStore {
+    pub blocks: Mutex<BTreeMap<BlockHeight, Vec<u8>>>,
+    /// These are listed, but cannot be read.
+    pub damaged_heights: Mutex<BTreeSet<BlockHeight>>,
+    snapshots: Mutex<BTreeMap<SnapshotId, Vec<Vec<u8>>>>,
+}
+
+impl Store for MemoryStore {
+    fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
+        let is_damaged = self.damaged_heights.lock().unwrap().contains(&height);
+        let block = self.blocks.lock().unwrap().get(&height).cloned();
+        block.filter(|_| tier == Tier::Settlement && !is_damaged)
+    }
+
+    fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
+        let last_height = self.blocks.lock().unwrap().last_key_value().map(|(height, _)| *height);
+        let last_height = last_height.filter(|_| tier == Tier::Settlement);
+        last_height.map(|last| BlockHeight(1)..last.next()).into_iter().collect()
+    }
+
+    fn get_durable_end(&self, tier: Tier) -> BlockHeight {
+        self.list_block_ranges(tier).pop().unwrap_or_default().end
+    }
+
+    fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
+        let ids = Vec::from_iter(self.snapshots.lock().unwrap().keys().copied());
+        let is_listed = |id: &&SnapshotId| id.tier == tier && **id != SnapshotId::GENESIS;
+        ids.iter().filter(is_listed).map(|id| id.height).collect()
+    }
+
+    fn read_snapshot_manifest(&self, id: SnapshotId) -> Option<Vec<Digest>> {
+        Some(self.snapshots.lock().unwrap().get(&id)?.iter().map(|it| hash_leaf(it)).collect())
+    }
+
+    fn read_snapshot_chunk(&self, id: SnapshotId, chunk_index: u32) -> Option<Vec<u8>> {
+        self.snapshots.lock().unwrap().get(&id)?.get(chunk_index as usize).cloned()
+    }
+
+    fn write_snapshot(
+        &self,
+        id: SnapshotId,
+        chunks: &mut dyn Iterator<Item = Vec<u8>>,
+    ) -> Vec<Digest> {
+        self.snapshots.lock().unwrap().insert(id, chunks.collect());
+        self.read_snapshot_manifest(id).unwrap()
+    }
+
+    fn delete_snapshot(&self, id: SnapshotId) {
+        self.snapshots.lock().unwrap().remove(&id);
+    }
+}
+
+impl KeySource for MemoryStore {
+    fn load_epoch_key(&self, _: Epoch) -> Option<EpochKey> {
+        None
+    }
+}
+
+pub fn create_chain() -> TestChain {
+    TestChain::new(FakeCrypto::new_shared(), TestConfig::default())
+}
+
+/// A node that is in no committee.
+pub struct TestNode {
+    replica: Box<dyn Replica>,
+    store: Arc<MemoryStore>,
+    now: Now,
+    /// Each sent message, with its first recipient.
+    pub messages: Vec<(NodeKey, PeerMessage)>,
+}
+
+impl TestNode {
+    pub fn start(chain: &TestChain, config: ReplicaConfig, store: Arc<MemoryStore>) -> Self {
+        let genesis = &chain.genesis;
+        store.write_snapshot(SnapshotId::GENESIS, &mut genesis.chunks.iter().cloned());
+        let setup = ReplicaSetup {
+            config,
+            genesis: genesis.header.clone(),
+            crypto: genesis.crypto.clone(),
+            node_signer: genesis.crypto.create_ed25519_signer(&derive_fixture_seed("follower", 0)),
+            keys: store.clone(),
+            store: store.clone(),
+            vote_records: Vec::new(),
+            random_seed: [0; 32],
+        };
+        let now = Now { wall: genesis.header.timestamp, monotonic: MonotonicTime(SECOND_US) };
+        let replica = create_replica(setup, now, &mut Vec::new()).unwrap();
+        Self { replica, store, now, messages: Vec::new() }
+    }
+
+    /// Polls until the replica is idle.
+    pub fn advance_time(&mut self, duration_us: u64) {
+        self.now.monotonic = self.now.monotonic.add_us(duration_us);
+        while self.replica.get_deadline() <= self.now.monotonic {
+            let mut outputs = Vec::new();
+            self.replica.poll(self.now, &mut outputs);
+            self.apply_outputs(outputs);
+        }
+    }
+
+    pub fn receive_message(&mut self, sender: NodeKey, message: &PeerMessage) {
+        self.handle_input(Input::FrameReceived { sender, frame: encode_value(message).into() });
+        self.advance_time(0);
+    }
+
+    pub fn announce_block(&mut self, chain: &TestChain, finalized: SettlementBlock) {
+        let SettlementBlock { block, proof, payloads } = finalized;
+        let (block, sent_at) = (ProvenBlock { block, proof }, self.now.wall);
+        let message = ChainMessage::Announcement { block, payloads, sent_at };
+        let validator = chain.genesis.header.validators[0].node_key;
+        self.receive_message(validator, &PeerMessage::Settlement(message));
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let mut outputs = Vec::new();
+        self.replica.handle_input(self.now, input, &mut outputs);
+        self.apply_outputs(outputs);
+    }
+
+    fn apply_outputs(&mut self, outputs: Vec<Output>) {
+        for output in outputs {
+            match output {
+                Output::RunJob { job, .. } => {
+                    self.handle_input(Input::JobCompleted(job(&*self.store)))
+                }
+                Output::SendFrame { recipients, frame } => {
+                    self.messages.push((recipients[0], decode_value(&frame).unwrap()));
+                }
+                Output::AppendBlock { tier: Tier::Settlement, height, encoded_block } => {
+                    self.store.blocks.lock().unwrap().insert(height, encoded_block);
+                }
+                _ => {}
+            }
+        }
+    }
+}
