@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use bexley_types::{
     Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, RequestBatch,
-    RequestError, RequestResult, SignedRequest, client_protocol::Response,
+    RequestError, RequestResult, SignedRequest,
+    client_protocol::{CallError, Response},
 };
 use rand::Rng;
 
@@ -200,11 +201,16 @@ impl Ingress {
         }
     }
 
-    /// Refuses every request that has no result yet. One that is in a batch may still execute.
+    /// Answers every request that has no result yet. One that is in a batch may still execute, so it
+    /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
         for pending in std::mem::take(&mut self.pending) {
             self.release_actions(pending.batch.get_requests());
-            pending.callers.into_iter().for_each(|caller| refuse_request(context, caller, error));
+            let reason = format!("the request may still execute, but: {error}");
+            let response = Response::Error(CallError::Unavailable { reason });
+            for caller in pending.callers {
+                context.send_response(caller, response.clone());
+            }
         }
         for waiting in std::mem::take(&mut self.waiting) {
             self.release_actions(std::slice::from_ref(&waiting.signed));
