@@ -20,6 +20,14 @@ pub enum PeerMessage {
     Matcher(MatcherMessage),
 }
 
+impl PeerMessage {
+    /// Returns whether `frame` starts with the tags of a request, which is all that an unregistered
+    /// peer may send. Decoding any other message can hash its payloads.
+    pub fn is_request_frame(frame: &[u8]) -> bool {
+        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13, ..] | [4, 2, ..])
+    }
+}
+
 /// The messages that both chains share. `P` is the chain's payload.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ChainMessage<P> {

@@ -154,6 +154,9 @@ impl Replica for RoleReplica {
         let context = &mut Context::new(now, &mut self.environment, outputs);
         context.schedule_poll(context.now);
         match input {
+            Input::FrameReceived { sender, frame }
+                if !PeerMessage::is_request_frame(&frame)
+                    && !context.environment.is_registered(&sender) => {}
             Input::FrameReceived { sender, frame } => match decode_value(&frame) {
                 Ok(message) => self.role.handle_message(context, sender, message),
                 Err(_) => context.increment_counter("malformed_frames_total", 1),

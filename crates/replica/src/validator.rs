@@ -327,6 +327,8 @@ impl RoleLogic for Validator {
             }
         }
         self.chain.poll(context);
+        // A late history response lands here, and only a matcher has a use for it.
+        self.chain.fetched_history.clear();
         self.refresh_matchers(context);
         let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());
         let SettlementApplication { executor, batches, transactions, .. } =

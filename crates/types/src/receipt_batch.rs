@@ -13,6 +13,10 @@ use crate::{
 
 /// The limit on a batch's length-prefixed receipts: about 15,000 fills.
 pub const MAX_BATCH_BODY_BYTES: usize = 256 << 10;
+/// The shortest well-formed receipt, with its length. Each receipt costs two hashes, so a body of
+/// shorter ones, beyond the allowance, is refused before it is hashed.
+const MIN_RECEIPT_BYTES: usize = 10;
+const SHORT_RECEIPT_ALLOWANCE: usize = 16;
 
 wire_types! {
     #[derive(Copy)]
@@ -170,6 +174,9 @@ impl BorshDeserialize for ReceiptBatch {
         let body = BatchBody(bytes);
         if body.iter().map(|receipt| receipt.len() + 2).sum::<usize>() != body.0.len() {
             return Err(io::Error::other("batch body ends inside a receipt"));
+        }
+        if body.iter().count() > SHORT_RECEIPT_ALLOWANCE + body.0.len() / MIN_RECEIPT_BYTES {
+            return Err(io::Error::other("batch body holds too many receipts for its length"));
         }
         let batch = Self::new(header, body);
         if *batch.get_header() != header {

@@ -117,10 +117,14 @@ impl<P: Payload> BlockPool<P> {
             .or_else(|| recent_blocks.rfind(|block| block.get_digest() == *digest))
     }
 
-    pub fn find_payload(&self, digest: &Digest) -> Option<P> {
+    pub fn iter_payloads(&self) -> impl Iterator<Item = &P> {
         let pooled = self.blocks.values().flat_map(|pooled| pooled.payloads.iter().flatten());
         let recent = self.recent.iter().rev().flat_map(|(finalized, _)| &finalized.payloads);
-        pooled.chain(recent).find(|payload| payload.get_digest() == *digest).cloned()
+        pooled.chain(recent)
+    }
+
+    pub fn find_payload(&self, digest: &Digest) -> Option<P> {
+        self.iter_payloads().find(|payload| payload.get_digest() == *digest).cloned()
     }
 
     /// Returns the blocks after `committed`, up to `parent_digest`.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{
-    BlockHeight, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, NodeKey, Payload, SECOND_US, SnapshotId,
-    Store,
+    BlockHeight, Digest, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, NodeKey, Payload, SECOND_US,
+    SnapshotId, Store,
 };
 
 use super::{Application, Chain, ChainCompletion, Completion};
@@ -80,9 +80,8 @@ impl<A: Application> Chain<A> {
                 self.pool.find_block(&digest).cloned().map(ChainMessage::Block)
             }
             ChainMessage::GetPayloads { digests } => {
-                let digests = digests.iter().take(MAX_PAYLOADS_PER_BLOCK);
-                let found = digests.filter_map(|digest| self.find_payload(digest));
-                let payloads = collect_response(found, Payload::count_bytes);
+                let digests = digests.into_iter().take(MAX_PAYLOADS_PER_BLOCK).collect();
+                let payloads = collect_response(self.find_payloads(digests), Payload::count_bytes);
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
             }
             ChainMessage::GetDurableEnd => {
@@ -96,6 +95,15 @@ impl<A: Application> Chain<A> {
         if let Some(response) = response {
             self.send_response(context, peer, response);
         }
+    }
+
+    /// Scans the pool once, whatever the number of `digests`.
+    fn find_payloads(&self, mut digests: BTreeSet<Digest>) -> impl Iterator<Item = A::Payload> {
+        let pooled = self.pool.iter_payloads().filter(|it| digests.remove(&it.get_digest()));
+        let pooled: Vec<_> = pooled.cloned().collect();
+        let others =
+            digests.into_iter().filter_map(|digest| self.application.find_payload(&digest));
+        pooled.into_iter().chain(others)
     }
 
     fn start_read_job(

@@ -107,3 +107,16 @@ fn looks_up_outcomes_at_range_boundaries() {
         receipts.filter(|id| content.get_receipt_outcome(id.0, id.1) != ReceiptOutcome::Settled);
     assert_eq!(failed.collect::<Vec<_>>(), [(0, 1), (0, 2), (2, 0)]);
 }
+
+#[test]
+fn refuses_a_batch_of_receipts_shorter_than_any_valid_one() {
+    let body = ReceiptBody::Unlock { account: AccountId(0), asset: AssetId(0), atoms: 0 };
+    let shortest = Receipt { market: MarketId::UNLOCK, sequence: 0, body }.encode();
+    for (receipt, is_decodable) in [(&shortest[..], true), (&shortest[1..], false)] {
+        let mut body = BatchBody::default();
+        while body.try_append(receipt) {}
+        let header = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let bytes = encode_value(&ReceiptBatch::new(header, body));
+        assert_eq!(decode_value::<ReceiptBatch>(&bytes).is_ok(), is_decodable);
+    }
+}
