@@ -85,7 +85,10 @@ pub enum ChainMessage<P> {
         #[borsh(deserialize_with = "decode_short_list")]
         chunks: Vec<Vec<u8>>,
     },
-    GetDurableEnd,
+    /// An archive answers once it has checked its blocks from `first_height`, the sender's oldest.
+    GetDurableEnd {
+        first_height: BlockHeight,
+    },
     /// An archive durably holds every block below this height.
     DurableEnd(BlockHeight),
 }

@@ -36,7 +36,7 @@ use self::{
     checkpoint::{Checkpoints, SnapshotWritten},
     fetch::Fetcher,
     pool::BlockPool,
-    pruning::Pruner,
+    pruning::{HistoryChecked, Pruner},
     serving::Server,
     state_sync::StateSync,
     voter::Voting,
@@ -57,6 +57,7 @@ enum Completion<A: Application> {
     SnapshotWritten(SnapshotWritten),
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
+    HistoryChecked(HistoryChecked),
     CertificateVerified { certificate: VoteCertificate, is_valid: bool },
     Executed(A::Execution),
 }
@@ -126,6 +127,7 @@ impl<A: Application> Chain<A> {
             replays_book_starts: false,
             fetched_history: Vec::new(),
             config,
+            pruner: Pruner::new(committed.height),
             committed: Block::from_header(committed),
             committed_at: context.now,
             tip: None,
@@ -138,7 +140,6 @@ impl<A: Application> Chain<A> {
             catch_up: CatchUp::new(),
             server: Server::new(),
             checkpoints: Checkpoints::load(context, A::TIER),
-            pruner: Pruner::default(),
             state_sync: None,
         };
         chain.start_due_checkpoint(context);
@@ -269,6 +270,7 @@ impl<A: Application> Chain<A> {
                     Err(reason) => self.mark_diverged(&reason),
                 }
             }
+            Completion::HistoryChecked(checked) => self.handle_checked_history(context, checked),
             Completion::SnapshotsDeleted => {}
         }
     }

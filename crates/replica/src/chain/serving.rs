@@ -84,8 +84,8 @@ impl<A: Application> Chain<A> {
                 let payloads = collect_response(self.find_payloads(digests), Payload::count_bytes);
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
             }
-            ChainMessage::GetDurableEnd => {
-                self.get_archived_end(&*context.environment.store).map(ChainMessage::DurableEnd)
+            ChainMessage::GetDurableEnd { first_height } => {
+                self.confirm_history(context, first_height).map(ChainMessage::DurableEnd)
             }
             ChainMessage::Subscribe { with_payloads } => {
                 return self.add_subscriber(context, peer, with_payloads);

@@ -38,3 +38,33 @@ fn serves_a_repeated_payload_once() {
     };
     assert_eq!(*payloads, [batch]);
 }
+
+/// Restarts an archive from a snapshot after five blocks, and asks it twice.
+fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHeight> {
+    let (mut chain, store) = (create_chain(), std::sync::Arc::<MemoryStore>::default());
+    for height in (1..=5).map(BlockHeight) {
+        let block = chain.commit_block(1, &[], &[]).unwrap();
+        store.blocks.lock().unwrap().insert(height, encode_value(&block));
+    }
+    let mut chunks =
+        [encode_value(&chain.header)].into_iter().chain(chain.ledger.clone().into_chunks());
+    store
+        .write_snapshot(SnapshotId { tier: Tier::Settlement, height: BlockHeight(5) }, &mut chunks);
+    store.damaged_heights.lock().unwrap().insert(BlockHeight(damaged_height));
+    let mut config = ReplicaConfig::new(Role::Validator);
+    config.settlement.is_archive = true;
+    let mut node = TestNode::start(&chain, config, store);
+    let request = ChainMessage::GetDurableEnd { first_height: BlockHeight(first_height) };
+    (0..2).for_each(|_| node.receive_message(STRANGER, &PeerMessage::Settlement(request.clone())));
+    node.messages.iter().find_map(|(_, message)| match message {
+        PeerMessage::Settlement(ChainMessage::DurableEnd(height)) => Some(*height),
+        _ => None,
+    })
+}
+
+#[test]
+fn archive_confirms_only_blocks_that_it_can_read() {
+    assert_eq!(request_durable_end(0, 1), Some(BlockHeight(6)));
+    assert_eq!(request_durable_end(2, 3), Some(BlockHeight(6)));
+    assert_eq!(request_durable_end(2, 2), None);
+}
