@@ -92,7 +92,7 @@ impl Pools {
             .is_some()
         {
             for checked in fixture.run_jobs() {
-                batches.finish_certificate_check(&mut fixture.create_context(), verifier, checked);
+                batches.finish_certificate_check(&mut fixture.create_context(), checked);
                 check_count += 1;
             }
         }
