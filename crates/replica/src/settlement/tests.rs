@@ -1,6 +1,6 @@
 use bexley_ledger::{
     Ledger, SignatureVerifier,
-    fixtures::{assemble_batch, create_unlock_receipt},
+    fixtures::{TestChain, assemble_batch, create_unlock_receipt},
 };
 use bexley_types::{
     AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, LedgerTime, OwnerCommand,
@@ -166,4 +166,19 @@ fn forgeries_neither_displace_nor_taint_the_genuine_batch() {
         flood = ReceiptBatch::new(header, flood.get_body().clone());
     }
     assert_eq!(pools.select_run().1, [genuine]);
+}
+
+#[test]
+fn a_premature_copy_does_not_answer_the_caller() {
+    let mut pools = Pools::new();
+    assert_eq!(pools.add_command(1, 1), Ok(()));
+    let transactions = [1, 0, 1].map(|nonce| pools.sign_command(1, nonce));
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let block = chain.commit_block(1, &transactions, &[]).unwrap().block;
+    let context = &mut pools.fixture.create_context();
+    pools.transactions.resolve_transactions(context, &block, &chain.ledger, true);
+    assert!(matches!(
+        pools.fixture.outputs[..],
+        [Output::Respond { response: Response::Transaction { outcome: Ok(_), .. }, .. }]
+    ));
 }

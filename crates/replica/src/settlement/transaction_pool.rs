@@ -176,7 +176,9 @@ impl TransactionPool {
         if self.entries.is_empty() {
             return;
         }
-        for executed in block.get_transactions() {
+        // A leader can include a transaction too early. It may then execute later, even in `block`.
+        let is_early = |outcome: &_| matches!(outcome, Err(TransactionError::SequenceAhead { .. }));
+        for executed in block.get_transactions().iter().filter(|it| !is_early(&it.outcome)) {
             let height = Some(block.get_header().height);
             self.resolve_entry(
                 context,
