@@ -182,3 +182,44 @@ fn a_premature_copy_does_not_answer_the_caller() {
         [Output::Respond { response: Response::Transaction { outcome: Ok(_), .. }, .. }]
     ));
 }
+
+#[test]
+fn busy_accounts_do_not_exclude_another_from_the_block() {
+    let mut pools = Pools::new();
+    for (account, nonce) in (1..4).flat_map(|account| (0..512).map(move |nonce| (account, nonce))) {
+        assert_eq!(pools.add_command(account, nonce), Ok(()));
+    }
+    assert_eq!(pools.add_command(31, 0), Ok(()));
+    let selected = pools.transactions.select_transactions(&pools.ledger);
+    assert_eq!((selected.len(), selected.last()), (1_024, Some(&pools.sign_command(31, 0))));
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let block = chain.commit_block(1, &selected, &[]).unwrap().block;
+    assert!(block.get_transactions().iter().all(|executed| executed.outcome.is_ok()));
+}
+
+#[test]
+fn replayed_transactions_do_not_exclude_the_next_one() {
+    let mut pools = Pools::new();
+    let used: Vec<_> = (0..600).map(|nonce| pools.sign_command(1, nonce)).collect();
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    chain.commit_block(1, &used, &[]).unwrap();
+    pools.ledger = chain.ledger;
+    assert!((0..600).any(|nonce| pools.add_command(1, nonce).is_err()));
+    assert_eq!(pools.add_command(1, 600), Ok(()));
+}
+
+#[test]
+fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
+    let mut pools = Pools::new();
+    let mut add_withdrawal = |destination_length| {
+        let (asset, amount) = Default::default();
+        let destination = "x".repeat(destination_length);
+        let operation = OwnerOperation::Withdraw { asset, amount, destination };
+        let command = OwnerCommand { account: AccountId(1), nonce: 0, operation };
+        let transaction = pools.fixture.genesis.sign_command(command);
+        let state = (&pools.ledger, &mut pools.verifier);
+        pools.transactions.add_transaction(START, state, transaction, None, true)
+    };
+    assert!(matches!(add_withdrawal(129), Err(Response::Transaction { height: None, .. })));
+    assert_eq!((0..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
+}

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     Block, BlockHeight, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
-    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError, TransactionOutcome,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, MonotonicTime, NodeKey, OwnerOperation, SECOND_US,
+    Transaction, TransactionError, TransactionOutcome,
     client_protocol::{CallError, Response},
 };
 
@@ -16,6 +17,8 @@ const MAX_POOL_BYTES: usize = 16 << 20;
 const MAX_CALLERS_PER_ENTRY: usize = 16;
 /// Limits what one account or issuer can occupy with sequences that are ahead.
 const MAX_SEQUENCE_LEAD: u64 = 512;
+/// At most one of them can execute.
+const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
 const FORWARDING_INTERVAL_US: u64 = SECOND_US;
 /// A check against speculative state is trusted once it has failed for this many commits.
@@ -42,6 +45,18 @@ fn create_key(transaction: &Transaction) -> EntryKey {
         Transaction::Owner { command, .. } => (Counter::Account(command.account), command.nonce),
     };
     (counter, sequence, transaction.compute_digest())
+}
+
+/// The ledger would fail such a withdrawal too, but only after it took space in the pool and a block.
+fn check_destination(transaction: &Transaction) -> Result<(), TransactionError> {
+    if let Transaction::Owner { command, .. } = transaction
+        && let OwnerOperation::Withdraw { destination, .. } = &command.operation
+        && destination.len() > MAX_WITHDRAWAL_DESTINATION_BYTES
+    {
+        let reason = format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes");
+        return Err(TransactionError::InvalidArgument { reason });
+    }
+    Ok(())
 }
 
 struct Entry {
@@ -86,6 +101,7 @@ impl TransactionPool {
         should_forward: bool,
     ) -> Result<(), Response> {
         let refuse = |error| Response::Transaction { height: None, outcome: Err(error) };
+        check_destination(&transaction).map_err(refuse)?;
         let key = create_key(&transaction);
         if let Some(entry) = self.entries.get_mut(&key) {
             if caller.is_some() && entry.callers.len() == MAX_CALLERS_PER_ENTRY {
@@ -110,11 +126,9 @@ impl TransactionPool {
         let byte_count = borsh::object_length(&transaction).unwrap_or(usize::MAX);
         let is_full = self.entries.len() >= MAX_ENTRY_COUNT / capacity_divisor
             || self.total_bytes >= MAX_POOL_BYTES / capacity_divisor;
-        let siblings =
-            self.entries.range((key.0, 0, Digest::ZERO)..).take_while(|(k, _)| k.0 == key.0);
         if byte_count > MAX_BLOCK_TRANSACTION_BYTES
             || (is_full && key.0 > Counter::Governance)
-            || siblings.count() as u64 > MAX_SEQUENCE_LEAD
+            || self.is_counter_full(&key, capacity_divisor == 1)
         {
             return Err(Response::Error(CallError::Overloaded));
         }
@@ -135,27 +149,45 @@ impl TransactionPool {
         Ok(())
     }
 
-    /// Selects each counter's consecutive transactions, from the ledger's next sequence.
+    /// Anyone can replay a counter's old transactions, so they never exclude its next one.
+    fn is_counter_full(&self, &(counter, sequence, _): &EntryKey, is_next: bool) -> bool {
+        let count_entries = |first_sequence, last_sequence| {
+            let entries = self.entries.range((counter, first_sequence, Digest::ZERO)..);
+            entries.take_while(|(key, _)| (key.0, key.1) <= (counter, last_sequence)).count()
+        };
+        count_entries(sequence, sequence) >= MAX_ENTRIES_PER_SEQUENCE
+            || (!is_next && count_entries(0, u64::MAX) as u64 > MAX_SEQUENCE_LEAD)
+    }
+
+    /// Selects each counter's consecutive transactions, from the ledger's next sequence. If they
+    /// exceed a block, every counter's first goes before any counter's second, oldest first.
     pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
-        let (mut selected, mut byte_count) = (Vec::new(), 0);
-        let mut previous: Option<(Counter, u64)> = None;
-        for ((counter, sequence, _), entry) in &self.entries {
-            let is_next = match previous.filter(|(previous, _)| previous == counter) {
-                Some((_, previous)) => *counter != Counter::Seal && *sequence == previous + 1,
-                None => ledger.check_transaction(&entry.transaction).is_ok(),
+        let mut candidates = Vec::new();
+        let mut previous: Option<(Counter, u64, usize)> = None;
+        for (key @ &(counter, sequence, _), entry) in &self.entries {
+            let (is_next, depth) = match previous.filter(|previous| previous.0 == counter) {
+                Some((_, last, depth)) => {
+                    (counter != Counter::Seal && sequence == last + 1, depth + 1)
+                }
+                None => (ledger.check_transaction(&entry.transaction).is_ok(), 0),
             };
             if is_next && entry.invalidity.is_none() {
-                byte_count += entry.byte_count;
-                if byte_count > MAX_BLOCK_TRANSACTION_BYTES
-                    || selected.len() == MAX_TRANSACTIONS_PER_BLOCK
-                {
-                    break;
-                }
-                selected.push(entry.transaction.clone());
-                previous = Some((*counter, *sequence));
+                candidates.push((depth, key, entry));
+                previous = Some((counter, sequence, depth));
             }
         }
-        selected
+        candidates.sort_by_key(|(depth, key, entry)| {
+            (key.0 > Counter::Governance, *depth, entry.added_at)
+        });
+        let mut byte_count = 0;
+        let mut selected: Vec<_> = (candidates.into_iter().take(MAX_TRANSACTIONS_PER_BLOCK))
+            .take_while(|(.., entry)| {
+                byte_count += entry.byte_count;
+                byte_count <= MAX_BLOCK_TRANSACTION_BYTES
+            })
+            .collect();
+        selected.sort_by_key(|(_, key, _)| *key);
+        selected.into_iter().map(|(.., entry)| entry.transaction.clone()).collect()
     }
 
     pub fn mark_invalid(&mut self, transaction: &Transaction, error: TransactionError) {
