@@ -134,7 +134,8 @@ impl Validator {
         }
         let duration_us = context.wall_time.get_us_since(delivery.sent_at);
         context.record_duration("stage_disseminate_seconds", duration_us);
-        self.add_batch(context, BatchSource { sender, origin }, delivery.certified, false);
+        let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
+        self.add_batch(context, source, delivery.certified, false);
     }
 
     fn add_batch(
@@ -200,7 +201,12 @@ impl Validator {
         let delivery =
             BatchDelivery { certified: certified.clone(), origin, should_relay: false, sent_at };
         context.send_message(self.chain.get_leader(), &PeerMessage::ReceiptBatch(delivery));
-        self.add_batch(context, BatchSource { sender: origin, origin }, certified, true);
+        self.add_batch(
+            context,
+            BatchSource { is_indirect: false, sender: origin, origin },
+            certified,
+            true,
+        );
         context.send_response(caller, Response::BatchAccepted);
     }
 

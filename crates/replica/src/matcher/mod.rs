@@ -189,7 +189,7 @@ impl Matcher {
     fn add_settlement_payload(&mut self, context: &Context<'_>, batch: ReceiptBatch) {
         let node_key = context.environment.node_key;
         self.settlement.offer_payload(&batch);
-        let source = BatchSource { sender: node_key, origin: node_key };
+        let source = BatchSource { is_indirect: false, sender: node_key, origin: node_key };
         self.settlement.application.batches.insert_batch(context.now, source, batch, None, false);
     }
 

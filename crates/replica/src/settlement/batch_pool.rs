@@ -3,7 +3,7 @@
 //! Each source has its own slot per `batch_sequence`, so a forged batch never displaces or taints
 //! the genuine one. Only a leader checks certificates here, in a job and under a budget per source.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
@@ -13,7 +13,7 @@ use bexley_types::{
 
 use crate::{JobPriority, budget::Budget, context::Context};
 
-/// Above this, the source with the most bytes loses its last batch. Matchers resend.
+/// Above this, the largest source of the larger kind loses its last batch. Matchers resend.
 const MAX_POOL_BYTES: usize = 32 << 20;
 const CANDIDATE_OVERHEAD_BYTES: usize = 512;
 const INVALID_CERTIFICATES_PER_SECOND: u64 = 4;
@@ -21,9 +21,15 @@ const INVALID_CERTIFICATES_PER_SECOND: u64 = 4;
 /// Who is accountable for a batch. `origin` differs from `sender` for a relayed one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BatchSource {
+    /// Whether `sender` is another validator. Byzantine validators have thousands of sources, so
+    /// these yield to the few others, both for memory and for certificate checks.
+    pub is_indirect: bool,
     pub sender: NodeKey,
     pub origin: NodeKey,
 }
+
+const FIRST_SOURCE: BatchSource =
+    BatchSource { is_indirect: false, sender: NodeKey::ZERO, origin: NodeKey::ZERO };
 
 struct Candidate {
     batch: ReceiptBatch,
@@ -49,10 +55,18 @@ pub(crate) struct CertificateChecked {
     is_valid: bool,
 }
 
+#[derive(Default)]
+struct SourceUsage {
+    sequences: BTreeSet<u64>,
+    byte_count: usize,
+}
+
 pub(crate) struct BatchPool {
     candidates: BTreeMap<CandidateKey, Candidate>,
-    bytes_by_source: BTreeMap<BatchSource, usize>,
-    total_bytes: usize,
+    keys_by_digest: BTreeSet<(Digest, CandidateKey)>,
+    sources: BTreeMap<BatchSource, SourceUsage>,
+    /// Indexed by `is_indirect`.
+    total_bytes: [usize; 2],
     invalid_certificates: Budget<BatchSource>,
     is_checking: bool,
 }
@@ -67,19 +81,21 @@ impl BatchPool {
     pub fn new() -> Self {
         Self {
             candidates: BTreeMap::new(),
-            bytes_by_source: BTreeMap::new(),
-            total_bytes: 0,
+            keys_by_digest: BTreeSet::new(),
+            sources: BTreeMap::new(),
+            total_bytes: [0; 2],
             invalid_certificates: Budget::new(INVALID_CERTIFICATES_PER_SECOND),
             is_checking: false,
         }
     }
 
     pub fn find_batch(&self, digest: &Digest) -> Option<&ReceiptBatch> {
-        let mut batches = self.candidates.values().map(|candidate| &candidate.batch);
-        batches.find(|batch| batch.get_digest() == *digest)
+        let (found, key) = self.keys_by_digest.range((*digest, (0, FIRST_SOURCE))..).next()?;
+        (found == digest).then(|| &self.candidates[key].batch)
     }
 
-    /// Replaces the source's unverified candidate for the same sequence.
+    /// Replaces the source's unverified candidate for the same sequence. A source whose certificate
+    /// has just failed is ignored.
     pub fn insert_batch(
         &mut self,
         now: MonotonicTime,
@@ -90,28 +106,49 @@ impl BatchPool {
     ) {
         let key = (batch.get_header().batch_sequence, source);
         let known = self.candidates.get(&key);
-        if known.is_some_and(|known| known.is_verified && known.batch == batch) {
+        if known.is_some_and(|known| known.is_verified && known.batch == batch)
+            || self.invalid_certificates.get_debt_us(now, &source) > 0
+        {
             return;
         }
         self.remove_candidate(&key);
         let candidate = Candidate { batch, certificate, is_verified, received_at: now };
-        *self.bytes_by_source.entry(source).or_default() += candidate.count_bytes();
-        self.total_bytes += candidate.count_bytes();
+        let usage = self.sources.entry(source).or_default();
+        usage.sequences.insert(key.0);
+        usage.byte_count += candidate.count_bytes();
+        self.total_bytes[usize::from(source.is_indirect)] += candidate.count_bytes();
+        self.keys_by_digest.insert((candidate.batch.get_digest(), key));
         self.candidates.insert(key, candidate);
-        while self.total_bytes > MAX_POOL_BYTES {
-            let largest = self.bytes_by_source.iter().max_by_key(|(_, bytes)| **bytes);
-            let last_key = self.candidates.keys().rfind(|key| Some(&key.1) == largest.map(|l| l.0));
-            self.remove_candidate(&last_key.copied().expect("the largest source has a candidate"));
+        while self.total_bytes.iter().sum::<usize>() > MAX_POOL_BYTES {
+            self.remove_candidate(&self.select_eviction().expect("the pool is not empty"));
         }
     }
 
-    fn remove_candidate(&mut self, key: &CandidateKey) {
+    fn select_eviction(&self) -> Option<CandidateKey> {
+        let is_indirect = self.total_bytes[1] >= self.total_bytes[0];
+        let sources = self.sources.iter().filter(|(source, _)| source.is_indirect == is_indirect);
+        let (source, usage) = sources.max_by_key(|(_, usage)| usage.byte_count)?;
+        Some((*usage.sequences.last()?, *source))
+    }
+
+    fn remove_candidate(&mut self, key @ (sequence, source): &CandidateKey) {
         let Some(candidate) = self.candidates.remove(key) else { return };
-        self.total_bytes -= candidate.count_bytes();
-        let source_bytes = self.bytes_by_source.entry(key.1).or_default();
-        *source_bytes -= candidate.count_bytes();
-        if *source_bytes == 0 {
-            self.bytes_by_source.remove(&key.1);
+        self.keys_by_digest.remove(&(candidate.batch.get_digest(), *key));
+        self.total_bytes[usize::from(source.is_indirect)] -= candidate.count_bytes();
+        let usage = self.sources.entry(*source).or_default();
+        usage.byte_count -= candidate.count_bytes();
+        usage.sequences.remove(sequence);
+        if usage.sequences.is_empty() {
+            self.sources.remove(source);
+        }
+    }
+
+    fn remove_unverified(&mut self, source: BatchSource) {
+        let sequences = self.sources.get(&source).map(|usage| usage.sequences.clone());
+        for key in sequences.into_iter().flatten().map(|sequence| (sequence, source)) {
+            if !self.candidates[&key].is_verified {
+                self.remove_candidate(&key);
+            }
         }
     }
 
@@ -129,9 +166,8 @@ impl BatchPool {
     ) -> (Vec<(&CandidateKey, &Candidate)>, BTreeMap<Digest, ReachableBatch<'_>>) {
         let position = ledger.get_replay_position();
         let (mut ends, mut reachable) = (Vec::new(), BTreeMap::<_, ReachableBatch>::new());
-        let first_source = BatchSource { sender: NodeKey::ZERO, origin: NodeKey::ZERO };
         let mut last_sequence = position.next_batch_sequence;
-        for (key, candidate) in self.candidates.range((last_sequence, first_source)..) {
+        for (key, candidate) in self.candidates.range((last_sequence, FIRST_SOURCE)..) {
             if key.0 - last_sequence > 1
                 || key.0 - position.next_batch_sequence >= MAX_PAYLOADS_PER_BLOCK as u64
             {
@@ -200,7 +236,7 @@ impl BatchPool {
     }
 
     /// Starts a check of the certificate that would extend the next run most. Sources with recent
-    /// failures go last.
+    /// failures go last, and indirect ones before them.
     pub fn start_certificate_check(
         &mut self,
         context: &mut Context<'_>,
@@ -215,7 +251,8 @@ impl BatchPool {
         let (&key, candidate) = (ends.into_iter())
             .filter(|(key, _)| Some(key.0) > verified_sequence)
             .min_by_key(|((sequence, source), _)| {
-                (self.invalid_certificates.get_debt_us(context.now, source), !*sequence)
+                let debt_us = self.invalid_certificates.get_debt_us(context.now, source);
+                (debt_us, source.is_indirect, !*sequence)
             })?;
         let (header_digest, certificate) =
             (candidate.batch.get_digest(), candidate.certificate.clone()?);
@@ -247,15 +284,14 @@ impl BatchPool {
         if !is_valid {
             context.increment_counter("batches_refused_total", 1);
             self.invalid_certificates.charge_sender(context.now, key.1, 1);
+            return self.remove_unverified(key.1);
         }
         let candidate = self.candidates.get_mut(&key).filter(|candidate| {
             candidate.batch.get_digest() == header_digest
                 && candidate.certificate.as_ref() == Some(&certificate)
         });
-        match candidate {
-            Some(candidate) if is_valid => candidate.is_verified = true,
-            Some(_) => self.remove_candidate(&key),
-            None => {}
+        if let Some(candidate) = candidate {
+            candidate.is_verified = true;
         }
     }
 }

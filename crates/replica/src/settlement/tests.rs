@@ -14,6 +14,9 @@ use crate::{
     tests::{Fixture, START},
 };
 
+/// Senders below this are matchers.
+const FIRST_VALIDATOR_BYTE: u8 = 16;
+
 struct Pools {
     fixture: Fixture,
     ledger: Ledger,
@@ -76,7 +79,11 @@ impl Pools {
         let certificate = Some(self.fixture.genesis.matchers.certify_batch(certified));
         self.batches.insert_batch(
             START,
-            BatchSource { sender, origin: sender },
+            BatchSource {
+                is_indirect: sender_byte >= FIRST_VALIDATOR_BYTE,
+                sender,
+                origin: sender,
+            },
             batch.clone(),
             certificate,
             false,
@@ -222,4 +229,33 @@ fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
     };
     assert!(matches!(add_withdrawal(129), Err(Response::Transaction { height: None, .. })));
     assert_eq!((0..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
+}
+
+#[test]
+fn many_validators_neither_evict_nor_delay_a_matchers_batch() {
+    let mut pools = Pools::new();
+    let genuine = pools.create_batch(None, 20_000);
+    pools.add_batch(1, &genuine, &genuine);
+    let forged = pools.create_batch(Some(&genuine), 15_000);
+    (FIRST_VALIDATOR_BYTE..=u8::MAX).for_each(|byte| pools.add_batch(byte, &forged, &genuine));
+    let Pools { fixture, ledger, verifier, batches, .. } = &mut pools;
+    batches.start_certificate_check(&mut fixture.create_context(), ledger, verifier);
+    let checked = fixture.run_jobs().remove(0);
+    batches.finish_certificate_check(&mut fixture.create_context(), checked);
+    let run = batches.select_run(&mut fixture.create_context(), ledger, verifier);
+    assert!(run.is_some_and(|(_, batches)| batches == [genuine]));
+}
+
+#[test]
+fn one_invalid_certificate_removes_its_sources_chain() {
+    let mut pools = Pools::new();
+    let (other, first) = (pools.create_batch(None, 2), pools.create_batch(None, 1));
+    let forged =
+        std::iter::successors(Some(first), |parent| Some(pools.create_batch(Some(parent), 1)));
+    let forged: Vec<_> = forged.take(100).collect();
+    forged.iter().for_each(|batch| pools.add_batch(1, batch, &other));
+    assert!(pools.batches.find_batch(&forged[0].get_digest()).is_some());
+    assert_eq!(pools.select_run().0, 1);
+    pools.add_batch(1, &forged[0], &other);
+    assert!(forged.iter().all(|batch| pools.batches.find_batch(&batch.get_digest()).is_none()));
 }
