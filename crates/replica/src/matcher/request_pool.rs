@@ -10,8 +10,10 @@ use bexley_types::{
 
 use crate::{JobPriority, budget::Budget, context::Context};
 
-/// Four times what an honest matcher has in flight.
+/// About three times what an honest matcher has in flight.
 const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
+/// Limits an origin to 8,192 entries, because each commit and each proposal visits them all.
+const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
 const COMMITTED_DIGEST_COUNT: usize = 16_384;
 /// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
@@ -73,6 +75,13 @@ pub(super) fn find_invalid_signatures<'a>(
     crypto.find_invalid_ed25519(&requests.map(create_check).collect::<Vec<_>>())
 }
 
+/// A decoded action can be 24 times as large as its encoding.
+fn count_decoded_bytes(batch: &RequestBatch) -> usize {
+    let requests = batch.get_requests();
+    let action_bytes = requests.iter().map(|signed| size_of_val(&signed.request.actions[..]));
+    batch.count_bytes() + size_of_val(requests) + action_bytes.sum::<usize>()
+}
+
 impl RequestPool {
     pub fn new() -> Self {
         Self {
@@ -132,7 +141,7 @@ impl RequestPool {
         state: CheckState,
     ) {
         let digest = batch.get_digest();
-        let byte_count = batch.count_bytes() + size_of::<Entry>();
+        let byte_count = count_decoded_bytes(&batch).max(MIN_ENTRY_BYTES);
         *self.bytes_by_origin.entry(origin).or_default() += byte_count;
         if state == CheckState::Queued {
             self.check_queue.push_back(digest);

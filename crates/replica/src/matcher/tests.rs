@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use bexley_types::{
     AccountId, Action, BookGeneration, Digest, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, NodeKey,
     Request, RequestBatch, RequestError, SignedRequest, Timestamp,
+    client_protocol::{CallError, Response},
 };
 
 use super::{
@@ -110,4 +111,36 @@ fn ingress_accepts_cancels_under_overload_and_answers_each_caller() {
     let responses =
         fixture.outputs.iter().filter(|output| matches!(output, crate::Output::Respond { .. }));
     assert_eq!(responses.count(), accepted_count + 1);
+}
+
+#[test]
+fn limits_an_origin_by_entry_count_and_by_decoded_size() {
+    let large = vec![sign_request(&Fixture::new(), vec![CANCEL; 256]); 256];
+    for (requests, max_count) in [(Vec::new(), 8_192), (large, 8)] {
+        let mut pool = RequestPool::new();
+        for nonce in 0..2 * max_count {
+            let batch = RequestBatch::new(nonce as u128, requests.clone());
+            pool.add_batch(START, BYZANTINE, batch, None, CheckState::Valid);
+        }
+        assert!((1..=max_count).contains(&list_proposable(&pool).len()));
+    }
+}
+
+#[test]
+fn a_request_in_a_batch_is_not_refused() {
+    let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+    let (caller, signed) =
+        (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![CANCEL]));
+    ingress.add_request(START, caller, signed).unwrap();
+    ingress.start_check(&mut fixture.create_context());
+    let checked = fixture.run_jobs().remove(0);
+    ingress.finish_check(&mut fixture.create_context(), &mut RequestPool::new(), &[], checked);
+    ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
+    assert!(matches!(
+        fixture.outputs.last(),
+        Some(crate::Output::Respond {
+            response: Response::Error(CallError::Unavailable { .. }),
+            ..
+        })
+    ));
 }
