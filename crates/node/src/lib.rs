@@ -9,6 +9,7 @@
 mod clients;
 mod config;
 mod context;
+mod disk_space;
 mod driver;
 mod error;
 mod feeds;

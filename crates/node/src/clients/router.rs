@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::outbox::Outbox;
-use crate::{LimitSettings, context::NodeContext};
+use crate::{LimitSettings, context::NodeContext, disk_space::DiskSpaceMonitor};
 
 /// The `connection_id` of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
@@ -46,6 +46,7 @@ struct PendingQueries {
     total_cost: usize,
     next_call_id: u64,
     is_open: bool,
+    disk_space: DiskSpaceMonitor,
 }
 
 impl QueryRouter {
@@ -59,13 +60,16 @@ impl QueryRouter {
         let mut inputs = Vec::with_capacity(queries.len());
         let mut refusals = Vec::new();
         let mut pending = self.0.lock();
+        let is_disk_low = pending.disk_space.is_space_low(&context.config);
         for (query, destination) in queries {
             let cost = estimate_cost(&query);
             if !pending.is_open {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal));
-            } else if pending.has_capacity(&context.config.limits, connection_id, &query) {
+            } else if pending.has_capacity(&context.config.limits, connection_id, &query)
+                && !(is_disk_low && is_new_order(&query))
+            {
                 let caller = pending.insert_call(connection_id, destination, cost);
                 inputs.push((Input::QueryReceived { caller, query }, cost));
             } else {
@@ -138,6 +142,10 @@ impl PendingQueries {
         }
         Some(destination)
     }
+}
+
+fn is_new_order(query: &Query) -> bool {
+    matches!(query, Query::SubmitRequest(signed) if !signed.request.is_cancel_only())
 }
 
 /// Weighs a query by its memory and its time on the replica thread, in single-action requests.

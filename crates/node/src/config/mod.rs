@@ -88,6 +88,7 @@ pub struct LimitSettings {
     pub max_pending_queries_per_connection: usize,
     pub max_subscriptions: usize,
     pub max_subscriptions_per_connection: usize,
+    pub min_available_disk_bytes: u64,
     /// 0 selects a count from the role and the core count.
     pub client_thread_count: usize,
     /// 0 selects the core count, up to 6.
@@ -103,6 +104,7 @@ impl Default for LimitSettings {
             max_pending_queries_per_connection: 16_384,
             max_subscriptions: 250_000,
             max_subscriptions_per_connection: 1_024,
+            min_available_disk_bytes: 1 << 30,
             client_thread_count: 0,
             signature_thread_count: 0,
         }

@@ -31,6 +31,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("max_pending_queries_per_connection", "The same limit for one connection."),
     ("max_subscriptions", "Subscriptions of all clients. Further ones are refused."),
     ("max_subscriptions_per_connection", "The same limit for one connection."),
+    ("min_available_disk_bytes", "With less free space, a matcher accepts only cancels."),
     ("client_thread_count", "Threads that serve clients. 0 selects by role and core count."),
     ("signature_thread_count", "Threads that verify signatures. 0 selects by core count."),
     ("http_address", "Serves the gateway's REST API, WebSocket and web page."),

@@ -24,8 +24,7 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
     add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());
     let pending_cost = context.router.get_pending_cost() as u64;
     add_gauge("pending_queries", "Weighted queries that await the replica", pending_cost);
-    if let Ok(disk) = rustix::fs::statvfs(&config.data_directory) {
-        let byte_count = disk.f_bavail.saturating_mul(disk.f_frsize);
+    if let Some(byte_count) = crate::disk_space::read_available_bytes(config) {
         add_gauge("disk_available_bytes", "Free space under data_directory", byte_count);
     }
     sample_chain("settlement", &status.settlement, add_gauge);

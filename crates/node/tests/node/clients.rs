@@ -125,3 +125,14 @@ async fn drops_a_client_that_does_not_read() {
     }
     node.wait_for_metric("bexley_client_connections_dropped_total{reason=\"slow_reader\"} 1").await;
 }
+
+#[tokio::test]
+async fn admits_only_cancels_while_disk_space_is_low() {
+    let mut files = NodeFiles::create(NodeRole::Matcher);
+    files.config.limits.min_available_disk_bytes = 1 << 62;
+    let mut node = files.start().await;
+    let mut client = node.connect().await;
+    client.send_call(1, Call::Query(create_request(1, false))).await;
+    assert_eq!(client.receive_response(1).await, OVERLOADED);
+    admit_request(&mut node, &mut client, 2, true).await;
+}

@@ -1,0 +1,33 @@
+//! The free space under `data_directory`. It runs out when pruning is blocked, and on an archive.
+
+use std::time::{Duration, Instant};
+
+use crate::NodeConfig;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn read_available_bytes(config: &NodeConfig) -> Option<u64> {
+    let disk = rustix::fs::statvfs(&config.data_directory).ok()?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+#[derive(Default)]
+pub(crate) struct DiskSpaceMonitor {
+    checked_at: Option<Instant>,
+    is_low: bool,
+}
+
+impl DiskSpaceMonitor {
+    /// Returns whether the space was below `min_available_disk_bytes` within the last second.
+    pub fn is_space_low(&mut self, config: &NodeConfig) -> bool {
+        if self.checked_at.is_none_or(|time| time.elapsed() >= CHECK_INTERVAL) {
+            let limit = config.limits.min_available_disk_bytes;
+            let low_bytes = read_available_bytes(config).filter(|byte_count| *byte_count < limit);
+            if let Some(available_bytes) = low_bytes.filter(|_| !self.is_low) {
+                tracing::error!(available_bytes, limit, "disk space is low; refusing new orders");
+            }
+            (self.checked_at, self.is_low) = (Some(Instant::now()), low_bytes.is_some());
+        }
+        self.is_low
+    }
+}
