@@ -13,11 +13,14 @@ use super::thread_pool::ThreadPool;
 use crate::{NodeError, context::NodeContext};
 
 const READ_THREAD_COUNT: usize = 2;
-/// A quarter of the weight of a thread on the latency path.
-const DEFERRED_NICE_INCREMENT: i32 = 6;
-/// Against one busy thread, nice 10 gets a tenth of a core. Nice 19 gets 1.5%, at which a snapshot
-/// that needs one CPU second would miss the default `checkpoint_delay_us` of 20 s.
-const BACKGROUND_NICE_INCREMENT: i32 = 10;
+/// Each step of 3 halves a thread's share of a busy core. The replica thread stays at 0. A
+/// certificate check precedes a finalize vote, so it goes ahead of the next block's execution.
+const CRITICAL_NICE_INCREMENT: i32 = 3;
+const EXECUTION_NICE_INCREMENT: i32 = 5;
+const DEFERRED_NICE_INCREMENT: i32 = 10;
+/// A tenth of the weight of an execution thread. At nice 19, a snapshot beside one busy process
+/// would miss the default `checkpoint_delay_us` of 20 s.
+const BACKGROUND_NICE_INCREMENT: i32 = 15;
 
 pub(super) struct JobRunner {
     context: Arc<NodeContext>,
@@ -35,8 +38,12 @@ impl JobRunner {
             (ThreadPool::new(name, max_thread_count, nice_increment), durations)
         };
         Self {
-            critical: create_pool("critical", context.config.count_signature_threads(), 0),
-            execution: create_pool("execution", 1, 0),
+            critical: create_pool(
+                "critical",
+                context.config.count_signature_threads(),
+                CRITICAL_NICE_INCREMENT,
+            ),
+            execution: create_pool("execution", 1, EXECUTION_NICE_INCREMENT),
             deferred: create_pool("deferred", 1, DEFERRED_NICE_INCREMENT),
             read: create_pool("read", READ_THREAD_COUNT, 0),
             background: create_pool("background", 1, BACKGROUND_NICE_INCREMENT),

@@ -160,6 +160,11 @@ impl<A: Application> Chain<A> {
         self.committed_at
     }
 
+    /// Returns the number of blocks that are known to be final and are not committed.
+    pub fn count_uncommitted_blocks(&self) -> u64 {
+        self.proofs.last_key_value().map_or(0, |(height, _)| height.0 - self.get_height().0)
+    }
+
     pub fn get_tip(&self) -> Option<&ProvenBlock> {
         self.tip.as_ref()
     }

@@ -92,7 +92,7 @@ impl Ingress {
 
     /// Starts the signature check of the next batch.
     pub fn start_check(&mut self, context: &mut Context<'_>) {
-        let batch_interval_us = context.environment.config.order_log.min_block_interval_us / 2;
+        let batch_interval_us = context.environment.config.order_log.min_block_interval_us;
         if self.waiting.is_empty()
             || self.is_checking
             || !context.take_interval(&mut self.next_check_at, batch_interval_us)

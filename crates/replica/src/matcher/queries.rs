@@ -11,6 +11,10 @@ use crate::{Caller, context::Context, settlement::answer_ledger_query};
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
 const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
+/// A matcher that falls this far behind the final log would ack late, so it sends its clients to
+/// the others until it has recovered.
+const MAX_LAG_BLOCK_COUNT: u64 = 16;
+const RECOVERED_LAG_BLOCK_COUNT: u64 = 2;
 const MAX_BOOK_LEVEL_COUNT: u32 = 5_000;
 
 impl Matcher {
@@ -25,6 +29,8 @@ impl Matcher {
                 RequestError::NotActiveMatcher
             });
         };
+        let max_lag =
+            if self.refusal.is_some() { RECOVERED_LAG_BLOCK_COUNT } else { MAX_LAG_BLOCK_COUNT };
         let last_header = self.order_log.get_committed().get_header();
         let config = &context.environment.config.order_log;
         let timeout_us =
@@ -32,7 +38,8 @@ impl Matcher {
         let progress_at = self.order_log.get_committed_at().max(self.voting_started_at);
         if last_header.ends_epoch() && last_header.epoch == committee.get_epoch() {
             Some(RequestError::NotActiveMatcher)
-        } else if !self.order_log.is_ready() {
+        } else if !self.order_log.is_ready() || self.order_log.count_uncommitted_blocks() > max_lag
+        {
             Some(RequestError::Syncing)
         } else {
             context.is_due(progress_at.add_us(timeout_us)).then_some(RequestError::NoQuorum)

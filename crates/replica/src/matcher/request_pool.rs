@@ -19,7 +19,7 @@ const COMMITTED_DIGEST_COUNT: usize = 16_384;
 /// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
 /// signatures, unless a vote needs them.
 const JOB_SIGNATURE_TARGET: usize = 256;
-const MAX_JOB_DELAY_US: u64 = MILLISECOND_US;
+const MAX_JOB_DELAY_US: u64 = 2 * MILLISECOND_US;
 const MAX_JOB_COUNT: usize = 6;
 const INVALID_BATCHES_PER_SECOND: u64 = 2;
 
