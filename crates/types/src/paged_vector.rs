@@ -1,10 +1,10 @@
 //! A copy-on-write vector, which lets a state machine hand its state to a snapshot job without
 //! pausing.
 
-use std::{
-    ops::{Index, IndexMut},
-    sync::Arc,
-};
+use std::ops::{Index, IndexMut};
+
+// Unlike the standard `Arc`, it has no weak count, so a uniqueness check is a plain load.
+use triomphe::Arc;
 
 /// Cloning copies one pointer per page; the first write to a shared page copies that page.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ impl<T: Clone + Default, const PAGE_LENGTH: usize> PagedVector<T, PAGE_LENGTH> {
             .then(|| &mut Arc::make_mut(&mut self.pages[index / PAGE_LENGTH])[index % PAGE_LENGTH])
     }
 
-    /// Starts loading an element and its page's reference counts, which a write checks.
+    /// Starts loading an element and its page's reference count, which a write checks.
     pub fn prefetch_element(&self, index: usize) {
         if let Some(page) = self.pages.get(index / PAGE_LENGTH) {
             let element = &raw const page[index % PAGE_LENGTH];

@@ -75,6 +75,15 @@ impl Clearing {
 
     /// Returns the status with which all of the account's resting orders are due to close.
     pub fn find_account_closing_status(&self, account: AccountId) -> Option<OrderStatus> {
+        // Usually no account is due, and the two earliest timers are in the cache.
+        if !self
+            .timers
+            .get_first_lock_deadline()
+            .is_some_and(|(time, _)| self.is_lock_too_near(time))
+            && self.timers.get_first_trigger().is_none_or(|(time, _)| time >= self.get_log_time())
+        {
+            return None;
+        }
         let timers = self.timers.get_account(account);
         if timers.lock.is_some_and(|(deadline, _)| self.is_lock_too_near(deadline)) {
             return Some(OrderStatus::Expired);

@@ -8,25 +8,20 @@ use bexley_types::{AccountId, Action, NewOrder, Request, SignedRequest};
 use super::{MatchingEngine, funds::get_paid_asset};
 use crate::book::{Order, OrderHint, OrderSlot};
 
-/// The number of requests between consecutive stages, which covers a DRAM access.
-const STAGE_DISTANCE: usize = 2;
-const STAGE_COUNT: usize = 4;
+/// For each stage, the number of requests that it takes at once, and how far ahead they start.
+/// The first two take groups, so that their own misses (page pointers, address translations)
+/// overlap. The last two read the books, which each request changes.
+const STAGES: [(usize, usize); 4] = [(8, 14), (8, 6), (1, 4), (1, 2)];
 
 impl MatchingEngine {
-    /// Runs the stages that `advance_prefetch_pipeline` would have run before index 0.
-    pub(super) fn start_prefetch_pipeline(&self, requests: &[SignedRequest]) {
-        for stage in 0..STAGE_COUNT {
-            for signed in requests.iter().take(get_lookahead(stage)) {
-                self.run_prefetch_stage(stage, &signed.request);
-            }
-        }
-    }
-
     /// Precedes the execution of `requests[index]`.
     pub(super) fn advance_prefetch_pipeline(&self, requests: &[SignedRequest], index: usize) {
-        for stage in 0..STAGE_COUNT {
-            if let Some(signed) = requests.get(index + get_lookahead(stage)) {
-                self.run_prefetch_stage(stage, &signed.request);
+        for (stage, (group_length, lookahead)) in STAGES.into_iter().enumerate() {
+            if index.is_multiple_of(group_length) {
+                let start = if index == 0 { 0 } else { index + lookahead };
+                for signed in requests.iter().take(index + lookahead + group_length).skip(start) {
+                    self.run_prefetch_stage(stage, &signed.request);
+                }
             }
         }
     }
@@ -37,7 +32,6 @@ impl MatchingEngine {
         if stage == 0 {
             bexley_types::prefetch_address(request.actions.as_ptr());
             self.clearing.ledger.prefetch_account(account);
-            self.clearing.timers.prefetch_account(account);
             return self.retained_results.prefetch_key((account, request.request_id));
         }
         let Some(action) = request.actions.first() else { return };
@@ -63,7 +57,13 @@ impl MatchingEngine {
 
     fn prefetch_orders(&self, hint: OrderHint, action: &Action) {
         self.books.prefetch_order(hint);
-        self.find_first_maker(action).inspect(|slot| self.books.prefetch_slot(*slot));
+        match self.find_first_maker(action) {
+            Some(slot) => self.books.prefetch_slot(slot),
+            None if matches!(action, Action::Place(_)) => {
+                self.clearing.timers.prefetch_account(hint.key.0)
+            }
+            None => {}
+        }
     }
 
     fn prefetch_neighbors(&self, hint: OrderHint, action: &Action) {
@@ -76,7 +76,6 @@ impl MatchingEngine {
                 Action::Cancel { client_order_id: terms.client_order_id, market: terms.market };
             OrderHint::from_action(account, &cancel)
                 .inspect(|hint| self.prefetch_indexes(*hint, &cancel));
-            self.clearing.timers.prefetch_account(account);
             self.prefetch_claims(account, &terms);
         }
     }
@@ -92,8 +91,4 @@ impl MatchingEngine {
             self.clearing.funds.prefetch_claims((account, get_paid_asset(market, terms.side)));
         }
     }
-}
-
-fn get_lookahead(stage: usize) -> usize {
-    (STAGE_COUNT - stage) * STAGE_DISTANCE
 }

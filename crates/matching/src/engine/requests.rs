@@ -29,7 +29,6 @@ impl MatchingEngine {
     }
 
     pub(super) fn execute_requests(&mut self, requests: &[SignedRequest]) -> Vec<RequestResult> {
-        self.start_prefetch_pipeline(requests);
         let execute_at_index = |index| {
             self.advance_prefetch_pipeline(requests, index);
             self.execute_request(&requests[index].request)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use bexley_types::{AccountId, LedgerTime, PagedVector, Timestamp};
+use bexley_types::{AccountId, LedgerTime, PagedVector, Timestamp, prefetch_address};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,16 +15,25 @@ pub struct AccountTimers {
     pub cancel_all_trigger_at: Option<Timestamp>,
 }
 
+/// The accounts of a group share one entry of `Timers::lock_deadlines`.
+const GROUP_LENGTH: usize = 256;
+
+type LockEntry = (LedgerTime, AccountId);
+
 #[derive(Clone, Default)]
 pub struct Timers {
-    accounts: PagedVector<AccountTimers, 512>,
-    lock_deadlines: BTreeSet<(LedgerTime, AccountId)>,
+    accounts: PagedVector<AccountTimers, GROUP_LENGTH>,
+    /// The lowest entry of each group, so that an account's first order rarely writes to the tree.
+    group_minimums: Vec<Option<LockEntry>>,
+    /// The entries of `group_minimums`.
+    lock_deadlines: BTreeSet<LockEntry>,
     triggers: BTreeSet<(Timestamp, AccountId)>,
 }
 
 impl Timers {
     pub fn grow_to(&mut self, account_count: usize) {
         (self.accounts.len()..account_count).for_each(|_| self.accounts.push(Default::default()));
+        self.group_minimums.resize(self.accounts.len().div_ceil(GROUP_LENGTH), None);
     }
 
     pub fn get_account(&self, account: AccountId) -> AccountTimers {
@@ -33,6 +42,9 @@ impl Timers {
 
     pub fn prefetch_account(&self, account: AccountId) {
         self.accounts.prefetch_element(account.0 as usize);
+        prefetch_address(
+            self.group_minimums.as_ptr().wrapping_add(account.0 as usize / GROUP_LENGTH),
+        );
     }
 
     pub fn get_first_lock_deadline(&self) -> Option<(LedgerTime, AccountId)> {
@@ -44,19 +56,36 @@ impl Timers {
     }
 
     pub fn set_lock(&mut self, account: AccountId, lock: Option<(LedgerTime, u32)>) {
-        let previous = self.get_account(account).lock;
-        if previous != lock {
-            self.accounts[account.0 as usize].lock = lock;
-            let [previous, deadline] = [previous, lock].map(|lock| lock.map(|lock| lock.0));
-            reschedule_account(&mut self.lock_deadlines, account, previous, deadline);
+        if self.get_account(account).lock == lock {
+            return;
         }
+        self.accounts[account.0 as usize].lock = lock;
+        let group_index = account.0 as usize / GROUP_LENGTH;
+        let previous = self.group_minimums[group_index];
+        let minimum = if previous.is_some_and(|entry| entry.1 == account) {
+            self.find_group_minimum(group_index)
+        } else {
+            previous.into_iter().chain(lock.map(|(deadline, _)| (deadline, account))).min()
+        };
+        if minimum != previous {
+            self.group_minimums[group_index] = minimum;
+            replace_entry(&mut self.lock_deadlines, previous, minimum);
+        }
+    }
+
+    fn find_group_minimum(&self, group_index: usize) -> Option<LockEntry> {
+        let accounts =
+            (0..GROUP_LENGTH).map(|offset| AccountId((group_index * GROUP_LENGTH + offset) as u32));
+        accounts.filter_map(|account| Some((self.get_account(account).lock?.0, account))).min()
     }
 
     pub fn set_trigger(&mut self, account: AccountId, trigger_at: Option<Timestamp>) {
         let previous = self.get_account(account).cancel_all_trigger_at;
         if previous != trigger_at {
             self.accounts[account.0 as usize].cancel_all_trigger_at = trigger_at;
-            reschedule_account(&mut self.triggers, account, previous, trigger_at);
+            let [previous, next] =
+                [previous, trigger_at].map(|time| time.map(|time| (time, account)));
+            replace_entry(&mut self.triggers, previous, next);
         }
     }
 
@@ -68,14 +97,9 @@ impl Timers {
     }
 }
 
-fn reschedule_account<T: Ord>(
-    queue: &mut BTreeSet<(T, AccountId)>,
-    account: AccountId,
-    previous: Option<T>,
-    next: Option<T>,
-) {
-    if let Some(time) = previous {
-        queue.remove(&(time, account));
+fn replace_entry<T: Ord>(queue: &mut BTreeSet<T>, previous: Option<T>, next: Option<T>) {
+    if let Some(entry) = previous {
+        queue.remove(&entry);
     }
-    queue.extend(next.map(|time| (time, account)));
+    queue.extend(next);
 }
