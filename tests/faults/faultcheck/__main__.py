@@ -89,6 +89,7 @@ async def record_new_cluster(
     for process in background_processes:
         process.kill()
     await testbed.kill_remaining_nodes()
+    print(f"state syncs: {testbed.count_state_syncs()}")
 
 
 def main() -> int:

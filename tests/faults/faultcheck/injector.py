@@ -24,9 +24,10 @@ class Injector:
         self.random = random.Random(f"injector {seed}")
 
     async def run_schedule(self, names: tuple[str, ...]) -> None:
+        """Run names in random order, and then a fault that needs the nodes to have pruned."""
         for node in self.cluster.nodes:
             await self.testbed.back_up_data(node, "oldest-data")
-        for name in self.random.sample(names, len(names)):
+        for name in [*self.random.sample(names, len(names)), "wipe_without_archives"]:
             log_progress(name)
             await getattr(self, name)()
             await self.session.wait_for_recovery(f"recovery after {name}")
@@ -156,6 +157,19 @@ class Injector:
         await self.hold_minority_fault()
         await self.start_with_crash(nodes)
 
+    async def wipe_without_archives(self) -> None:
+        """Let a wiped matcher reach only peers that prune, so that it needs state sync."""
+        archives = [node for node in self.cluster.nodes if node.is_archive]
+        nodes = [
+            self.random.choice([node for node in self.cluster.matchers if not node.is_archive])
+        ]
+        await self.testbed.kill_nodes(self.record_fault("wipe", nodes))
+        await self.testbed.delete_data(nodes[0])
+        self.testbed.drop_packets(nodes, archives)
+        await self.testbed.start_nodes(nodes)
+        await asyncio.sleep(2 * self.max_hold_s)
+        self.testbed.heal_network()
+
     async def roll_back_minority(self) -> None:
         nodes = self.choose_disks()
         for node in nodes:
@@ -210,18 +224,46 @@ class Injector:
             await self.testbed.start_nodes(nodes)
             await self.session.wait_for_recovery("recovery after a restart")
 
-    async def rotate_with_crashes(self) -> None:
-        """Kill f validators and f matchers, so that the old and the new set both keep a quorum."""
+    async def mix_faults(self) -> None:
+        """Overlap short kills, pauses and partitions of any size, with no recovery in between."""
+        nodes = self.cluster.nodes
+        for _ in range(20):
+            killed, paused, isolated = (
+                self.random.sample(nodes, self.random.randint(0, len(nodes) // 4)) for _ in range(3)
+            )
+            self.partition_nodes(isolated)
+            self.testbed.signal_nodes(self.record_fault("pause", paused), signal.SIGSTOP)
+            await self.testbed.kill_nodes(self.record_fault("kill", killed))
+            await self.testbed.start_nodes(killed)
+            await asyncio.sleep(self.random.uniform(0, 2))
+            self.testbed.signal_nodes(paused, signal.SIGCONT)
+            self.testbed.heal_network()
+
+    async def start_rotation(self) -> asyncio.subprocess.Process:
+        """Return the process of `admin rotate-matchers`, at a random point of the handover."""
         command = ["admin", "rotate-matchers", "--directory", str(self.cluster.directory)]
         self.record_fault("rotate", [])
         process = await asyncio.create_subprocess_exec(
             self.testbed.binary, *command, stdout=asyncio.subprocess.DEVNULL
         )
         await asyncio.sleep(self.random.uniform(0, 0.6))
+        return process
+
+    async def wait_for_rotation(self, process: asyncio.subprocess.Process) -> None:
+        await self.recorder.wait_until(
+            "rotation", lambda: [] if process.returncode == 0 else [f"status {process.returncode}"]
+        )
+
+    async def rotate_and_kill_minority(self) -> None:
+        """Kill f validators and f matchers, so that the old and the new set both keep a quorum."""
+        process = await self.start_rotation()
         standbys = tuple(set(self.cluster.matchers) - set(self.session.active_matchers))
         nodes = self.record_fault("kill", self.choose_minority(spared=standbys))
         await self.testbed.kill_nodes(nodes)
-        await self.recorder.wait_until(
-            "rotation", lambda: [f"status {process.returncode}"] * (process.returncode != 0)
-        )
+        await self.wait_for_rotation(process)
         await self.testbed.start_nodes(nodes)
+
+    async def rotate_and_kill_all(self) -> None:
+        process = await self.start_rotation()
+        await self.kill_all()
+        await self.wait_for_rotation(process)

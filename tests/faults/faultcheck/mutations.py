@@ -167,7 +167,7 @@ def execute_retry_again(history: History) -> Change:
     return ack, {"log_height": ack["log_height"] + 1}
 
 
-@expect_violation("acks")
+@expect_violation("expiry")
 def forget_result(history: History) -> Change:
     event, _ = find_ack(history)
     error = Variant("Expired", {"log_time": event["query"].value["request"]["expires_at"] + 1})

@@ -15,7 +15,7 @@ SMALL_FAULTS = (
     "partition_halves",
     "wipe_minority",
     "roll_back_minority",
-    "rotate_with_crashes",
+    "rotate_and_kill_minority",
 )
 FULL_FAULTS = (
     *SMALL_FAULTS,
@@ -29,7 +29,8 @@ FULL_FAULTS = (
     "corrupt_minority",
     "fill_disks",
     "restart_in_turn",
-    "rotate_with_crashes",
+    "mix_faults",
+    "rotate_and_kill_all",
 )
 
 

@@ -78,6 +78,10 @@ class Testbed:
     def get_path(self, node: Node, name: str) -> Path:
         return self.cluster.directory / "nodes" / node.name / name
 
+    def count_state_syncs(self) -> int:
+        logs = (self.get_path(node, "node.log").read_text() for node in self.cluster.nodes)
+        return sum(log.count("downloading a snapshot") for log in logs)
+
     async def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.recorder.writer.record_event("start", node=node.name)

@@ -19,6 +19,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "balances": ledger.check_balances,
     "supply": ledger.check_supply,
     "acks": trading.check_acks,
+    "expiry": trading.check_expiry,
     "fills": trading.check_fills,
     "book_views": trading.check_book_views,
     "monotonic_reads": recovery.check_monotonic_reads,

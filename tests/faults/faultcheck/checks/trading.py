@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
-from ..chain import iterate_receipts, list_chain
+from ..chain import get_header, iterate_receipts, list_chain
 from ..codec import Struct, Variant
 from ..history import History
 from ..matching_model import MatchingModel, compute_final_model, replay_order_log
@@ -41,11 +41,25 @@ def check_acks(history: History) -> Iterator[str]:
             is_unrecorded = ack["log_height"] > model.height or "'unlock': None" in repr(ack)
             if ack != expected and (is_complete or not is_unrecorded):
                 yield f"{label}: {ack}, expected {expected}"
-        elif result.value.name == "Expired" and expected:
-            log_time = result.value.value["log_time"]
-            if log_time < request["expires_at"] + model.parameters["result_retention_us"]:
-                height = expected["log_height"]
-                yield f"{label}: Expired at {event['time_us']}, but log block {height} executed it"
+
+
+def check_expiry(history: History) -> Iterator[str]:
+    """`Expired` is definite: it names a real log time, and the request has no retained result."""
+    model = compute_final_model(history)
+    log_times = {get_header(block)["timestamp"] for block in list_chain(history, "OrderLog")}
+    for event, result in history.list_responses("Request"):
+        if result.name == "Ok" or result.value.name != "Expired":
+            continue
+        request, log_time = event["query"].value["request"], result.value.value["log_time"]
+        key = request["account"], request["request_id"]
+        label = f"{event['node']}, (account, request_id) {key}: Expired at log_time {log_time}"
+        retention_end = request["expires_at"] + model.parameters["result_retention_us"]
+        if key in model.acks and log_time < retention_end:
+            yield f"{label}, but log block {model.acks[key]['log_height']} executed it"
+        elif log_time <= request["expires_at"]:
+            yield f"{label}, which is not after expires_at {request['expires_at']}"
+        elif log_time <= model.log_time and log_time not in log_times:
+            yield f"{label}, which is the timestamp of no log block"
 
 
 def check_fills(history: History) -> Iterator[str]:
