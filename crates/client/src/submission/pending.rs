@@ -136,6 +136,14 @@ impl PendingRequest {
             {
                 self.create_expiry_error()
             }
+            // The open attempt may reach the log after the account, the key or the time is right.
+            RequestError::UnknownAccount { .. }
+            | RequestError::UnauthorizedKey { .. }
+            | RequestError::ExpiryTooFar { .. }
+                if self.may_have_executed() =>
+            {
+                SubmitError::Timeout
+            }
             _ => SubmitError::Rejected(error),
         }))
     }

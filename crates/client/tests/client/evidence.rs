@@ -8,7 +8,7 @@ use bexley_client::{
 use bexley_ledger::fixtures::assemble_batch;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ClientOrderId, Epoch,
-    FillId, MarketId, SECOND_US, client_protocol::AccountSelector,
+    FillId, MarketId, RequestError, SECOND_US, client_protocol::AccountSelector,
 };
 
 use crate::mock::*;
@@ -135,4 +135,14 @@ async fn ignores_a_batch_that_retired_keys_certified() {
     let mut fills =
         cluster.connect().await.stream_fills(FillCursor { next_fill, height_hint: None });
     assert_eq!(limit_time(fills.recv()).await.epoch, Epoch(1));
+}
+
+#[tokio::test]
+async fn never_reports_a_relayed_request_as_rejected_for_a_reason_that_can_pass() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let error = RequestError::UnauthorizedKey { account: AccountId(0) };
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
+    cluster.set_fault([0], Fault::AbandonsRequests);
+    assert_eq!(client.submit_request(create_request(0, 0)).await, Err(SubmitError::Timeout));
 }

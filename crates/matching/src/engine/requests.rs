@@ -23,7 +23,8 @@ enum Admission {
 
 impl MatchingEngine {
     /// The ingress check. It verifies no signature and changes nothing. A retry with a retained
-    /// result passes.
+    /// result passes. Only log time expires a request, a result or a key, because a block with an
+    /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
         self.admit_request(request, now.max(self.clearing.get_log_time())).map(|_| ())
     }
@@ -67,15 +68,16 @@ impl MatchingEngine {
     fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
         self.check_envelope(request)?;
         let (account, ledger) = (request.account, &self.clearing.ledger);
-        let key_role = ledger.authorize_key(account, &request.public_key, now);
-        let retained = self.retained_results.find_value((account, request.request_id), now);
+        let log_time = self.clearing.get_log_time();
+        let key_role = ledger.authorize_key(account, &request.public_key, log_time);
+        let retained = self.retained_results.find_value((account, request.request_id), log_time);
         if let Some::<(KeyPrefix, RequestAck)>((key_prefix, ack)) = retained
             && (key_role.is_some() || key_prefix == get_key_prefix(request))
         {
             return Ok(Admission::Retry(ack));
         }
-        if request.expires_at < now {
-            return Err(RequestError::Expired { log_time: now });
+        if request.expires_at < log_time {
+            return Err(RequestError::Expired { log_time });
         }
         if request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US) {
             return Err(RequestError::ExpiryTooFar { log_time: now });

@@ -217,3 +217,14 @@ fn backpressure_refuses_orders_and_admits_cancels() {
         assert_eq!(exchange.get_last_result().fill_count, 1);
     }
 }
+
+#[test]
+fn ingress_expires_a_request_only_by_log_time() {
+    let mut exchange = Exchange::new();
+    let request = exchange.create_request(ALICE, vec![Action::CancelAll { market: None }]);
+    let wall_time = request.expires_at.add_us(SECOND_US);
+    assert_eq!(exchange.engine.check_request(&request, wall_time), Ok(()));
+    exchange.execute_block(REQUEST_LIFETIME_US + 1, Vec::new());
+    let expected = RequestError::Expired { log_time: exchange.get_log_time() };
+    assert_eq!(exchange.engine.check_request(&request, wall_time), Err(expected));
+}
