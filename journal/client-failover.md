@@ -40,10 +40,8 @@ average up to 90) made 386 fills, one at a time. Meanwhile the maker's matcher w
 taker's was stopped, and the set rotated onto the standby matchers. Every fill arrived once and in order
 as certified and then settled. Only the pause delayed a trade past 300 ms: its two acks took 638 ms.
 
-## Known weakness
+## A weakness of the first version
 
-A header does not commit to the active matcher set, and a view carries no proof of its height. So a
-Byzantine node can give a client a false set after epoch 0, and with it false acks and false certified
-fills, or a false height that blocks the client's reads. It cannot fake a final status. A set digest
-in every settlement header, and a finality proof with each ledger view, would close both for the
-matcher set and that view.
+A header did not commit to the active matcher set, and a view carried no proof of its height. So a
+Byzantine node could give a client a false set after epoch 0, or a false height that blocked its reads.
+[money-review.md](money-review.md) records the fix.

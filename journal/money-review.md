@@ -1,0 +1,89 @@
+# Model review of the code that guards money
+
+A language model that wrote none of the code read it once, in about half an hour. This is not an audit.
+It covered the ledger's execution and epochs, the matching engine's funds and retry record, the crypto
+crate, the replica and the SDK. It did not cover the consensus core, the gateway, the ledger's account
+tables or the vote log's recovery. Findings came from reading; **costs below are estimates, not
+measurements**. Each fix has a regression test unless its row says otherwise. Only the tests of finding
+1 were also run with the fix removed, where three of them fail.
+
+No way was found to mint, overdraw, replay a receipt, or both settle and refund one. The serious
+findings were around the ledger: what a node or a client takes on trust.
+
+## Decision: evidence for the SDK's matcher set and heights
+
+One node's `GetLedger` answer gave the SDK its matcher set, and any reported height became the minimum
+of later reads.
+
+| Option | Verdict |
+|---|---|
+| f + 1 equal answers | 334 connections at 1,000 validators |
+| A Merkle proof from the published checkpoint | Up to 80 s behind a rotation |
+| A finality proof inside every response | Paid on every read, also when the height is known |
+| **`matcher_sets_digest` in each header, and `GetFinalHeader` on demand** | 32 bytes a block; a round trip and one certificate check per new height |
+
+Single acks have no proof, and are too many to prove. A client cannot tell a false acked height from
+matchers that are all behind it, so one of them has to give way: reads wait 4 s, then ignore that
+matcher's heights until the log reaches them. The test that demanded a failure in this case now uses
+`requires_ack_quorum`, and a second one demands it after a proven read.
+
+A proof can be old, so the client asks other nodes while its header is 5 s from its clock. The first
+version treated a header from the future as recent; a test with a future genesis caught that.
+
+A balance proof now carries chunk 0 of its checkpoint for the ledger clock. The publishing header's clock
+would be wrong, because the lock may have been extended in between.
+
+## Fixed, most severe first
+
+| # | Who | Effect | Fix |
+|--:|---|---|---|
+| 1 | Retired matcher keys and one sync peer | A tip of any past epoch started a state sync. An honest matcher would load forged state and sign its batches with the current key. Compromised keys could also push a standby's log past the next generation's start. | Only the active epoch or the sealed block names a snapshot, and only while the settlement chain is ready. The cost: a wiped matcher cannot load one while the validators are down. |
+| 2 | A stall | `Expired` by the wall clock, for a request that then executed. **The review missed this; the fault test found it.** | Log time alone expires requests, results and keys |
+| 3 | A partition | A request already in a batch got `NoQuorum`, and the SDK said `Refused`, or `Rejected` for a reason that can pass | It gets `Unavailable`, and the SDK says `Timeout` |
+| 4 | One leader | It included a transaction before its nonce, and the caller was told that it failed, even if it executed in the same block | That outcome resolves nothing |
+| 5 | One matcher | It could ack a request sent to another, by guessing `call_id` | Only an awaited link may answer |
+| 6 | Retired keys | False `Certified` events | Only the newest epoch's certificates |
+| 7 | A careless genesis | Anyone can sign for an owner or issuer key of small order | A byte comparison with the 14 encodings |
+| 8 | A damaged archive | It confirmed unreadable blocks after a restart, and others pruned | It first reads the requested range |
+| 9 | About 10 validators | Forged batches took every certificate check; about 80 could evict every genuine batch | Matchers' copies go first; one failure drops a source's chain |
+| 10 | Anyone | Frames were decoded before the sender was checked (two hashes per 2-byte receipt), and each requested digest scanned all recent payloads | Requests only, by tag; a minimum receipt length; one scan |
+| 11 | One to three accounts | They could fill every block or the pool, and anyone could replay old transactions to exclude an account's next | Selection by depth and age; limits per nonce and on size |
+| 12 | One trader | 256 failing `fok` orders each walked the book | A per-account limit in each block. A global one would let one trader fail everyone's deep orders. |
+| 13 | One matcher | About 400 MB of decoded requests, or 100,000 entries visited per commit | Entries are charged by decoded size, at least 2 KiB |
+| 14 | Anyone | One host held all 256 unregistered peer slots | Slots are shared among source addresses |
+| 15 | Blocked pruning | Orders were admitted until the disk was full | `min_available_disk_bytes` |
+| 16 | Nobody | A validator never freed late history responses | Cleared at each poll (no test) |
+
+## Not fixed
+
+- A lagging node accepts forged blocks of a retired epoch until they contradict the seal. It cannot vote
+  or sign for a later epoch from them, but it can serve wrong order log reads or stall meanwhile.
+- A client whose every contacted node replays old headers keeps a retired set. Transaction outcomes,
+  views and refusals remain one node's claim.
+- A registered Byzantine member has no budget for decoding. Large frames of short receipts can occupy a
+  replica's thread. Decoding them in a job would fix it.
+- Per-key budgets do not bind an unknown peer, which can make new keys. Many addresses can still take
+  the unregistered slots, and one can take the 32 subscriptions. `GetCertificates` has no budget.
+- An archive does not scrub while it runs, and does not repair a block before its snapshot. It logs an
+  error and stops confirming.
+- Low disk space on a validator only raises an alert. Transactions are free, so they can fill blocks.
+- `cancel_all` closes up to `max_open_orders_per_account` orders at once. Placing them paid for it, but
+  many accounts together can delay one block. Each account also gets one full failed scan per block.
+- `GetAccount` on a validator scans the speculative writes, but weighs as little as a request.
+- Seal shares, and the proofs of possession in a replayed `ScheduleMatchers`, are verified on the
+  replica's thread.
+- A log payload's digest omits the embedded settlement block's finality proof, so a stored copy of that
+  proof can be invalid. Voters compare the block with their own verified one.
+
+## Assumptions checked against the libraries' source
+
+| Library | Assumption | Result |
+|---|---|---|
+| blst 0.3.17 | `sig_validate(_, true)` and `key_validate` refuse infinity and check the subgroup | Holds |
+| | Bulk addition handles equal, opposite and infinite points | Holds. It takes up to 144 KiB of stack. |
+| | `deserialize` checks the curve, not the subgroup | Holds, and every sum is checked |
+| | A key at infinity is refused | Only by blst's `verify`. `pairing.rs` bypasses that, and its caller checks. It also depends on blst's undocumented line layout. |
+| commonware curve25519 2026.10.0 | Single and batch verification follow ZIP-215, with canonical `s` | Holds |
+| | The batch seed is unpredictable | The documentation asks for fresh randomness. Bexley hashes the whole batch, which leaves about 2^-128 per offline attempt. |
+| rustls 0.23.49 | The handshake proves the pinned key; a peer must present one | Holds. A client without ALPN is not refused, which grants nothing. |
+| Linux (from knowledge of the calls; no source read) | New and renamed files need a directory sync; a failed sync must not be retried; `sync_file_range` consumes a writeback error | The block log and the vote log's committer handle each |
