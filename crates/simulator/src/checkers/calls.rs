@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bexley_types::{
     AccountId, Action, ActionEffect, BalanceProof, BlockHeight, ClientOrderId, FillId, Request,
-    RequestAck, Tier, Transaction, TransactionOutcome,
+    RequestAck, RequestError, Tier, Transaction, TransactionOutcome,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -67,6 +67,17 @@ impl Checkers {
             create_violation!(OneResponse, "node {node} answers call {call_id} again: {response:?}")
         })?;
         let is_correct = match (&query, response) {
+            (
+                Query::SubmitRequest(signed),
+                Response::Request(Err(RequestError::Expired { log_time })),
+            ) => {
+                require!(
+                    signed.request.expires_at < *log_time && self.chains.has_log_time(*log_time),
+                    Retries,
+                    "node {node} reports an expiry at {log_time}, which the order log has not reached"
+                );
+                true
+            }
             (_, Response::Error(_)) | (Query::SubmitRequest(_), Response::Request(Err(_))) => true,
             (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
                 let expected = self.order_log.find_result(&signed.request);

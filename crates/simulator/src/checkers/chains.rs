@@ -94,6 +94,11 @@ impl ChainChecker {
         headers.map(|header| header.view.0 - header.parent_view.0).sum()
     }
 
+    pub fn has_log_time(&self, log_time: Timestamp) -> bool {
+        let mut blocks = self.blocks.range((Tier::OrderLog, BlockHeight(0))..).rev();
+        blocks.any(|(_, known)| known.block.get_header().timestamp == log_time)
+    }
+
     pub fn get_tip(&self, tier: Tier) -> &BlockHeader {
         let last = self.blocks.range(..=(tier, BlockHeight(u64::MAX))).next_back();
         last.expect("each chain has an anchor").1.block.get_header()
