@@ -8,7 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub enum Record {
     Settlement(ChainRecord<ReceiptBatch>),
     OrderLog(ChainRecord<LogPayload>),
-    BatchCertificate { header_digest: Digest, certificate: AggregateCertificate },
+    BatchCertificate {
+        header_digest: Digest,
+        certificate: AggregateCertificate,
+    },
+    /// This vote log was created before the order log of the epoch ended.
+    LogPrecedesEnd(Epoch),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

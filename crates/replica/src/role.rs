@@ -90,10 +90,11 @@ pub fn create_replica(
     outputs: &mut Vec<Output>,
 ) -> Result<Box<dyn Replica>, StartError> {
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
-    let mut certificates = Vec::new();
+    let (mut certificates, mut fresh_epoch) = (Vec::new(), None);
     for bytes in std::mem::take(&mut setup.vote_records) {
         match decode_value(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
+            Record::LogPrecedesEnd(epoch) => fresh_epoch = Some(epoch),
             Record::OrderLog(record) => order_log_records.push(record),
             Record::BatchCertificate { header_digest, certificate } => {
                 certificates.push((header_digest, certificate));
@@ -108,7 +109,9 @@ pub fn create_replica(
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
         Role::Validator => Box::new(Validator::load(context, settlement_records)?),
-        Role::Matcher => Box::new(Matcher::load(context, order_log_records, certificates)?),
+        Role::Matcher => {
+            Box::new(Matcher::load(context, order_log_records, certificates, fresh_epoch)?)
+        }
     };
     Ok(Box::new(RoleReplica { environment, role, next_compaction_at, queries: Queries::default() }))
 }

@@ -14,6 +14,7 @@ use bexley_types::{
 };
 
 use super::{
+    freshness::FreshnessProof,
     ingress::Ingress,
     request_pool::{CheckState, RequestPool},
 };
@@ -40,6 +41,7 @@ pub(super) struct OrderLogApplication {
     pub summary: EngineSummary,
     pub requests: RequestPool,
     pub ingress: Ingress,
+    pub freshness: FreshnessProof,
     /// Every epoch that has been active, by the settlement chain.
     pub committees: BTreeMap<Epoch, Arc<Committee>>,
     /// `None` while the settlement chain is behind, or no epoch is active.
@@ -97,13 +99,18 @@ fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
 }
 
 impl OrderLogApplication {
-    pub fn new(context: &Context<'_>, mut engine: MatchingEngine) -> Self {
+    pub fn new(
+        context: &Context<'_>,
+        mut engine: MatchingEngine,
+        freshness: FreshnessProof,
+    ) -> Self {
         engine.set_event_recording(context.environment.config.publishes_book_events);
         Self {
             summary: EngineSummary::new(&engine),
             engine: Some(Box::new(engine)),
             requests: RequestPool::new(),
             ingress: Ingress::new(),
+            freshness,
             committees: BTreeMap::new(),
             active_epoch: None,
             may_end_epoch: false,
@@ -329,6 +336,7 @@ impl Application for OrderLogApplication {
         source: CommitSource,
     ) -> Result<(), String> {
         self.requests.record_commit(context.now, &finalized.block.get_header().payload_digests);
+        self.freshness.record_commit(context, finalized.block.get_header());
         let mut engine = self.engine.take().expect("the chain waits for the execution job");
         if source == CommitSource::Replay {
             let result = engine.execute_block(&finalized.block, &finalized.payloads);

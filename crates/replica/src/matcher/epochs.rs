@@ -20,7 +20,8 @@ const ARCHIVE_SEARCH_TIMEOUT_US: u64 = 30 * SECOND_US;
 pub(super) struct Schedule {
     set: MatcherSet,
     digest: Digest,
-    has_key: bool,
+    /// `None` if this node holds no key of `set`.
+    has_complete_vote_log: Option<bool>,
 }
 
 impl Matcher {
@@ -49,9 +50,10 @@ impl Matcher {
             self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
         }
         self.schedule = application.scheduled_set.as_ref().map(|set| {
-            let has_key = context.load_epoch_key(&executor.verifier.get_committee(set)).is_some();
-            lacks_key |= !has_key && set.find_member(&node_key).is_some();
-            Schedule { set: set.clone(), digest: set.compute_digest(), has_key }
+            let key = context.load_epoch_key(&executor.verifier.get_committee(set));
+            let has_complete_vote_log = key.map(|key| key.has_complete_vote_log);
+            lacks_key |= has_complete_vote_log.is_none() && set.find_member(&node_key).is_some();
+            Schedule { set: set.clone(), digest: set.compute_digest(), has_complete_vote_log }
         });
         self.next_key_retry_at = lacks_key.then(|| context.now.add_us(KEY_RETRY_INTERVAL_US));
         self.next_key_retry_at.inspect(|deadline| context.schedule_poll(*deadline));
@@ -151,14 +153,36 @@ impl Matcher {
         let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
         if let Some(EpochCommittee { committee, .. }) =
             member.filter(|_| is_active && has_reached_start)
-            && let Some(key) = context.load_epoch_key(committee)
+            && let Some(mut key) = context.load_epoch_key(committee)
         {
+            let epochs = &self.settlement.application.epochs;
+            key.has_complete_vote_log |=
+                self.order_log.application.freshness.covers_epoch(context, epochs, epoch);
             self.order_log.start_voting(context, committee.clone(), key);
             self.voting_started_at = context.now;
         }
     }
 
+    /// Returns whether this node can vote from the first view of the scheduled epoch. If only its
+    /// vote log prevents that, it works toward a freshness proof.
+    fn qualify_as_successor(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(Schedule { set, has_complete_vote_log: Some(is_marked), .. }) = &self.schedule
+        else {
+            return false;
+        };
+        let may_log =
+            self.order_log.is_ready() && !self.order_log.get_committed().get_header().ends_epoch();
+        let (freshness, epochs) =
+            (&mut self.order_log.application.freshness, &self.settlement.application.epochs);
+        let is_qualified = *is_marked || freshness.covers_epoch(context, epochs, set.epoch);
+        if !is_qualified && may_log {
+            freshness.send_nonce(context, &self.last_set_keys);
+        }
+        is_qualified
+    }
+
     pub(super) fn poll_handover(&mut self, context: &mut Context<'_>) {
+        let is_successor = self.qualify_as_successor(context);
         let view = self.settlement.application.get_last_epoch();
         let active =
             self.epochs.get(&view.matcher_set.epoch).filter(|_| view.status == EpochStatus::Active);
@@ -169,7 +193,7 @@ impl Matcher {
                 active,
                 schedule: &schedule.set,
                 schedule_digest: schedule.digest,
-                is_successor: schedule.has_key,
+                is_successor,
                 is_all_certified: self.certifier.is_all_certified()
                     && !self.order_log.application.has_new_engine
                     && self.order_log.application.closed_batches.is_empty(),

@@ -32,7 +32,7 @@ pub(super) struct HandoverInputs<'a> {
     pub active: &'a EpochCommittee,
     pub schedule: &'a MatcherSet,
     pub schedule_digest: Digest,
-    /// Whether this node is in `schedule` and holds its key.
+    /// Whether this node is in `schedule`, with its key and a complete vote log.
     pub is_successor: bool,
     pub is_all_certified: bool,
 }

@@ -4,6 +4,7 @@ mod application;
 mod certifier;
 mod dissemination;
 mod epochs;
+mod freshness;
 mod handover;
 mod ingress;
 mod queries;
@@ -25,6 +26,7 @@ use self::{
     certifier::{CertificateFormed, Certifier, EpochCommittees},
     dissemination::Disseminator,
     epochs::Schedule,
+    freshness::FreshnessProof,
     handover::Handover,
     request_pool::CheckState,
 };
@@ -63,6 +65,7 @@ impl Matcher {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<LogPayload>>,
         certificates: Vec<(Digest, AggregateCertificate)>,
+        fresh_epoch: Option<Epoch>,
     ) -> Result<Self, StartError> {
         let config = context.environment.config.order_log.clone();
         let restored = load_newest_snapshot::<OrderLogApplication>(
@@ -77,7 +80,8 @@ impl Matcher {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut settlement)?,
         };
-        let application = OrderLogApplication::new(context, engine);
+        let application =
+            OrderLogApplication::new(context, engine, FreshnessProof::new(fresh_epoch));
         let mut matcher = Self {
             order_log: Chain::new(context, config, application, header, records),
             disseminator: Disseminator::new(&settlement.application.validators),
@@ -320,6 +324,7 @@ impl RoleLogic for Matcher {
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.order_log.reappend_records(context);
+        self.order_log.application.freshness.append_record(context);
         self.certifier.reappend_records(context, self.order_log.is_ready());
     }
 
@@ -329,11 +334,13 @@ impl RoleLogic for Matcher {
 
     fn get_status(&self) -> NodeStatus {
         let summary = &self.order_log.application.summary;
+        let voting_epoch = self.order_log.get_voting_committee().map(|set| set.get_epoch());
         NodeStatus {
             is_ready: self.settlement.is_ready() && self.order_log.is_ready(),
             order_log: Some(self.order_log.get_status()),
             log_position: Some(summary.position),
-            accepts_requests: self.refusal.is_none(),
+            accepts_requests: self.refusal.is_none()
+                && voting_epoch == Some(self.order_log.get_committed().get_header().epoch),
             unresolved_receipt_count: summary.unresolved_receipt_count,
             ..create_status(&self.settlement)
         }
