@@ -55,6 +55,8 @@ pub(crate) struct Scenario {
     /// Empty if every member is honest.
     pub behaviors: Vec<Behavior>,
     pub rotation_count: u64,
+    /// Whether matchers get the keys of later epochs in advance.
+    pub has_prepared_keys: bool,
 }
 
 impl Scenario {
@@ -73,6 +75,7 @@ impl Scenario {
             faults: random.choose_subset(&Fault::ALL),
             behaviors: random.choose_subset(&Behavior::ALL),
             rotation_count: random.choose_weighted(&[(45, 0), (35, 1), (15, 2), (5, 3)]),
+            has_prepared_keys: random.draw_bool(30),
         };
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
         if options.no_faults {

@@ -184,7 +184,7 @@ impl Simulation {
                 MatcherMessage::Requests { batch, previous },
             ) => {
                 let mut requests = batch.get_requests().to_vec();
-                requests[0].request.request_id ^=
+                requests.first_mut()?.request.request_id ^=
                     u64::from(behavior == Behavior::ForgedBatches) << 40;
                 *batch = RequestBatch::new(self.random.draw_integer(0..u64::MAX).into(), requests);
                 *previous = is_variant.then(|| Digest(self.random.draw_bytes()));

@@ -22,7 +22,8 @@ const POLL_DELAY_US: u64 = 200;
 const MAX_IDLE_POLL_COUNT: u32 = 5_000;
 
 /// The replicas' log lines that mark a recovery path, by prefix.
-const LOGGED_PATHS: [(&str, &str); 4] = [
+const LOGGED_PATHS: [(&str, &str); 5] = [
+    ("the vote log is complete", "replica.key_requalified"),
     ("downloading a snapshot", "replica.state_sync"),
     ("installing a state", "replica.state_installed"),
     ("deleting a damaged snapshot", "replica.damaged_snapshot"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_ledger::fixtures::{TestCommittee, derive_fixture_seed};
 use bexley_replica::{PeerAddress, ReplicaConfig, Role};
-use bexley_types::{Tier, compute_fault_limit};
+use bexley_types::{Epoch, Tier, compute_fault_limit};
 
 use super::{Disk, KeyDirectory, Node, NodeId};
 use crate::{
@@ -71,7 +71,14 @@ impl Simulation {
             partition_side: 0,
             links: Vec::new(),
         });
-        self.nodes.len() - 1
+        let node = self.nodes.len() - 1;
+        if role == Role::Matcher && self.scenario.has_prepared_keys {
+            for epoch in (1..=2 * self.scenario.rotation_count).map(Epoch) {
+                let committee = self.genesis.create_matchers(epoch, key_index..key_index + 1);
+                self.nodes[node].keys.generate_key(epoch, committee.bls_signers[0].clone());
+            }
+        }
+        node
     }
 
     /// Makes up to `max_count` of `candidates` Byzantine, if the scenario has Byzantine members.

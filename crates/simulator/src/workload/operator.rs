@@ -243,9 +243,13 @@ impl Simulation {
         let kept_count = self.random.choose_item(&[0, 1, size / 2, size - 1, size]);
         let mut members = self.random.choose_several(active_members, kept_count);
         let mut spare_fault_count = compute_fault_limit(size);
+        // While the old log runs, any number of members can requalify a key after a disk loss.
+        let may_requalify = self.scenario.behaviors.is_empty()
+            && self.checkers.ledger.get_scheduled_set().is_none()
+            && self.checkers.get_last_epoch().status == EpochStatus::Active;
         members.retain(|member| {
             let remainder = spare_fault_count.checked_sub(self.is_faulty(*member, epoch).into());
-            remainder.map(|remainder| spare_fault_count = remainder).is_some()
+            remainder.map(|remainder| spare_fault_count = remainder).is_some() || may_requalify
         });
         self.coverage.record_path(if members.is_empty() {
             "epoch.disjoint_set"
