@@ -309,7 +309,7 @@ impl<A: Application> Chain<A> {
         context.send_message(recipients, &A::wrap_message(message));
     }
 
-    fn list_archive_keys(&self) -> Vec<NodeKey> {
+    pub fn list_archive_keys(&self) -> Vec<NodeKey> {
         self.config.archives.iter().map(|archive| archive.node_key).collect()
     }
 }

@@ -196,7 +196,7 @@ impl Certifier {
         slot.filter(|slot| slot.certificate.is_none())
     }
 
-    /// `sender` is a member of a recent set, here and in `add_certificate`.
+    /// `sender` is a member of a recent set. In `add_certificate` it may also be an archive.
     pub fn add_share(
         &mut self,
         sender: NodeKey,

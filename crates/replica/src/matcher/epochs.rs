@@ -1,5 +1,8 @@
 //! Follows the matcher epochs on the ledger: peers, keys, restarts of the books and who votes.
 
+use std::sync::Arc;
+
+use bexley_crypto::Committee;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     Digest, EpochStatus, MILLISECOND_US, MatcherSet, SECOND_US, client_protocol::EpochStart,
@@ -20,8 +23,16 @@ const ARCHIVE_SEARCH_TIMEOUT_US: u64 = 30 * SECOND_US;
 pub(super) struct Schedule {
     set: MatcherSet,
     digest: Digest,
+    committee: Arc<Committee>,
     /// `None` if this node holds no key of `set`.
     has_complete_vote_log: Option<bool>,
+}
+
+impl Schedule {
+    /// Returns the committee if this node holds one of its keys.
+    pub fn get_own_committee(&self) -> Option<&Arc<Committee>> {
+        self.has_complete_vote_log.map(|_| &self.committee)
+    }
 }
 
 impl Matcher {
@@ -50,10 +61,16 @@ impl Matcher {
             self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
         }
         self.schedule = application.scheduled_set.as_ref().map(|set| {
-            let key = context.load_epoch_key(&executor.verifier.get_committee(set));
+            let committee = executor.verifier.get_committee(set);
+            let key = context.load_epoch_key(&committee);
             let has_complete_vote_log = key.map(|key| key.has_complete_vote_log);
             lacks_key |= has_complete_vote_log.is_none() && set.find_member(&node_key).is_some();
-            Schedule { set: set.clone(), digest: set.compute_digest(), has_complete_vote_log }
+            Schedule {
+                set: set.clone(),
+                digest: set.compute_digest(),
+                committee,
+                has_complete_vote_log,
+            }
         });
         self.next_key_retry_at = lacks_key.then(|| context.now.add_us(KEY_RETRY_INTERVAL_US));
         self.next_key_retry_at.inspect(|deadline| context.schedule_poll(*deadline));

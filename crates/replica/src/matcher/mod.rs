@@ -16,8 +16,8 @@ use std::collections::BTreeSet;
 
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    AggregateCertificate, BlockHeader, Digest, Epoch, LogPayload, MonotonicTime, NodeKey,
-    ReceiptBatch, RequestError,
+    AggregateCertificate, BlockHeader, Digest, Epoch, EpochStatus, LogPayload, MonotonicTime,
+    NodeKey, ReceiptBatch, RequestError,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -111,6 +111,12 @@ impl Matcher {
             MatcherMessage::GetCertificates { batch_sequences } => {
                 self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
             }
+            MatcherMessage::BatchCertificate { batch_sequence, certificate }
+                if self.matchers.contains(&sender)
+                    || self.order_log.list_archive_keys().contains(&sender) =>
+            {
+                self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
+            }
             _ if !self.matchers.contains(&sender) => {}
             MatcherMessage::Requests { batch, previous } => {
                 self.order_log.offer_payload(&LogPayload::Requests(batch.clone()));
@@ -122,9 +128,7 @@ impl Matcher {
             MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
                 self.certifier.add_share(sender, batch_sequence, header_digest, share);
             }
-            MatcherMessage::BatchCertificate { batch_sequence, certificate } => {
-                self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
-            }
+
             message => self.handover.handle_message(sender, &message),
         }
     }
@@ -195,6 +199,30 @@ impl Matcher {
         self.settlement.offer_payload(&batch);
         let source = BatchSource { is_indirect: false, sender: node_key, origin: node_key };
         self.settlement.application.batches.insert_batch(context.now, source, batch, None, false);
+    }
+
+    /// Certifies batches and resends them. After a forced closure the last set may be gone, so
+    /// the scheduled set gathers the certificates of an earlier seal's backlog, and delivers it.
+    fn poll_batches(&mut self, context: &mut Context<'_>) {
+        let view = self.settlement.application.get_last_epoch();
+        let last_epoch = self.epochs.get(&view.matcher_set.epoch);
+        let mut committee =
+            last_epoch.filter(|epoch| epoch.signer.is_some()).map(|epoch| &epoch.committee);
+        if view.status == EpochStatus::Active {
+            self.certifier.poll(context, &self.epochs, &self.last_set_keys);
+        } else {
+            let peers: Vec<_> =
+                self.matchers.iter().copied().chain(self.order_log.list_archive_keys()).collect();
+            self.certifier.poll(context, &self.epochs, &peers);
+            committee = committee.or(self.schedule.as_ref().and_then(Schedule::get_own_committee));
+        }
+        let book_generation = self.order_log.application.summary.position.book_generation;
+        if let Some(committee) = committee
+            && book_generation == create_status(&self.settlement).book_generation
+        {
+            self.disseminator
+                .resend_batches(context, (&self.settlement, committee, &self.certifier));
+        }
     }
 
     fn poll_ingress(&mut self, context: &mut Context<'_>) {
@@ -310,16 +338,7 @@ impl RoleLogic for Matcher {
         self.poll_handover(context);
         self.order_log.poll(context);
         self.poll_ingress(context);
-        self.certifier.poll(context, &self.epochs, &self.last_set_keys);
-        let view = self.settlement.application.get_last_epoch();
-        let book_generation = self.order_log.application.summary.position.book_generation;
-        if let Some(epoch) =
-            self.epochs.get(&view.matcher_set.epoch).filter(|epoch| epoch.signer.is_some())
-            && book_generation == create_status(&self.settlement).book_generation
-        {
-            self.disseminator
-                .resend_batches(context, (&self.settlement, &epoch.committee, &self.certifier));
-        }
+        self.poll_batches(context);
     }
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {
