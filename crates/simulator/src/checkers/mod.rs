@@ -50,6 +50,8 @@ pub(crate) struct Checkers {
     pub balances: BalanceModel,
     pub votes: VoteChecker,
     pub calls: CallChecker,
+    /// The nodes that published each `batch_sequence` as certified.
+    pub certificate_holders: BTreeMap<u64, Vec<NodeId>>,
     genesis: TestGenesis,
     committees: Committees,
 }
@@ -67,6 +69,7 @@ impl Checkers {
             balances: BalanceModel::new(&ledger),
             votes: VoteChecker::new(config),
             calls: CallChecker::default(),
+            certificate_holders: BTreeMap::new(),
             committees: [((Tier::Settlement, Epoch(0)), validators)].into(),
             genesis: genesis.clone(),
             ledger,
@@ -201,7 +204,7 @@ impl Checkers {
         Ok(is_recovered.then_some(epoch))
     }
 
-    pub fn check_event(&self, node: NodeId, event: &Event) -> CheckResult {
+    pub fn check_event(&mut self, node: NodeId, event: &Event) -> CheckResult {
         match event {
             Event::SettlementFinalized(finalized) => {
                 let (height, digest) =
@@ -210,6 +213,10 @@ impl Checkers {
             }
             Event::BatchCertified(certified) => {
                 let digest = certified.batch.get_digest();
+                self.certificate_holders
+                    .entry(certified.batch.get_header().batch_sequence)
+                    .or_default()
+                    .push(node);
                 require!(
                     self.order_log.find_closing_height(&digest).is_some(),
                     Certification,

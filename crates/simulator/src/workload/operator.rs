@@ -5,11 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use bexley_ledger::fixtures::TestCommittee;
 use bexley_replica::Role;
 use bexley_types::{
-    Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, client_protocol::Query,
-    compute_fault_limit,
+    Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, Payload, SECOND_US,
+    client_protocol::Query, compute_fault_limit,
 };
 
 use crate::{cluster::NodeId, random::Random, scenario::Scenario, simulation::Simulation};
+
+/// After this long, the operator closes an epoch whose backlog is lost.
+const BACKLOG_TIMEOUT_US: u64 = 10 * SECOND_US;
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -139,6 +142,7 @@ impl Simulation {
             Step::DestroyQuorum => self.destroy_quorum(),
             Step::CloseEpoch => self.propose_closure(),
             Step::WaitForProposal => return self.submit_proposal(),
+            Step::WaitForActivation if self.is_backlog_lost() => self.close_lost_backlog(),
             Step::WaitForActivation => {
                 return self.checkers.ledger.get_scheduled_set().is_none()
                     && self.checkers.get_last_epoch().status == EpochStatus::Active;
@@ -147,6 +151,47 @@ impl Simulation {
             Step::RetireNodes => self.retire_inactive_nodes(),
         }
         true
+    }
+
+    /// Returns whether a closure waits for a sealed batch of which no honest node has a certificate.
+    fn is_backlog_lost(&self) -> bool {
+        let (ledger, last_epoch) = (&self.checkers.ledger, self.checkers.get_last_epoch());
+        let next_sequence = ledger.get_replay_position().next_batch_sequence;
+        let holders = self.checkers.certificate_holders.get(&next_sequence).into_iter().flatten();
+        let mut holders = holders.map(|node| &self.nodes[*node]);
+        last_epoch.status == EpochStatus::Closed
+            && self.find_backlog_epoch().is_some()
+            && !self.operator.destroyed_nodes.is_empty()
+            && self.get_now_us()
+                > self.operator.progress_at_us.max(self.scenario.healing_at_us) + BACKLOG_TIMEOUT_US
+            && !holders.any(|node| node.is_deployed && !node.is_byzantine && node.start_count == 1)
+    }
+
+    /// Returns the sealed epoch of the ledger's next batch.
+    fn find_backlog_epoch(&self) -> Option<Epoch> {
+        let ledger = &self.checkers.ledger;
+        let batches = self.checkers.order_log.iter_batches().filter(|batch| {
+            ledger.check_batch_header(batch.get_header(), &batch.get_digest()).is_ok()
+        });
+        batches.map(|batch| batch.get_header().epoch).min()
+    }
+
+    fn close_lost_backlog(&mut self) {
+        self.coverage.record_path("epoch.lost_backlog_closed");
+        let epoch = self.find_backlog_epoch().expect("the backlog is lost");
+        self.set_proposal(GovernanceOperation::CloseEpoch {
+            epoch,
+            expected_status: EpochStatus::Sealed,
+            drain_period_us: 0,
+        });
+        for step in [
+            Step::WaitForActivation,
+            Step::WaitForProposal,
+            Step::ScheduleSet { is_deployed: true },
+            Step::WaitForProposal,
+        ] {
+            self.operator.steps.push_front(step);
+        }
     }
 
     fn retire_inactive_nodes(&mut self) {
