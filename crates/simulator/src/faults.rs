@@ -132,62 +132,53 @@ impl Simulation {
     /// Returns the coverage path, or `None` if the fault had no effect.
     fn apply_fault(&mut self, fault: Fault, until_us: u64) -> Option<&'static str> {
         let (conditions, random) = (&mut self.conditions, &mut self.random);
-        let mut draw_condition =
-            |range| Condition { severity: random.draw_integer(range), until_us };
-        Some(match fault {
-            Fault::Loss => {
-                conditions.loss_percent = draw_condition(1..50);
-                "fault.loss"
-            }
-            Fault::Delay => {
-                conditions.delay_us = draw_condition(20_000..700_000);
-                "fault.delay"
-            }
-            Fault::Reordering => {
-                conditions.reordering_percent = draw_condition(5..60);
-                "fault.reordering"
-            }
+        let (condition, severity_range, path) = match fault {
+            Fault::Loss => (&mut conditions.loss_percent, 1..50, "fault.loss"),
+            Fault::Delay => (&mut conditions.delay_us, 20_000..700_000, "fault.delay"),
+            Fault::Reordering => (&mut conditions.reordering_percent, 5..60, "fault.reordering"),
             Fault::SlowDisks => {
-                conditions.disk_delay_us = draw_condition(20_000..500_000);
-                "fault.slow_disks"
+                (&mut conditions.disk_delay_us, 20_000..500_000, "fault.slow_disks")
             }
-            Fault::SlowJobs => {
-                conditions.job_delay_us = draw_condition(10_000..400_000);
-                "fault.slow_jobs"
-            }
-            Fault::HeldReceipts => {
-                let last_us =
-                    if random.draw_bool(30) { self.scenario.healing_at_us } else { until_us };
-                conditions.receipts_held_until_us = conditions.receipts_held_until_us.max(last_us);
-                "fault.held_receipts"
-            }
+            Fault::SlowJobs => (&mut conditions.job_delay_us, 10_000..400_000, "fault.slow_jobs"),
+            Fault::HeldReceipts => return Some(self.hold_receipts(until_us)),
             Fault::HandoverCrash => {
                 conditions.crashing_handover_step = Some(random.draw_index(HANDOVER_STEPS.len()));
                 return None;
             }
-            Fault::Partition => self.partition_network(until_us),
-            Fault::ClockStep => self.step_clocks(until_us),
-            Fault::Pause => {
-                for node in self.choose_victims() {
-                    self.nodes[node].paused_until_us =
-                        until_us.max(self.nodes[node].paused_until_us);
-                }
-                "fault.pause"
-            }
+            Fault::Partition => return Some(self.partition_network(until_us)),
+            Fault::ClockStep => return Some(self.step_clocks(until_us)),
+            Fault::Pause => return Some(self.pause_nodes(until_us)),
             Fault::Crash => {
                 let victims = self.choose_victims();
                 self.crash_nodes(&victims);
-                "fault.crash"
+                return Some("fault.crash");
             }
             Fault::TotalPowerLoss => {
                 (0..self.nodes.len()).for_each(|node| self.crash_node(node, true, until_us));
-                "fault.total_power_loss"
+                return Some("fault.total_power_loss");
             }
             Fault::EmptyDisk | Fault::DamagedDisk | Fault::RolledBackDisk => {
                 let victims = self.choose_victims().into_iter();
                 return victims.filter_map(|node| self.fail_disk(node, fault, until_us)).max();
             }
-        })
+        };
+        *condition = Condition { severity: random.draw_integer(severity_range), until_us };
+        Some(path)
+    }
+
+    fn hold_receipts(&mut self, until_us: u64) -> &'static str {
+        let last_us =
+            if self.random.draw_bool(30) { self.scenario.healing_at_us } else { until_us };
+        self.conditions.receipts_held_until_us =
+            self.conditions.receipts_held_until_us.max(last_us);
+        "fault.held_receipts"
+    }
+
+    fn pause_nodes(&mut self, until_us: u64) -> &'static str {
+        for node in self.choose_victims() {
+            self.nodes[node].paused_until_us = until_us.max(self.nodes[node].paused_until_us);
+        }
+        "fault.pause"
     }
 
     /// Returns one node, the leaders, some nodes of one role, a whole role, or a line of the grid.

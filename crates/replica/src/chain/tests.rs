@@ -73,8 +73,8 @@ fn suspends_checkpoints_from_a_new_generation_to_its_first_batch() {
 #[test]
 fn history_is_complete_only_without_a_gap_in_any_generation() {
     let anchor = BookGeneration(1).get_anchor_height().0;
-    let cases: [(&[(u64, u64)], u64, bool); 6] = [
-        (&[(1, 10)], 9, true),
+    let cases = [
+        (&[(1, 10)][..], 9, true),
         (&[(1, 10)], 10, false),
         (&[(2, 10)], 9, false),
         (&[(1, 5), (6, 10)], 4, true),

@@ -5,10 +5,11 @@ use bexley_consensus::{
     create_vote_message,
 };
 use bexley_crypto::Committee;
-use bexley_replica::{ChainMessage, KeySource, PeerMessage};
+use bexley_replica::{ChainMessage, KeySource, MatcherMessage, PeerMessage};
 use bexley_types::{
-    Block, BlockContent, BlockHeader, Checkpoint, Digest, Epoch, MemberIndex, NodeKey,
-    QuorumSignature, SECOND_US, Tier, Timestamp, View, Vote, VoteCertificate, encode_value,
+    AccountId, Action, Block, BlockContent, BlockHeader, Checkpoint, Digest, Epoch, MemberIndex,
+    NodeKey, QuorumSignature, RequestBatch, SECOND_US, Tier, Timestamp, View, Vote,
+    VoteCertificate, encode_value,
 };
 
 use super::{Behavior, corrupt_share};
@@ -89,10 +90,14 @@ impl Simulation {
         let mut header = original.block.get_header().clone();
         let committee = self.checkers.get_committee(tier, header.epoch);
         let is_proposer = committee.find_member(&self.nodes[node].key) == Some(header.proposer);
-        let Some(path) = is_proposer.then(|| self.alter_header(behavior, &mut header)).flatten()
-        else {
-            return false;
+        let path = match (behavior, tier) {
+            _ if !is_proposer => None,
+            (Behavior::ForgedBatches, Tier::OrderLog) => {
+                Some(self.add_forged_request(node, recipients, &mut header))
+            }
+            _ => self.alter_header(behavior, &mut header),
         };
+        let Some(path) = path else { return false };
         self.coverage.record_path(path);
         let block = Block::new(header, original.block.get_transactions().to_vec());
         let message = create_proposal_message(&committee, &block.get_reference());
@@ -118,6 +123,24 @@ impl Simulation {
             }
         }
         true
+    }
+
+    /// Sends a request with an invalid signature, and adds it to the proposal.
+    fn add_forged_request(
+        &mut self,
+        node: NodeId,
+        recipients: &[NodeKey],
+        header: &mut BlockHeader,
+    ) -> &'static str {
+        let mut signed = self.sign_request(AccountId(1), vec![Action::CancelAll { market: None }]);
+        signed.request.request_id += 1;
+        let batch = RequestBatch::new(0, vec![signed]);
+        header.payload_digests.push(batch.get_digest());
+        let frame =
+            encode_value(&PeerMessage::Matcher(MatcherMessage::Requests { batch, previous: None }))
+                .into();
+        recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
+        "byzantine.forged_request_proposed"
     }
 
     fn alter_header(

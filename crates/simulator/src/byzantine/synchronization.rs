@@ -2,7 +2,9 @@
 
 use bexley_replica::{ChainMessage, ProvenBlock};
 use bexley_types::{
-    Block, BlockHeight, Digest, FinalizedBlock, Payload, Vote, decode_value, encode_value,
+    Block, BlockHeight, Checkpoint, Digest, EpochStatus, FinalityProof, FinalizedBlock,
+    MemberIndex, Payload, QuorumSignature, SignerBitmap, Tier, Vote, VoteCertificate, decode_value,
+    encode_value,
 };
 
 use super::consensus::corrupt_certificate;
@@ -19,8 +21,11 @@ impl Simulation {
                 self.forge_block(block);
                 "byzantine.false_announcement"
             }
-            ChainMessage::History { encoded_blocks, .. } if is_omission => {
+            ChainMessage::History { encoded_blocks, tip, .. } if is_omission => {
                 encoded_blocks.clear();
+                if tip.as_mut().and_then(|tip| self.forge_retired_tip(tip)).is_some() {
+                    return Some("byzantine.tip_by_retired_keys");
+                }
                 "byzantine.withheld_history"
             }
             ChainMessage::History { encoded_blocks, tip, .. } => {
@@ -46,6 +51,41 @@ impl Simulation {
             }
             _ => return None,
         })
+    }
+
+    /// Makes `tip` a distant order log block of a retired epoch, signed by all its members, that
+    /// publishes a snapshot which nobody holds.
+    fn forge_retired_tip(&mut self, tip: &mut ProvenBlock) -> Option<()> {
+        let mut header = tip.block.get_header().clone();
+        let retired = self
+            .checkers
+            .ledger
+            .get_epochs()
+            .iter()
+            .rfind(|view| view.status != EpochStatus::Active);
+        let committee = &self
+            .operator
+            .get_proposed_set(&retired.filter(|_| header.get_tier() == Tier::OrderLog)?.matcher_set)
+            .0;
+        (header.epoch, header.height) =
+            (committee.set.epoch, BlockHeight(header.height.0 + 1_000_000));
+        header.checkpoints.published =
+            Some(Checkpoint { height: header.height, root: Digest::ZERO });
+        tip.block = Block::new(header, Vec::new());
+        let (epoch, vote) = (committee.set.epoch, Vote::Finalize(tip.block.get_reference()));
+        let message = vote.create_signing_message(&self.genesis.chain_id, Tier::OrderLog, epoch);
+        let mut signers = SignerBitmap::new(committee.node_signers.len());
+        (0..committee.node_signers.len() as u16)
+            .for_each(|member| signers.insert(MemberIndex(member)));
+        let signatures =
+            committee.node_signers.iter().map(|signer| signer.sign_message(&message)).collect();
+        let certificate = VoteCertificate {
+            epoch,
+            vote,
+            signature: QuorumSignature::List { signers, signatures },
+        };
+        tip.proof = FinalityProof { descendants: Vec::new(), certificate };
+        Some(())
     }
 
     fn forge_encoded_block<P: Payload>(&mut self, bytes: &mut Vec<u8>) {

@@ -162,11 +162,7 @@ impl Simulation {
         }
     }
 
-    pub(super) fn sign_request(
-        &mut self,
-        account: AccountId,
-        actions: Vec<Action>,
-    ) -> SignedRequest {
+    pub fn sign_request(&mut self, account: AccountId, actions: Vec<Action>) -> SignedRequest {
         self.clients.last_id += 1;
         let owner = self.genesis.create_owner(account);
         let request = Request {
