@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::Committee;
 use bexley_types::{
-    BlockHeight, Epoch, FinalizedBlock, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, Tier,
-    Timestamp, decode_value,
+    Block, BlockHeight, Epoch, FinalizedBlock, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US,
+    Tier, Timestamp, decode_value,
 };
 use rand::Rng;
 
@@ -34,6 +34,8 @@ struct HistoryRequest {
 pub(super) struct CatchUp {
     /// The greatest height that is known to be final.
     final_height: BlockHeight,
+    /// The highest tip that a peer has shown and that the application trusted.
+    peer_tip: Option<Block>,
     request: Option<HistoryRequest>,
     is_verifying_history: bool,
     next_request_at: MonotonicTime,
@@ -65,6 +67,7 @@ impl CatchUp {
     pub fn new() -> Self {
         Self {
             final_height: BlockHeight(0),
+            peer_tip: None,
             request: None,
             is_verifying_history: false,
             next_request_at: MonotonicTime(0),
@@ -157,6 +160,15 @@ impl<A: Application> Chain<A> {
                 has_invalid_proof: !is_valid,
             }))
         });
+    }
+
+    /// Forgets what a tip claimed once its signers turn out to be retired. A node that had not
+    /// seen their seal could otherwise wait forever for a height or a snapshot that they forged.
+    pub(super) fn discard_untrusted_tip(&mut self) {
+        if self.catch_up.peer_tip.take_if(|tip| !self.application.is_trusted_tip(tip)).is_some() {
+            self.catch_up.final_height = self.get_height();
+            self.state_sync.take_if(|sync| !sync.is_restoring);
+        }
     }
 
     /// Asks for history when commits stall: soon if a later block is known to be final.
@@ -300,6 +312,14 @@ impl<A: Application> Chain<A> {
         self.catch_up.prefers_archive |= tip.is_some() && last_height.is_none();
         let trusted_tip = tip.as_ref().filter(|tip| self.application.is_trusted_tip(&tip.block));
         let Some(tip_header) = trusted_tip.map(|tip| tip.block.get_header()) else { return };
+        if self
+            .catch_up
+            .peer_tip
+            .as_ref()
+            .is_none_or(|known| known.get_header().height < tip_header.height)
+        {
+            self.catch_up.peer_tip = trusted_tip.map(|tip| tip.block.clone());
+        }
         self.catch_up.note_final_height(tip_header.height);
         let lag_us = tip_header.timestamp.get_us_since(self.committed.get_header().timestamp);
         // A pause of the whole chain separates two consecutive blocks by any time.

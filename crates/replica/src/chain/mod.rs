@@ -284,6 +284,7 @@ impl<A: Application> Chain<A> {
         if self.poll_consensus(context) {
             return;
         }
+        self.discard_untrusted_tip();
         self.fetcher.begin_round();
         let has_backlog = self.commit_next_block(context);
         if has_backlog && !self.application.is_executing() {

@@ -37,7 +37,7 @@ pub(super) struct StateSync<State> {
     /// The chunks that are neither received nor requested.
     unrequested: Vec<Range<u32>>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
-    is_restoring: bool,
+    pub is_restoring: bool,
     /// Waits for the application's execution job to end.
     restored: Option<(BlockHeader, State)>,
 }
