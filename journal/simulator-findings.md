@@ -1,0 +1,75 @@
+# What the simulator found
+
+## Problem
+
+The replica was written in one pass. It ran the demo, but no fault had reached it. Its recovery,
+handover and catch-up paths interact, and a test of each path alone would not show that.
+
+## Design
+
+- **The production replicas, behind the driver's interface.** Byzantine members run the same code,
+  and an adversary rewrites their frames. No lying code enters the product.
+- **A random subset of faults per seed**, instead of all at once. Most seeds have no Byzantine
+  member, because `f` of them leave no room for a lost disk.
+- **Checks from outside.** The first stored copy of a block defines it. The quorum formula and the
+  balance model are written again, so that a bug in the product's versions cannot hide itself.
+- **Cost.** The first version required 100 *settlement* views, and took 0.2 to 0.3 s per seed on
+  a busy machine. Most of that was an idle chain after healing. Counting the views of both chains,
+  link-time optimization and `MIMALLOC_PURGE_DELAY=-1` gave 0.10 s of CPU (200 seeds, 249 views
+  each). The profile is flat: BLAKE3 has 9%, and allocating the fixed shard tables of snapshots
+  about 20%. The aim was tens of milliseconds, and is missed.
+
+## Bugs
+
+A seed reproduces a bug only on a commit before its fix, because every change moves the schedule.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 90, 370, 417, 555 | A matcher reports "the order log differs from the sealed one", and stops answering. | Its log was already in the next epoch, while its settlement chain had not reached that epoch's seal. | Only a log of an earlier epoch can contradict a seal. |
+| 357 | After a forced closure, the new set never trades. | The books start from the ledger after one exact block. A member that loaded a later snapshot cannot rebuild it. | Settlement checkpoints pause from a new generation to its first batch. |
+| 9, 41, 62, 160, 182, 327, 423, 427, 462, 513, 548 | An order log archive has a permanent gap. | It left a closed generation after 2 s without progress, or loaded a snapshot of the next one. | It waits up to 30 s for the orders of every settled batch, asks the old members too, and replays each generation's start. |
+| 19, 100 | Nodes prune order log blocks that no archive has. | The same archive then confirmed heights of the new generation. | The same. |
+| 69 | Four validators finalize 7 blocks in 90 s. | A restarted node resumes after two stalled view timeouts. A Byzantine member whose vote was needed slowed each round, which raised the timeout, so the honest node kept waiting. | That wait uses at most twice the first view timeout. |
+| 2993 | Settlement stops for good, with three honest voters connected. | One missed the notarization of a view that was also nullified. It asked for certificates only while a view was abandoned, and its own nullify vote ended each view before the timer fired. | A proposal with an unknown parent starts a request. |
+| 43, 24433 | A new generation never starts. | A set was lost right after a handover with a backlog. Followers held the sealed batches, but only members of the last set resend. | The scheduled set gathers the certificates and delivers them. |
+
+The first four rows came from the first 600 seeds with faults. I inferred the causes of seeds 357
+and of the "sealed" reports from the code, not from a trace; the failures went away with the fixes.
+
+No seed has shown two conflicting final blocks, a wrong balance or a receipt settled twice.
+
+### Found by reading, with no seed
+
+| Bug | Fix |
+|---|---|
+| A Byzantine matcher copies an honest request batch to the leader, with a predecessor that does not exist, and blocks that matcher. | A batch that two matchers claim ignores its predecessor. |
+| Sixteen accounts fill the transaction pool with nonces that are ahead. | Those get half of the pool. |
+| A Byzantine peer that returns one block per history request is asked forever. | Each request leaves it with probability 1/4. |
+| After certificate checks moved to jobs, a node could resume from its log while a job held the proof that the log is old. | Recovery waits for such a job. |
+| A matcher that has not seen a seal trusts a tip forged with the retired keys, and waits forever for its snapshot. | It forgets the tip when it learns of the seal. |
+
+The first two have direct tests. The last three have none.
+
+### Missed, and found by the black-box check or the review
+
+| Bug | Why the simulator missed it | Now |
+|---|---|---|
+| `expired` for a request that then executes | Refusals were not checked. | `expired` must carry a final log timestamp. |
+| Healed disk losses add up, and a rotation onto prepared keys halts trading. | Keys were generated only at the rotation. | 30% of seeds prepare keys. A wiped member logs a nonce to prove that its new vote log predates the epoch, and only then counts toward the handover. |
+| Retired keys can name a forged snapshot. | The adversary used retired keys only for batches. | It also signs tips with them. |
+
+For the prepared keys I considered a fresh-nonce query to the old set. A member that had signed
+the seal, lost its disk and recovered could answer it falsely. A nonce in the order log needs no
+new message and no such assumption. It does not help after a forced closure, whose epoch can start
+while the old log still runs.
+
+## Changes to the checks
+
+- The first `History` check required every order log block in every archive. That is impossible
+  once a closed set's disks are gone, so it now stops at the block that closed the generation's
+  last settled batch, and at blocks that no remaining honest node holds. It was narrowed together
+  with the archive fix, and has not had an independent review.
+- The simulated operator closes a sealed epoch whose next batch has no certificate on any honest
+  node that has run without a restart, as the runbook for a lost backlog says.
+- The view count changed for cost, as above, not for a failing seed.
+
