@@ -42,7 +42,8 @@ mod prefault {
     const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
     pub fn run_loop() {
-        let mut previous_start = find_free_range().start;
+        // An early small allocation is near the start of the first arena.
+        let mut previous_start = ptr::from_ref(&*black_box(Box::new(0_u8))).addr();
         while get_peak_resident_bytes() < MIN_RESIDENT_BYTES {
             thread::sleep(POLL_INTERVAL);
         }

@@ -11,11 +11,36 @@ use triomphe::Arc;
 /// With 64-byte elements, just under 1 MiB, which leaves room for the allocator's header.
 const SEGMENT_LENGTH: usize = 16_256;
 
+/// An overlay grows by small blocks, whose memory any other allocation can reuse afterwards.
+const BLOCK_LENGTH: usize = 64;
+const NO_INDEX: u16 = u16::MAX;
+
 #[derive(Clone)]
 struct Overlay<T> {
-    /// For each offset in the segment, its index in `elements`, or `u16::MAX` if it has none.
+    /// For each offset in the segment, its index in the concatenated `blocks`, or `NO_INDEX`.
     indexes: Vec<u16>,
-    elements: Vec<T>,
+    blocks: Vec<Vec<T>>,
+}
+
+impl<T> Overlay<T> {
+    fn get(&self, offset: usize) -> Option<&T> {
+        let index = usize::from(*self.indexes.get(offset)?);
+        self.blocks.get(index / BLOCK_LENGTH)?.get(index % BLOCK_LENGTH)
+    }
+
+    fn get_mut(&mut self, offset: usize) -> Option<&mut T> {
+        let index = usize::from(self.indexes[offset]);
+        self.blocks.get_mut(index / BLOCK_LENGTH)?.get_mut(index % BLOCK_LENGTH)
+    }
+
+    fn insert(&mut self, offset: usize, element: T) {
+        if self.blocks.last().is_none_or(|block| block.len() == BLOCK_LENGTH) {
+            self.blocks.push(Vec::with_capacity(BLOCK_LENGTH));
+        }
+        let block_index = self.blocks.len() - 1;
+        self.indexes[offset] = (block_index * BLOCK_LENGTH + self.blocks[block_index].len()) as u16;
+        self.blocks[block_index].push(element);
+    }
 }
 
 #[derive(Clone)]
@@ -33,8 +58,8 @@ impl<T: Clone> Segment<T> {
     fn merge_overlay(&mut self) -> &mut Vec<T> {
         let base = Arc::make_mut(&mut self.base);
         if let Some(mut overlay) = self.overlay.take() {
-            for (element, index) in base.iter_mut().zip(overlay.indexes) {
-                if let Some(newer) = overlay.elements.get_mut(usize::from(index)) {
+            for (offset, element) in base.iter_mut().enumerate() {
+                if let Some(newer) = overlay.get_mut(offset) {
                     std::mem::swap(element, newer);
                 }
             }
@@ -47,15 +72,14 @@ impl<T: Clone> Segment<T> {
         if self.base.is_unique() {
             return &mut self.merge_overlay()[offset];
         }
-        let Overlay { indexes, elements } = self.overlay.get_or_insert_with(|| Overlay {
-            indexes: vec![u16::MAX; self.base.len()],
-            elements: Vec::new(),
+        let overlay = self.overlay.get_or_insert_with(|| Overlay {
+            indexes: vec![NO_INDEX; self.base.len()],
+            blocks: Vec::new(),
         });
-        if indexes[offset] == u16::MAX {
-            indexes[offset] = elements.len() as u16;
-            elements.push(self.base[offset].clone());
+        if overlay.indexes[offset] == NO_INDEX {
+            overlay.insert(offset, self.base[offset].clone());
         }
-        &mut elements[usize::from(indexes[offset])]
+        overlay.get_mut(offset).expect("the overlay has the element")
     }
 }
 
@@ -75,7 +99,7 @@ impl<T: Clone> OverlayVector<T> {
         let (segment, offset) =
             (self.segments.get(index / SEGMENT_LENGTH)?, index % SEGMENT_LENGTH);
         (segment.overlay.as_ref())
-            .and_then(|overlay| overlay.elements.get(usize::from(*overlay.indexes.get(offset)?)))
+            .and_then(|overlay| overlay.get(offset))
             .or_else(|| segment.base.get(offset))
     }
 

@@ -47,7 +47,17 @@ pub enum HashDomain {
 }
 
 pub fn hash_bytes(domain: HashDomain, bytes: &[u8]) -> Digest {
-    Digest(*blake3::Hasher::new().update(&[domain as u8]).update(bytes).finalize().as_bytes())
+    let mut hasher = blake3::Hasher::new();
+    if bytes.len() < 2 * blake3::CHUNK_LEN {
+        hasher.update(&[domain as u8]).update(bytes);
+    } else {
+        // BLAKE3 fills its 16 lanes only from a multiple of 16 chunks, so the first 16 are copied.
+        let mut prefix = [domain as u8; 16 * blake3::CHUNK_LEN];
+        let (head, tail) = bytes.split_at(bytes.len().min(prefix.len() - 1));
+        prefix[1..=head.len()].copy_from_slice(head);
+        hasher.update(&prefix[..=head.len()]).update(tail);
+    }
+    Digest(*hasher.finalize().as_bytes())
 }
 
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: HashDomain, value: &T) -> Digest {

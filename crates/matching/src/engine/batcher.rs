@@ -159,9 +159,11 @@ impl Batcher {
             return;
         }
         let cursor = &mut self.cursor;
-        let mut body = BatchBody::default();
+        let (mut body, mut bytes) = (BatchBody::default(), Vec::new());
         for receipt in self.open_receipts.drain(..) {
-            assert!(body.try_append(&receipt.encode()), "open_byte_count bounds the batch body");
+            bytes.clear();
+            bytes = postcard::to_extend(&receipt, bytes).expect("a Vec is unbounded");
+            assert!(body.try_append(&bytes), "open_byte_count bounds the batch body");
             if let Some(market) = cursor.markets.get_mut(usize::from(receipt.market.0)) {
                 market.open_receipt_index = None;
             }

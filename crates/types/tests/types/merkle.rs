@@ -57,3 +57,11 @@ fn batched_leaf_hashes_equal_single_ones_at_every_length() {
         }
     }
 }
+
+#[test]
+fn a_long_leaf_hashes_as_its_domain_byte_and_its_bytes() {
+    let input: Vec<_> = (0..40_001_u32).map(|index| (index % 251) as u8).collect();
+    for length in [2_047, 2_048, 16_382, 16_383, 16_384, 40_000] {
+        assert_eq!(hash_leaf(&input[1..=length]).0, *blake3::hash(&input[..=length]).as_bytes());
+    }
+}
