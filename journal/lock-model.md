@@ -73,3 +73,5 @@ Wrong guesses:
 Three runs: 0.49, 0.57 and 0.64 µs a fill; 285 MiB after a restore, 327 MiB after 30 s of peak traffic,
 and 332 MiB after a snapshot that takes 2 s. A snapshot that stalls for 20 s at peak duplicates nearly
 the whole lock table and reaches 428 MiB, above the goal. Huge pages are the largest gain left.
+
+The table of locks has since become one row per account; see `state-machine-tuning.md`.
