@@ -40,6 +40,11 @@ pub struct ChainConfig {
     pub idle_block_interval_us: u64,
     /// The least view timeout, beyond the block interval. The timeout adapts upward from it.
     pub min_view_timeout_us: u64,
+    /// How long a leader waits for its parent block to be final before it proposes. With 0, a
+    /// block's execution overlaps its parent's finalize votes. That can be faster when round
+    /// trips are long, but is 80 ms slower at 4 validators per core, so it
+    /// is off for settlement. See `journal/latency-under-load.md`.
+    pub max_finality_wait_us: u64,
     /// An archive keeps every block, and refills from genesis after it loses its disk.
     pub is_archive: bool,
     /// The nodes that keep every block of this chain.
@@ -54,6 +59,7 @@ impl ChainConfig {
             min_block_interval_us: 25 * MILLISECOND_US,
             idle_block_interval_us: 200 * MILLISECOND_US,
             min_view_timeout_us: 250 * MILLISECOND_US,
+            max_finality_wait_us: 100 * MILLISECOND_US,
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,
@@ -65,6 +71,7 @@ impl ChainConfig {
             min_block_interval_us: 3 * MILLISECOND_US,
             idle_block_interval_us: 100 * MILLISECOND_US,
             min_view_timeout_us: 150 * MILLISECOND_US,
+            max_finality_wait_us: 0,
             ..Self::for_settlement()
         }
     }

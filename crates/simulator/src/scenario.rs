@@ -117,6 +117,7 @@ fn generate_replica_config(random: &mut Random) -> ReplicaConfig {
         min_block_interval_us: random.draw_duration(min_interval_ms),
         idle_block_interval_us: random.draw_duration(idle_interval_ms),
         min_view_timeout_us: random.draw_duration(150..300),
+        max_finality_wait_us: random.choose_item(&[0, 100]) * MILLISECOND_US,
         ..ChainConfig::for_settlement()
     };
     ReplicaConfig {

@@ -15,6 +15,7 @@ pub struct ChainSettings {
     pub min_block_interval_us: u64,
     pub idle_block_interval_us: u64,
     pub min_view_timeout_us: u64,
+    pub max_finality_wait_us: u64,
     pub is_archive: bool,
     pub required_archive_count: usize,
     pub archives: Vec<ArchiveAddress>,
@@ -42,6 +43,7 @@ impl ChainSettings {
             min_block_interval_us: defaults.min_block_interval_us,
             idle_block_interval_us: defaults.idle_block_interval_us,
             min_view_timeout_us: defaults.min_view_timeout_us,
+            max_finality_wait_us: defaults.max_finality_wait_us,
             is_archive: defaults.is_archive,
             required_archive_count: defaults.required_archive_count,
             archives: Vec::new(),
@@ -91,6 +93,7 @@ impl ChainSettings {
         config.min_block_interval_us = self.min_block_interval_us;
         config.idle_block_interval_us = self.idle_block_interval_us;
         config.min_view_timeout_us = self.min_view_timeout_us;
+        config.max_finality_wait_us = self.max_finality_wait_us;
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
         config.archives = (self.archives.iter().cloned())

@@ -8,7 +8,7 @@ mod clock;
 mod effects;
 mod inbox;
 mod jobs;
-mod scheduling;
+
 #[cfg(test)]
 mod tests;
 mod thread_pool;

@@ -72,7 +72,7 @@ impl PoolState {
     fn run_tasks(&self) {
         // On Linux, the nice value belongs to the calling thread.
         if self.nice_increment != 0
-            && let Err(error) = super::scheduling::lower_thread_priority(self.nice_increment)
+            && let Err(error) = rustix::process::nice(self.nice_increment)
         {
             tracing::warn!(thread = self.thread_name, %error, "cannot lower the thread's priority");
         }

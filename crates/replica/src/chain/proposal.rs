@@ -87,6 +87,10 @@ impl<A: Application> Chain<A> {
         }
         let parent_digest = request.parent.map_or(self.committed.get_digest(), |p| p.digest);
         let branch = self.collect_branch(parent_digest)?;
+        let wait_us = self.config.max_finality_wait_us.min(self.config.idle_block_interval_us / 2);
+        if !branch.ancestors.is_empty() && !context.is_due(request.requested_at.add_us(wait_us)) {
+            return None;
+        }
         let voter = self.voting.voter.as_ref()?;
         let (parent, epoch) = (branch.parent.get_header(), voter.committee.get_epoch());
         let parent_view = get_parent_view(parent, epoch);

@@ -237,7 +237,7 @@ impl Matcher {
             }
             (None, None) => {}
         }
-        requests.start_checks(context);
+        requests.start_checks(context, leader == Some(context.environment.node_key));
     }
 }
 

@@ -216,7 +216,9 @@ impl RequestPool {
         }
     }
 
-    pub fn start_checks(&mut self, context: &mut Context<'_>) {
+    /// A leader checks without delay, because it proposes only checked batches.
+    pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
+        self.is_check_urgent |= is_leader;
         while !self.check_queue.is_empty() && self.job_count < MAX_JOB_COUNT {
             if self.queued_signature_count < JOB_SIGNATURE_TARGET
                 && !self.is_check_urgent

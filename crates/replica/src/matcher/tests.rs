@@ -75,7 +75,7 @@ fn an_invalid_batch_does_not_taint_the_others_of_its_job() {
     for batch in [&invalid[0], &valid, &invalid[1]] {
         pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Queued);
     }
-    pool.start_checks(&mut fixture.create_context());
+    pool.start_checks(&mut fixture.create_context(), false);
     fixture.run_jobs().into_iter().for_each(|checked| pool.finish_checks(START, checked));
     assert!(invalid.iter().all(|batch| pool.require_check(START, batch) == CheckState::Invalid));
     assert_eq!(list_proposable(&pool), [valid]);

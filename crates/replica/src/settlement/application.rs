@@ -205,6 +205,7 @@ impl Application for SettlementApplication {
         let executor = self.executor.as_mut()?;
         executor.switch_to_branch(&branch.ancestors).ok()?;
         let transactions = self.transactions.select_transactions(&executor.ledger);
+        self.batches.check_newest_certificate(context, &executor.ledger, &mut executor.verifier);
         let run = self.batches.select_run(context, &executor.ledger, &mut executor.verifier);
         if transactions.is_empty() && run.is_none() && !allows_empty {
             return None;

@@ -1,7 +1,7 @@
 //! The receipt batches that wait for a block.
 //!
 //! Each source has its own slot per `batch_sequence`, so a forged batch never displaces or taints
-//! the genuine one. Only a leader checks certificates here, in a job and under a budget per source.
+//! the genuine one. Only a leader checks certificates here, under a budget per source.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -235,17 +235,42 @@ impl BatchPool {
         Some((run, batches))
     }
 
-    /// Starts a check of the certificate that would extend the next run most. Sources with recent
-    /// failures go last, and indirect ones before them.
+    /// Checks the certificate that would extend the next run most, if it is from a matcher with no
+    /// recent failure. One pairing per proposal thus covers every batch that has arrived.
+    pub fn check_newest_certificate(
+        &mut self,
+        context: &mut Context<'_>,
+        ledger: &Ledger,
+        verifier: &mut SignatureVerifier,
+    ) {
+        if let Some((true, check_certificate)) = self.prepare_check(context, ledger, verifier) {
+            self.record_check(context, check_certificate());
+        }
+    }
+
+    /// Starts a job for a certificate that `check_newest_certificate` leaves out.
     pub fn start_certificate_check(
         &mut self,
         context: &mut Context<'_>,
         ledger: &Ledger,
         verifier: &mut SignatureVerifier,
-    ) -> Option<()> {
-        if self.is_checking {
-            return None;
+    ) {
+        if !self.is_checking
+            && let Some((false, check_certificate)) = self.prepare_check(context, ledger, verifier)
+        {
+            self.is_checking = true;
+            context.run_job(JobPriority::Critical, move |_| check_certificate());
         }
+    }
+
+    /// Returns the check of the best unverified candidate, and whether its source is trusted.
+    /// Sources with recent failures go last, and indirect ones before them.
+    fn prepare_check(
+        &mut self,
+        context: &mut Context<'_>,
+        ledger: &Ledger,
+        verifier: &mut SignatureVerifier,
+    ) -> Option<(bool, impl FnOnce() -> CertificateChecked + Send + use<>)> {
         let (ends, _) = self.find_reachable(ledger);
         let verified_sequence = ends.iter().rfind(|(_, end)| end.is_verified).map(|(key, _)| key.0);
         let (&key, candidate) = (ends.into_iter())
@@ -264,13 +289,12 @@ impl BatchPool {
             );
             return None;
         }
-        self.is_checking = true;
-        context.run_job(JobPriority::Critical, move |_| {
+        let is_trusted =
+            !key.1.is_indirect && self.invalid_certificates.get_debt_us(context.now, &key.1) == 0;
+        Some((is_trusted, move || {
             let is_valid = committee.verify_batch_certificate(&header_digest, &certificate).is_ok();
-
             CertificateChecked { key, header_digest, certificate, is_valid }
-        });
-        Some(())
+        }))
     }
 
     pub fn finish_certificate_check(
@@ -279,6 +303,10 @@ impl BatchPool {
         checked: CertificateChecked,
     ) {
         self.is_checking = false;
+        self.record_check(context, checked);
+    }
+
+    fn record_check(&mut self, context: &mut Context<'_>, checked: CertificateChecked) {
         context.increment_counter("pairing_checks_total", 1);
         let CertificateChecked { key, header_digest, certificate, is_valid } = checked;
         if !is_valid {

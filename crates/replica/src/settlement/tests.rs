@@ -94,13 +94,17 @@ impl Pools {
     fn select_run(&mut self) -> (usize, Vec<ReceiptBatch>) {
         let Self { fixture, ledger, verifier, batches, .. } = self;
         let mut check_count = 0;
-        while batches
-            .start_certificate_check(&mut fixture.create_context(), ledger, verifier)
-            .is_some()
-        {
+        loop {
+            let context = &mut fixture.create_context();
+            let output_count = context.outputs.len();
+            batches.check_newest_certificate(context, ledger, verifier);
+            batches.start_certificate_check(context, ledger, verifier);
+            if context.outputs.len() == output_count {
+                break;
+            }
+            check_count += 1;
             for checked in fixture.run_jobs() {
                 batches.finish_certificate_check(&mut fixture.create_context(), checked);
-                check_count += 1;
             }
         }
         let run = batches.select_run(&mut fixture.create_context(), ledger, verifier);
@@ -239,9 +243,7 @@ fn many_validators_neither_evict_nor_delay_a_matchers_batch() {
     let forged = pools.create_batch(Some(&genuine), 15_000);
     (FIRST_VALIDATOR_BYTE..=u8::MAX).for_each(|byte| pools.add_batch(byte, &forged, &genuine));
     let Pools { fixture, ledger, verifier, batches, .. } = &mut pools;
-    batches.start_certificate_check(&mut fixture.create_context(), ledger, verifier);
-    let checked = fixture.run_jobs().remove(0);
-    batches.finish_certificate_check(&mut fixture.create_context(), checked);
+    batches.check_newest_certificate(&mut fixture.create_context(), ledger, verifier);
     let run = batches.select_run(&mut fixture.create_context(), ledger, verifier);
     assert!(run.is_some_and(|(_, batches)| batches == [genuine]));
 }
