@@ -10,8 +10,9 @@ use bexley_crypto::SharedCrypto;
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, ChainParameters, Checkpoint, CheckpointState, Digest,
     GenesisHeader, SnapshotId, Store, Tier, Timestamp, decode_value, encode_value,
-    merkle::MerkleTree,
+    merkle::{MerkleTree, hash_leaf},
 };
+use rand::Rng;
 
 use super::{Application, Chain, ChainCompletion, Completion, SnapshotChunks, get_book_generation};
 use crate::{
@@ -66,11 +67,26 @@ pub(crate) fn apply_checkpoint_suspension(
     }
 }
 
-pub(super) struct SnapshotWritten(Checkpoint);
+pub(super) struct SnapshotWritten {
+    checkpoint: Checkpoint,
+    is_stored: bool,
+}
+
+/// If 1,000 validators all wrote each snapshot, the writes would delay their vote syncs for
+/// seconds. Each checkpoint is still stored by the archives and about 25 members or more.
+pub(super) fn compute_snapshot_stride(member_count: usize, is_archive: bool) -> usize {
+    if is_archive { 1 } else { (member_count / 25).clamp(1, 4) }
+}
 
 pub(super) struct Checkpoints {
     /// The roots of the snapshots in the store.
     pub roots: BTreeMap<BlockHeight, Digest>,
+    /// The newest checkpoint that this node only hashed.
+    pub unstored: Option<Checkpoint>,
+    /// A voter stores one checkpoint in `stride`, and hashes the others without writing them.
+    pub stride: usize,
+    /// Starts at a random value, so that members store different checkpoints.
+    checkpoint_count: usize,
     pub captured_height: Option<BlockHeight>,
     is_writing: bool,
     /// Only the newest waits, so a long replay holds at most two captured states.
@@ -78,17 +94,27 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn load(context: &Context<'_>, tier: Tier) -> Self {
+    pub fn load(context: &mut Context<'_>, tier: Tier) -> Self {
+        let checkpoint_count = context.environment.rng.random_range(0..1_000);
         let store = &context.environment.store;
         let roots = store.list_snapshots(tier).into_iter().filter_map(|height| {
             let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
             Some((height, MerkleTree::new(manifest).get_root()))
         });
-        Self { roots: roots.collect(), captured_height: None, is_writing: false, queued: None }
+        Self {
+            roots: roots.collect(),
+            unstored: None,
+            stride: 1,
+            checkpoint_count,
+            captured_height: None,
+            is_writing: false,
+            queued: None,
+        }
     }
 
     pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
-        self.roots.get(&height).copied()
+        let unstored = self.unstored.filter(|unstored| unstored.height == height);
+        self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
     }
 }
 
@@ -120,21 +146,33 @@ impl<A: Application> Chain<A> {
             return;
         };
         self.checkpoints.is_writing = true;
+        self.checkpoints.checkpoint_count += 1;
+        let is_stored = self.checkpoints.checkpoint_count.is_multiple_of(self.checkpoints.stride);
         context.run_job(JobPriority::Background, move |store| {
-            let manifest = store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks);
+            let manifest = match is_stored {
+                true => store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks),
+                false => chunks.map(|chunk| hash_leaf(&chunk)).collect(),
+            };
             let checkpoint = Checkpoint { height, root: MerkleTree::new(manifest).get_root() };
-            ChainCompletion::<A>(Completion::SnapshotWritten(SnapshotWritten(checkpoint)))
+            ChainCompletion::<A>(Completion::SnapshotWritten(SnapshotWritten {
+                checkpoint,
+                is_stored,
+            }))
         });
     }
 
     pub(super) fn handle_written_snapshot(
         &mut self,
         context: &mut Context<'_>,
-        SnapshotWritten(checkpoint): SnapshotWritten,
+        SnapshotWritten { checkpoint, is_stored }: SnapshotWritten,
     ) {
         tracing::debug!(tier = ?A::TIER, height = %checkpoint.height, "wrote a snapshot");
         self.checkpoints.is_writing = false;
-        self.checkpoints.roots.insert(checkpoint.height, checkpoint.root);
+        if is_stored {
+            self.checkpoints.roots.insert(checkpoint.height, checkpoint.root);
+        } else {
+            self.checkpoints.unstored = Some(checkpoint);
+        }
         self.check_published_checkpoint();
         self.write_queued_snapshot(context);
     }

@@ -131,7 +131,7 @@ impl<A: Application> Chain<A> {
         let block_count = ranges.iter().map(|range| range.end.0 - range.start.0).sum();
         context.set_gauge(A::METRIC_NAMES.retained_blocks, block_count);
         if let Some(published) = self.committed.get_header().checkpoints.published
-            && self.checkpoints.get_root(published.height) == Some(published.root)
+            && self.checkpoints.roots.get(&published.height) == Some(&published.root)
         {
             self.delete_snapshots_below(context, published.height);
             if self.pruner.snapshot_end != published.height {

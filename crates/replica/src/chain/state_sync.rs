@@ -178,7 +178,7 @@ impl<A: Application> Chain<A> {
         let is_idle = !self.application.is_executing();
         let Some(sync) = self.state_sync.as_mut().filter(|_| is_idle) else { return };
         let Some((header, state)) = sync.restored.take() else { return };
-        self.checkpoints.captured_height = None;
+        (self.checkpoints.captured_height, self.checkpoints.unstored) = (None, None);
         // Later local snapshots come from the diverged state, and are written again.
         self.checkpoints.roots.retain(|height, _| *height < header.height);
         self.checkpoints.roots.insert(header.height, sync.checkpoint.root);

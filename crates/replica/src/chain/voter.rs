@@ -109,6 +109,8 @@ impl<A: Application> Chain<A> {
             .map(|member| member.node_key)
             .collect::<Vec<_>>();
         self.sync_peers.clone_from(&neighbors);
+        self.checkpoints.stride =
+            super::checkpoint::compute_snapshot_stride(members.len(), self.config.is_archive);
         self.voting.voter = Some(Voter {
             consensus,
             grid: Grid::new(&committee),
