@@ -11,6 +11,7 @@ use crate::{
     Caller, Input, JobResult, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
     context::{Context, Environment},
     matcher::Matcher,
+    record::decode_record,
     settlement::{QueryAnswered, SettlementChain},
     validator::Validator,
 };
@@ -92,7 +93,7 @@ pub fn create_replica(
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
     let (mut certificates, mut fresh_epoch) = (Vec::new(), None);
     for bytes in std::mem::take(&mut setup.vote_records) {
-        match decode_value(&bytes)? {
+        match decode_record(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
             Record::LogPrecedesEnd(epoch) => fresh_epoch = Some(epoch),
             Record::OrderLog(record) => order_log_records.push(record),

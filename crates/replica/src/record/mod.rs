@@ -1,0 +1,58 @@
+//! The records of the vote log.
+
+#[cfg(test)]
+mod tests;
+
+use bexley_consensus::VoteRecord;
+use bexley_types::{
+    AggregateCertificate, Block, DecodeError, Digest, Epoch, LogPayload, ReceiptBatch, View,
+    decode_value,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// No committee reaches this view, and view arithmetic below it cannot overflow.
+const MAX_VIEW: View = View(1 << 62);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Settlement(ChainRecord<ReceiptBatch>),
+    OrderLog(ChainRecord<LogPayload>),
+    BatchCertificate {
+        header_digest: Digest,
+        certificate: AggregateCertificate,
+    },
+    /// This vote log was created before the order log of the epoch ended.
+    LogPrecedesEnd(Epoch),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChainRecord<P> {
+    Consensus {
+        epoch: Epoch,
+        record: VoteRecord,
+    },
+    /// Precedes this node's proposal of, or notarize vote for, `block`.
+    Block {
+        block: Block,
+        payloads: Vec<P>,
+    },
+}
+
+/// Replay trusts a record's certificates, so this refuses one with an impossible view.
+pub(crate) fn decode_record(bytes: &[u8]) -> Result<Record, DecodeError> {
+    let decoded = decode_value(bytes)?;
+    if let Record::Settlement(ChainRecord::Consensus { record, .. })
+    | Record::OrderLog(ChainRecord::Consensus { record, .. }) = &decoded
+    {
+        let view = match record {
+            VoteRecord::Vote(vote) => vote.get_view(),
+            VoteRecord::Certificate(certificate) => certificate.vote.get_view(),
+            VoteRecord::Header(header) => header.view,
+            VoteRecord::Floor(view) | VoteRecord::MissingVote(view) => *view,
+        };
+        if view > MAX_VIEW {
+            return Err(DecodeError::new::<Record>(format!("view {view} exceeds {MAX_VIEW}")));
+        }
+    }
+    Ok(decoded)
+}
