@@ -142,9 +142,9 @@ impl Scenario {
         let mut byzantine_sender = None;
         let decode_frame = |(route, frame): (Route, &[u8])| {
             if route.sender == CLIENT {
-                return Some((route, self.sign_call(decode_value(frame).ok()?).into()));
+                return Some((route, self.sign_call(decode_padded(frame)?).into()));
             }
-            let mut message: PeerMessage = decode_value(frame).ok()?;
+            let mut message: PeerMessage = decode_padded(frame)?;
             if *byzantine_sender.get_or_insert(route.sender) == route.sender {
                 self.find_member(&route).inspect(|member| member.sign_peer_message(&mut message));
             }
@@ -254,6 +254,11 @@ impl Scenario {
         };
         queries.into_iter().map(create_frame).collect()
     }
+}
+
+/// Pads `frame` with zeros and ignores trailing bytes, so that a changed enum index still decodes.
+fn decode_padded<T: BorshDeserialize>(frame: &[u8]) -> Option<T> {
+    T::deserialize(&mut &[frame, &[0; 512]].concat()[..]).ok()
 }
 
 pub fn encode_query(query: Query) -> Bytes {
