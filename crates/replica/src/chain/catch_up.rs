@@ -39,6 +39,8 @@ pub(super) struct CatchUp {
     next_request_at: MonotonicTime,
     /// The last peer's history was useful, so the next request goes to it without delay.
     productive_peer: Option<NodeKey>,
+    /// The `from_height` of the last history with blocks.
+    last_history_start: Option<BlockHeight>,
     is_urgent: bool,
     prefers_archive: bool,
     announcements_in_flight: Vec<ProvenBlock>,
@@ -69,6 +71,7 @@ impl CatchUp {
             is_verifying_history: false,
             next_request_at: MonotonicTime(0),
             productive_peer: None,
+            last_history_start: None,
             is_urgent: true,
             prefers_archive: false,
             announcements_in_flight: Vec::new(),
@@ -270,7 +273,7 @@ impl<A: Application> Chain<A> {
                 self.catch_up.is_verifying_history = false;
                 is_old_history = from_height <= self.get_height();
                 let last_height = blocks.last().map(|(last, _)| last.block.get_header().height);
-                self.handle_peer_tip(sender, last_height, tip);
+                self.handle_peer_tip(sender, from_height, last_height, tip);
             }
         }
         for (ProvenBlock { block, proof }, payloads) in blocks {
@@ -288,11 +291,15 @@ impl<A: Application> Chain<A> {
     fn handle_peer_tip(
         &mut self,
         peer: NodeKey,
+        from_height: BlockHeight,
         last_height: Option<BlockHeight>,
         tip: Option<ProvenBlock>,
     ) {
         let tip_header = tip.as_ref().map(|tip| tip.block.get_header());
-        if let Some(last_height) = last_height {
+        // The same history again brings no progress, so the next request keeps its delay.
+        if let Some(last_height) = last_height
+            && self.catch_up.last_history_start.replace(from_height) != Some(from_height)
+        {
             self.catch_up.productive_peer = Some(peer);
             self.catch_up.next_request_at = MonotonicTime(0);
             self.catch_up.is_urgent = tip_header.is_some_and(|tip| tip.height > last_height);
