@@ -1,0 +1,69 @@
+# Fuzzing
+
+## Problem
+
+Release builds abort on a panic and check for overflow, so one unchecked addition on a peer's field stops a
+node. Plain byte mutation rarely gets past a signature, a Merkle root or a checksum.
+
+## Options for the live replicas
+
+| Option | Result |
+|---|---|
+| Run all nine nodes for each input | 26 to 29 inputs/s |
+| Run only the recipient, on its recorded frames; skip inputs that do not decode; prefer fast inputs. Chosen, with one seed in 11 on all nodes | 900 to 1,700 inputs/s. The three parts were not measured separately |
+| Accept every signature | Not tried: forged quorums would break invariants that the fault model guarantees |
+
+Two planted overflows tested `validator_messages`: one on an announcement's height, and one on a chunk range.
+**It found neither in 9 minutes and 400,000 inputs.** A mutation could change a message's kind only by also
+fixing its length. With frames padded by zeros, it found the first after 4,000 inputs, and stopped there. So a
+clean run of a live target is weak evidence, and most runs below precede the padding.
+
+## Findings
+
+| Found by | Defect | Fix |
+|---|---|---|
+| `probe-limits` | Clients' incomplete frames had no shared limit: 4,000 connections took a node to 1,064 MiB | A shared budget of 128 MiB: 157 MiB |
+| `probe-limits` | A reader kept its largest frame queue: 2,000 connections with 64 KiB of empty frames took 1,077 MiB | The queue shrinks: 133 MiB |
+| Reading the decoders; 15 KiB inputs cannot show it | A member's 32 MiB frame decoded to 1,055 MiB in 0.8 s (actions), 729 MiB (transactions) or 382 MiB (empty chunks) | List limits while decoding: at most 77 MiB |
+| `genesis_json` | A malformed genesis matcher key aborted a validator at the first batch | Refused at start |
+| `storage_files` | A record header with a forged checksum reserved 56 MiB for a short file | Compared with the file's length |
+| `vote_records` | A stored certificate for view 2^64 - 1 overflowed in replay | Refused at start |
+| `validator_messages` | A follower that could not commit asked for the same history without delay: 47,338 frames in the run | A repeated history keeps the retry delay: 2,033 frames |
+
+The last has no regression test, and its stall came from the harness. An input that changes the history can
+later replay a certificate of the unchanged one, which is a conflicting quorum. Check for that before
+treating a whole-cluster failure as a defect.
+
+After the first two fixes, a validator that started at 12 MiB peaked at 167 MiB over all probes. It closed an
+oversized frame in 0.05 s or less, silent connections in 10 s, and slow senders in 10 s (client port) or 30 s
+(peer port).
+
+## Runs
+
+Each run had 600 s of wall time at the lowest priority, on 32 cores with a load average of up to 170, so it had
+less CPU time than that. The code was changing, and a second figure is a second run on later code.
+
+| Target | Inputs | Edges, last run |
+|---|--:|--:|
+| `frames` | 25,564,606 | 187 |
+| `wire_formats` | 12,061,442 | 3,411 |
+| `validator_messages` | 1,040,866; 404,262; with padding, 7,358 until its finding | 17,732 |
+| `matcher_messages` | 540,811; 162,073; with padding, 44,713 in 150 s | 17,660 |
+| `consensus_messages` | 2,418,725; 980,149 | 9,614 |
+| `client_calls` | 2,307,823; 1,189,329 | 17,466 |
+| `ledger_blocks` | 381,965; 174,146 | 4,248 |
+| `matching_requests` | 245,745; 107,659 | 6,202 |
+| `proofs` | 16,889,373 | 5,947 |
+| `ledger_snapshot` | 3,379,236 | 1,644 |
+| `engine_snapshot` | 1,168,807 | 3,683 |
+| `vote_records` | 4,701,264 in 534 s until its finding; 1,488,810 in 240 s | 16,085 |
+| `storage_files` | 114,685 until its finding; 69,281 | 2,482 |
+| `genesis_json` | 3,142,889 | 14,950 |
+| `config_toml` | 6,613,970 | 3,336 |
+| `trace_csv` | 1,893,124 | 934 |
+
+## Not solved
+
+- A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counts encoded bytes.
+- No limit applies per client address, so one host can take every client connection.
+- The gateway's HTTP and WebSocket input and TLS records are not fuzzed.
