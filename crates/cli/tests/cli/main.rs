@@ -4,6 +4,7 @@ mod bad_requests;
 mod benchmark;
 mod demo;
 mod documentation;
+mod gateway;
 mod generation;
 mod hosts;
 mod operators;

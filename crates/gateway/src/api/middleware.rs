@@ -10,6 +10,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use bexley_node::GatewaySettings;
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
@@ -28,7 +29,7 @@ fn get_weight(route: &str) -> u32 {
     let is_expensive = route.ends_with("/proof")
         || route.starts_with("/v1/receipts/")
         || matches!(route, "/v1/blocks/{height}" | "/v1/tickers" | "/v1/genesis");
-    if is_expensive { 20 } else { 1 }
+    if is_expensive { GatewaySettings::MAX_CALL_WEIGHT } else { 1 }
 }
 
 pub async fn guard_request(

@@ -14,10 +14,8 @@ use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
 pub use markets::MAX_BOOK_DEPTH;
 pub use middleware::ClientAddress;
-use utoipa::{
-    OpenApi,
-    openapi::{self, Content, Ref, ResponseBuilder},
-};
+use serde_json::{Map, Value, json};
+use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
@@ -45,8 +43,8 @@ type JsonResult<T> = ApiResult<Json<T>>;
 )]
 struct ApiDocument;
 
-fn create_api() -> (Router<SharedState>, openapi::OpenApi) {
-    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+fn create_api() -> OpenApiRouter<SharedState> {
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(chain::get_status))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::list_validators))
@@ -75,26 +73,28 @@ fn create_api() -> (Router<SharedState>, openapi::OpenApi) {
         .routes(routes!(relay::submit_request))
         .routes(routes!(relay::submit_transaction))
         .routes(routes!(relay::open_stream))
-        .split_for_parts();
-    let error_content = Content::new(Some(Ref::from_schema_name("ApiError")));
-    let error_response =
-        ResponseBuilder::new().description("A failure").content("application/json", error_content);
-    let error_response = error_response.build();
-    for item in document.paths.paths.values_mut() {
-        for operation in item.get.iter_mut().chain(&mut item.post) {
-            operation.responses.responses.insert("default".into(), error_response.clone().into());
-        }
-    }
-    (router, document)
 }
 
-pub fn create_openapi_document() -> serde_json::Value {
-    serde_json::to_value(create_api().1).expect("the document has a JSON form")
+pub fn create_openapi_document() -> Value {
+    let text = create_api().into_openapi().to_json().expect("the document has a JSON form");
+    // The generator misspells the registered formats `uint8` to `uint64`.
+    let mut document: Value = text.replace("\"u-int", "\"uint").parse().expect("it is JSON");
+    let paths = document["paths"].as_object_mut().into_iter().flat_map(Map::values_mut);
+    for operation in paths.filter_map(Value::as_object_mut).flat_map(Map::values_mut) {
+        let responses = &mut operation["responses"];
+        if let Some(success) = responses.get_mut("200") {
+            success["description"] = "Success".into();
+        }
+        let schema = json!({ "$ref": "#/components/schemas/ApiError" });
+        let content = json!({ "application/json": { "schema": schema } });
+        responses["default"] = json!({ "description": "Failure", "content": content });
+    }
+    document
 }
 
 pub fn create_router(state: SharedState) -> Router {
     let document = Json(create_openapi_document());
-    (create_api().0.with_state(state.clone()))
+    Router::from(create_api().with_state(state.clone()))
         .route("/openapi.json", get(async move || document))
         .merge(create_web_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

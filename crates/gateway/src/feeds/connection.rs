@@ -10,7 +10,7 @@ use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use futures_util::SinkExt;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, interval_at, timeout, timeout_at},
+    time::{Instant, interval_at, sleep, timeout, timeout_at},
 };
 
 use super::{
@@ -25,13 +25,14 @@ use crate::{
 
 const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;
+const REPLAY_PAGE_WEIGHT: u32 = 4;
+const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(10);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Closure {
     Disconnected,
-    /// A message was not written within `MAX_LAG` of its publication.
-    SlowClient,
+    Refused { reason: &'static str },
 }
 
 struct Connection {
@@ -58,9 +59,9 @@ pub async fn serve_connection(state: SharedState, address: IpAddr, socket: WebSo
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
     }
-    if matches!(closure, Closure::SlowClient) {
-        tracing::debug!(%address, "dropping a slow WebSocket client");
-        let frame = CloseFrame { code: close_code::POLICY, reason: "slow_client".into() };
+    if let Closure::Refused { reason } = closure {
+        tracing::debug!(%address, reason, "dropping a WebSocket client");
+        let frame = CloseFrame { code: close_code::POLICY, reason: reason.into() };
         let _ = timeout(CLOSE_TIMEOUT, connection.socket.send(Message::Close(Some(frame)))).await;
     }
 }
@@ -93,7 +94,14 @@ impl Connection {
     }
 
     async fn handle_message(&mut self, message: Message) -> Result<(), Closure> {
-        let (Message::Text(_) | Message::Binary(_)) = message else { return Ok(()) };
+        match message {
+            Message::Text(_) | Message::Binary(_) => {}
+            // Each ping queues a pong, even if the client does not read.
+            Message::Ping(_) if self.state.check_rate_limit(self.address, 1).is_err() => {
+                return Err(Closure::Refused { reason: "rate_limited" });
+            }
+            _ => return Ok(()),
+        }
         let (topic, result) = match serde_json::from_slice(&message.into_data()) {
             Ok(ClientMessage::Subscribe { topic, after }) => match self.subscribe(topic.0, after) {
                 Ok(()) => return Ok(()),
@@ -137,6 +145,10 @@ impl Connection {
 
     /// Sends one page, so that a long replay does not hold up the other subscriptions.
     async fn replay_page(&mut self) -> Result<(), Closure> {
+        if self.state.check_rate_limit(self.address, REPLAY_PAGE_WEIGHT).is_err() {
+            sleep(REPLAY_RETRY_DELAY).await;
+            return Ok(());
+        }
         let Replay { topic, after, needs_confirmation } =
             self.replays.pop_front().expect("the caller checks for a replay");
         let page = match read_replay_page(&self.state, topic, after.as_deref()).await {
@@ -194,7 +206,7 @@ impl Connection {
         match timeout_at(deadline, write).await {
             Ok(Ok(())) if Instant::now() < deadline => Ok(()),
             Ok(Err(_)) => Err(Closure::Disconnected),
-            _ => Err(Closure::SlowClient),
+            _ => Err(Closure::Refused { reason: "slow_client" }),
         }
     }
 }

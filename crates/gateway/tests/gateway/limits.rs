@@ -88,8 +88,29 @@ fn the_rate_limit_refuses_calls_and_then_admits_them_again() {
 }
 
 #[test]
+fn pings_beyond_the_rate_limit_close_the_socket() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(100).unwrap()
+    });
+    let mut socket = None;
+    wait_until("the upgrade is admitted", || {
+        socket = gateway.try_connect();
+        socket.is_some()
+    });
+    let mut socket = socket.unwrap().0;
+    let closure = std::iter::repeat_with(|| {
+        socket.send(Message::Ping(Default::default())).unwrap();
+        socket.read().unwrap()
+    })
+    .find(|message| !message.is_pong());
+    assert_eq!(closure.unwrap().to_text().unwrap(), "rate_limited");
+}
+
+#[test]
 fn a_connection_has_at_most_1024_topics() {
-    let gateway = TestGateway::start();
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(1_000_000).unwrap()
+    });
     let mut socket = gateway.try_connect().unwrap();
     for account in 0..=1_024 {
         socket.send_message(&json!({ "op": "subscribe", "topic": format!("fills:{account}") }));

@@ -35,6 +35,9 @@ pub fn check_response(method: &str, path: &str, status: u16, body: &Value) -> Re
     }
     let operation =
         &DOCUMENT["paths"][find_route(path).ok_or("the path is not documented")?][method];
+    operation["responses"]["200"]["description"]
+        .as_str()
+        .ok_or("OpenAPI requires a description")?;
     check_value(&operation["responses"]["200"]["content"]["application/json"]["schema"], body)
 }
 
@@ -77,7 +80,8 @@ fn the_checker_refuses_a_number_and_a_missing_field() {
 #[test]
 fn no_json_number_is_wider_than_32_bits() {
     let text = DOCUMENT.to_string();
-    assert!(text.contains("uint32") && !text.contains("int64"));
+    let has_format = |name| text.contains(&format!(r#""format":"{name}""#));
+    assert!(has_format("uint32") && !has_format("uint64") && !has_format("int64"));
 }
 
 #[test]

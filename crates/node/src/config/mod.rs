@@ -126,6 +126,9 @@ pub struct GatewaySettings {
 }
 
 impl GatewaySettings {
+    /// The weight of the most expensive calls.
+    pub const MAX_CALL_WEIGHT: u32 = 20;
+
     pub fn new(http_address: SocketAddr) -> Self {
         Self {
             http_address,
@@ -208,6 +211,11 @@ impl NodeConfig {
     fn check_fields(&self) -> Result<(), String> {
         if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
             return Err("role = \"gateway\" and the [gateway] table require each other".into());
+        }
+        let max_weight = self.gateway.as_ref().map(|table| table.max_weight_per_second.get());
+        if let Some(weight @ ..GatewaySettings::MAX_CALL_WEIGHT) = max_weight {
+            let min_weight = GatewaySettings::MAX_CALL_WEIGHT;
+            return Err(format!("gateway.max_weight_per_second {weight} is below {min_weight}"));
         }
         self.settlement.check_fields("settlement")?;
         self.order_log.check_fields("order_log")?;
