@@ -59,7 +59,6 @@ fn draw_account() -> u32 {
     (u64::from(draw_rank(ACCOUNT_COUNT)) * 1_000_003 % u64::from(ACCOUNT_COUNT)) as u32
 }
 
-/// Gives each fill a receipt of its own, which is the most index entries per fill.
 fn generate_block(
     height: BlockHeight,
     log_time: Timestamp,
@@ -89,8 +88,13 @@ fn generate_block(
         }
     };
     let fills: Vec<_> = (1..=FILLS_PER_BLOCK).map(create_record).collect();
-    let receipt_ids = fills.iter().map(|fill| (fill.id.market.0, fill.receipt_sequence)).collect();
-    BlockEntries { block: BlockRecord { height, ..BlockRecord::default() }, fills, receipt_ids }
+    let last_receipt_sequences =
+        fills.iter().map(|fill| (fill.id.market, fill.receipt_sequence)).collect();
+    BlockEntries {
+        block: BlockRecord { height, ..BlockRecord::default() },
+        fills,
+        last_receipt_sequences,
+    }
 }
 
 /// Returns each market's fill count.

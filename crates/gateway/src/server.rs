@@ -40,7 +40,8 @@ use crate::{
     state::{GatewayState, SharedState},
 };
 
-const INDEX_DIRECTORY: &str = "index";
+/// A new format gets a new name, and is rebuilt from the archives.
+const INDEX_DIRECTORY: &str = "index-v1";
 const MAX_WORKER_COUNT: usize = 8;
 const MAX_READER_THREAD_COUNT: usize = 16;
 const LISTEN_BACKLOG: u32 = 4_096;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{MarketId, SECOND_US};
-use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use super::FillRecord;
 
@@ -13,7 +13,7 @@ pub const RESOLUTIONS_S: [u32; 5] = [1, 60, 300, 3_600, 86_400];
 /// Bounds the stored candles that make one returned candle.
 const MAX_MERGE_COUNT: u32 = 15;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CandleRecord {
     pub start_s: u64,
     pub open_ticks: u64,
@@ -65,7 +65,7 @@ pub fn select_resolution(interval_s: u32) -> Option<u32> {
     (1..=MAX_MERGE_COUNT).contains(&(interval_s / resolution_s)).then_some(resolution_s)
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OpenCandles(BTreeMap<MarketId, [CandleRecord; RESOLUTIONS_S.len()]>);
 
 impl OpenCandles {

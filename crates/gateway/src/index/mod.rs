@@ -9,34 +9,34 @@ mod reads;
 mod records;
 
 use std::{
-    io,
+    collections::HashMap,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use bexley_types::{AccountId, BlockHeight, FillId, MarketId, encode_value};
-use borsh::{BorshDeserialize, BorshSerialize};
+use bexley_types::{AccountId, BlockHeight, FillId, MarketId};
 use candles::OpenCandles;
 pub use candles::{CandleRecord, select_resolution};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
 use parking_lot::Mutex;
 pub use reads::{FillScope, Page, PageRange};
 pub use records::*;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-const CHECKPOINT_KEY: &str = "checkpoint-v1";
+const CHECKPOINT_KEY: &str = "checkpoint";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the gateway's index failed: {0}; delete its directory to rebuild it from the archives")]
 pub enum IndexError {
     Storage(#[from] fjall::Error),
-    Encoding(#[from] io::Error),
+    Encoding(#[from] postcard::Error),
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Checkpoint {
     height: BlockHeight,
     fill_count: u64,
@@ -49,7 +49,7 @@ pub struct Index {
     fills: Keyspace,
     /// Account and position to `FillId`.
     account_fills: Keyspace,
-    /// Market and receipt sequence to `BlockHeight`.
+    /// Market and its last receipt sequence in a block to `BlockHeight`.
     receipts: Keyspace,
     /// Height to `BlockRecord`.
     blocks: Keyspace,
@@ -58,6 +58,7 @@ pub struct Index {
     metadata: Keyspace,
     /// Replaced after each block's write, so readers never wait for the disk.
     state: Mutex<Arc<Checkpoint>>,
+    day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
     /// Held for the whole of each write.
     last_checkpoint_time: Mutex<Instant>,
 }
@@ -78,6 +79,7 @@ impl Index {
             metadata,
             database,
             state: Mutex::new(Arc::new(checkpoint)),
+            day_cache: Mutex::default(),
             last_checkpoint_time: Mutex::new(Instant::now()),
         })
     }
@@ -106,8 +108,9 @@ impl Index {
         for record in &entries.fills {
             self.insert_fill(&mut batch, &mut state.open_candles, record);
         }
-        for &(market, sequence) in &entries.receipt_ids {
-            let key = create_receipt_key(MarketId(market), sequence);
+        self.insert_account_fills(&mut batch, &entries.fills);
+        for (&market, &sequence) in &entries.last_receipt_sequences {
+            let key = create_receipt_key(market, sequence);
             batch.insert(&self.receipts, key, encode_value(&height));
         }
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(&entries.block));
@@ -120,6 +123,23 @@ impl Index {
         Ok(())
     }
 
+    /// Sorted keys share their paths in the memtable, which saves about a seventh of the CPU time.
+    fn insert_account_fills(&self, batch: &mut OwnedWriteBatch, records: &[FillRecord]) {
+        let list_entries = |record: &FillRecord| {
+            let (position, id) = (record.position, record.id);
+            record.iter_accounts().map(move |account| (account, position, id))
+        };
+        let mut entries: Vec<_> = records.iter().flat_map(list_entries).collect();
+        entries.sort_unstable();
+        for (account, position, id) in entries {
+            batch.insert(
+                &self.account_fills,
+                create_account_key(account, position),
+                encode_value(&id),
+            );
+        }
+    }
+
     fn insert_fill(
         &self,
         batch: &mut OwnedWriteBatch,
@@ -127,10 +147,6 @@ impl Index {
         record: &FillRecord,
     ) {
         batch.insert(&self.fills, create_fill_key(record.id), encode_value(record));
-        for account in record.iter_accounts() {
-            let key = create_account_key(account, record.position);
-            batch.insert(&self.account_fills, key, encode_value(&record.id));
-        }
         if record.is_settled() {
             open_candles.add_fill(record, |resolution_s, candle| {
                 let key = create_candle_key(record.id.market, resolution_s, candle.start_s);
@@ -140,11 +156,16 @@ impl Index {
     }
 }
 
-fn read_value<T: BorshDeserialize>(
+/// Postcard's varints make a fill about half of its Borsh size.
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
+}
+
+fn read_value<T: DeserializeOwned>(
     keyspace: &Keyspace,
     key: impl AsRef<[u8]>,
 ) -> Result<Option<T>, IndexError> {
-    Ok(keyspace.get(key)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
+    Ok(keyspace.get(key)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
 }
 
 /// Returns the last `LENGTH` bytes of `prefix` followed by `suffix`, which sort like the integers.

@@ -3,8 +3,8 @@
 use std::ops::{Bound, Range};
 
 use bexley_types::{AccountId, BlockHeight, BookGeneration, FillId, MarketId};
-use borsh::BorshDeserialize;
 use fjall::Keyspace;
+use serde::de::DeserializeOwned;
 
 use super::{
     BlockRecord, CandleRecord, FillRecord, Index, IndexError, create_account_key,
@@ -12,7 +12,7 @@ use super::{
 };
 
 /// The most fills of one account that a page with a market filter examines.
-const MAX_SCAN_COUNT: usize = 10_000;
+const MAX_SCAN_COUNT: usize = 2_000;
 const DAY_S: u64 = 86_400;
 const HOUR_S: u32 = 3_600;
 const TICKER_STEP_S: u32 = 300;
@@ -45,6 +45,12 @@ pub enum PageRange<C> {
     Before(Option<C>),
 }
 
+/// The part of a market's last 24 hours that is before its open hour, and so cannot change.
+pub struct ClosedDay {
+    times_s: Range<u64>,
+    candle: Option<CandleRecord>,
+}
+
 pub struct Page<T, C> {
     pub items: Vec<T>,
     /// Continues in the same direction. `None` if there is no further item now.
@@ -69,7 +75,7 @@ impl<C> PageRange<C> {
 }
 
 /// Yields the values from `first_key` to `last_key`, moving away from the cursor.
-fn scan_values<T: BorshDeserialize, K: AsRef<[u8]>>(
+fn scan_values<T: DeserializeOwned, K: AsRef<[u8]>>(
     keyspace: &Keyspace,
     [first_key, last_key]: [K; 2],
     range: PageRange<K>,
@@ -81,7 +87,7 @@ fn scan_values<T: BorshDeserialize, K: AsRef<[u8]>>(
     };
     let mut entries = keyspace.range::<K, _>(bounds);
     std::iter::from_fn(move || if is_ascending { entries.next() } else { entries.next_back() })
-        .map(|entry| Ok(borsh::from_slice(&entry.value()?)?))
+        .map(|entry| Ok(postcard::from_bytes(&entry.value()?)?))
 }
 
 /// Takes up to `limit` of the `values` that `is_selected` accepts, in scan order.
@@ -113,7 +119,8 @@ impl Index {
         market: MarketId,
         sequence: u64,
     ) -> Result<Option<BlockHeight>, IndexError> {
-        read_value(&self.receipts, create_receipt_key(market, sequence))
+        let keys = [sequence, u64::MAX].map(|sequence| create_receipt_key(market, sequence));
+        scan_values(&self.receipts, keys, PageRange::After(None)).next().transpose()
     }
 
     pub fn find_block(&self, height: BlockHeight) -> Result<Option<BlockRecord>, IndexError> {
@@ -180,7 +187,8 @@ impl Index {
         let create_key = |time_s| create_candle_key(market, resolution_s, time_s);
         let mut candles = Vec::<CandleRecord>::new();
         let closed = self.candles.range(create_key(start_s)..create_key(closed_end_s));
-        let closed = closed.map(|entry| Ok::<_, IndexError>(borsh::from_slice(&entry.value()?)?));
+        let closed =
+            closed.map(|entry| Ok::<_, IndexError>(postcard::from_bytes(&entry.value()?)?));
         for candle in closed.chain((start_s..end_s).contains(&open.start_s).then_some(Ok(open))) {
             let candle = CandleRecord::align_start(candle?, interval_s);
             let earlier = candles.pop_if(|last| last.start_s == candle.start_s);
@@ -195,10 +203,38 @@ impl Index {
         market: MarketId,
         now_s: u64,
     ) -> Result<Option<CandleRecord>, IndexError> {
-        let start_s = now_s.saturating_sub(DAY_S);
+        let start_s = now_s.saturating_sub(DAY_S).next_multiple_of(TICKER_STEP_S.into());
         let first_hour_s = start_s.next_multiple_of(HOUR_S.into());
-        let mut candles = self.list_candles(market, TICKER_STEP_S, start_s..first_hour_s)?;
-        candles.extend(self.list_candles(market, HOUR_S, first_hour_s..u64::MAX)?);
+        let open = self.state.lock().open_candles.find_candle(market, HOUR_S);
+        let Some(open) = open.filter(|open| open.start_s >= first_hour_s) else {
+            return self.merge_candles(market, TICKER_STEP_S, start_s..first_hour_s);
+        };
+        let times_s = start_s..open.start_s;
+        let cached = self
+            .day_cache
+            .lock()
+            .get(&market)
+            .filter(|day| day.times_s == times_s)
+            .map(|day| day.candle);
+        let closed = if let Some(candle) = cached {
+            candle
+        } else {
+            let first_part = self.merge_candles(market, TICKER_STEP_S, start_s..first_hour_s)?;
+            let hours = self.merge_candles(market, HOUR_S, first_hour_s..open.start_s)?;
+            let candle = first_part.into_iter().chain(hours).reduce(CandleRecord::merge_later);
+            self.day_cache.lock().insert(market, ClosedDay { times_s, candle });
+            candle
+        };
+        Ok(Some(closed.map_or(open, |closed| closed.merge_later(open))))
+    }
+
+    fn merge_candles(
+        &self,
+        market: MarketId,
+        interval_s: u32,
+        times_s: Range<u64>,
+    ) -> Result<Option<CandleRecord>, IndexError> {
+        let candles = self.list_candles(market, interval_s, times_s)?;
         Ok(candles.into_iter().reduce(CandleRecord::merge_later))
     }
 

@@ -1,16 +1,18 @@
 //! The values of the index, and their extraction from blocks and batches.
 
+use std::collections::BTreeMap;
+
 use bexley_types::{
-    AccountId, BlockHeight, BookGeneration, Epoch, FeeRates, Fill, FillId, LedgerTime, MemberIndex,
-    Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome, RejectionReason, SettlementBlock,
-    Timestamp,
+    AccountId, BlockHeight, BookGeneration, Epoch, FeeRates, Fill, FillId, LedgerTime, MarketId,
+    MemberIndex, Receipt, ReceiptBatch, ReceiptBody, ReceiptOutcome, RejectionReason,
+    SettlementBlock, Timestamp,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 /// A fill takes at least 7 of a batch's 256 KiB, so its index in the batch fits these bits.
 const FILL_INDEX_BITS: u32 = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FillRecord {
     pub id: FillId,
     /// Orders final fills across markets: `batch_sequence`, then the index in the batch, from 1.
@@ -23,14 +25,14 @@ pub struct FillRecord {
     pub state: FillState,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FillState {
     Certified,
     Final { height: BlockHeight, outcome: ReceiptOutcome },
     Void,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRecord {
     pub height: BlockHeight,
     pub digest: [u8; 32],
@@ -49,8 +51,7 @@ pub struct BlockRecord {
 pub struct BlockEntries {
     pub block: BlockRecord,
     pub fills: Vec<FillRecord>,
-    /// Each receipt's market and sequence.
-    pub receipt_ids: Vec<(u16, u64)>,
+    pub last_receipt_sequences: BTreeMap<MarketId, u64>,
 }
 
 impl FillRecord {
@@ -85,7 +86,7 @@ pub fn has_consumed_id(outcome: ReceiptOutcome) -> bool {
 impl BlockEntries {
     pub fn new(finalized: &SettlementBlock) -> Self {
         let height = finalized.block.get_header().height;
-        let (mut fills, mut receipt_ids) = (Vec::new(), Vec::new());
+        let (mut fills, mut last_receipt_sequences) = (Vec::new(), BTreeMap::new());
         let (mut batch_sequence, mut fill_index) = (None, 0);
         for (batch, receipt, outcome) in finalized.iter_receipts() {
             let sequence = batch.get_header().batch_sequence;
@@ -95,10 +96,14 @@ impl BlockEntries {
             if has_consumed_id(outcome) {
                 let state = FillState::Final { height, outcome };
                 append_fills(&mut fills, &mut fill_index, batch, &receipt, state);
-                receipt_ids.push((receipt.market.0, receipt.sequence));
+                last_receipt_sequences.insert(receipt.market, receipt.sequence);
             }
         }
-        Self { block: BlockRecord::new(finalized, fills.len() as u32), fills, receipt_ids }
+        Self {
+            block: BlockRecord::new(finalized, fills.len() as u32),
+            fills,
+            last_receipt_sequences,
+        }
     }
 }
 

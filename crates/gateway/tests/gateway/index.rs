@@ -47,7 +47,11 @@ fn append_fills(index: &Index, fills: &[FillRecord]) {
     for fill in &fills[index.get_height().0 as usize..] {
         let block = BlockRecord { height: BlockHeight(fill.position), ..BlockRecord::default() };
         index
-            .append_block(&BlockEntries { block, fills: vec![*fill], receipt_ids: Vec::new() })
+            .append_block(&BlockEntries {
+                block,
+                fills: vec![*fill],
+                last_receipt_sequences: [].into(),
+            })
             .unwrap();
     }
 }
@@ -94,11 +98,12 @@ fn candles_and_the_day_equal_a_recomputation_after_a_resume_from_a_checkpoint() 
             assert_eq!(index.list_candles(MARKET, interval_s as u32, times_s).unwrap(), expected);
         }
     }
-    let now_s = get_time_s(&fills[fills.len() - 1]);
-    let start_s = (now_s - 86_400).next_multiple_of(300);
-    let first_index = fills.partition_point(|record| get_time_s(record) < start_s);
-    let day = index.summarize_day(MARKET, now_s).unwrap().unwrap();
-    assert!(first_index > 0);
-    assert_eq!(day, compute_candle(day.start_s, &fills[first_index..]));
-    assert_eq!(index.summarize_day(MARKET, now_s + 90_000).unwrap(), None);
+    let last_s = get_time_s(&fills[fills.len() - 1]);
+    for now_s in (last_s..last_s + 90_000).step_by(100) {
+        let start_s = (now_s - 86_400).next_multiple_of(300);
+        let day_fills = &fills[fills.partition_point(|record| get_time_s(record) < start_s)..];
+        let day = index.summarize_day(MARKET, now_s).unwrap();
+        let expected = (!day_fills.is_empty()).then(|| compute_candle(0, day_fills));
+        assert_eq!(day.map(|day| CandleRecord { start_s: 0, ..day }), expected);
+    }
 }
