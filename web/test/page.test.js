@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { delimiter, dirname } from "node:path";
 import { after, before, test } from "node:test";
 
 import { chromium } from "playwright-core";
@@ -127,6 +129,18 @@ test("resumes after a gateway restart, and switches markets", async () => {
   await page.selectOption("#market", "COIN1/USD");
   await page.locator('#trades [data-fill-id^="0-1-"]').first().waitFor();
   assert.equal(await page.locator('#trades [data-fill-id^="0-0-"]').count(), 0);
+});
+
+test("the manual's example runs", () => {
+  const manual = readFileSync(new URL("../../docs/gateway.md", import.meta.url), "utf8");
+  const [, script] = /```sh\n([^]*?)```/.exec(manual);
+  const PATH = dirname(BEXLEY) + delimiter + process.env.PATH;
+  const env = { PATH, BEXLEY_DIRECTORY: directory };
+  const output = execFileSync("bash", ["-euo", "pipefail", "-c", script], {
+    env,
+    encoding: "utf8",
+  });
+  assert.match(output, /"symbol":"COIN0\/USD".*"bids".*"id":"0-0-1"/);
 });
 
 test("raises no exception, and loads nothing from another origin", async () => {

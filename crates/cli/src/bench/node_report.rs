@@ -78,8 +78,7 @@ impl NodeReport {
         let select_role = |role| -> Vec<_> {
             changes.iter().filter(|entry| entry.0 == role).map(|(_, change)| change).collect()
         };
-        let (matchers, validators) =
-            (select_role(NodeRole::Matcher), select_role(NodeRole::Validator));
+        let validators = select_role(NodeRole::Validator);
         let all: Vec<_> = changes.iter().map(|(_, change)| change).collect();
         let get_max_increase = |name| compute_spread(&all, |change| change.get_increase(name)).max;
         let get_max_rate = |name| compute_spread(&all, |change| change.compute_rate(name)).max;
@@ -88,10 +87,11 @@ impl NodeReport {
             .filter_map(|change| compute_quantile_ms(&[change], "apply_lag_seconds", 0.99));
         Self {
             omitted_node_count: nodes.len() - changes.len(),
-            roles: vec![
-                summarize_role(NodeRole::Matcher, &matchers),
-                summarize_role(NodeRole::Validator, &validators),
-            ],
+            roles: [NodeRole::Matcher, NodeRole::Validator, NodeRole::Gateway]
+                .map(|role| summarize_role(role, &select_role(role)))
+                .into_iter()
+                .filter(|usage| usage.role != NodeRole::Gateway || usage.node_count > 0)
+                .collect(),
             stages: summarize_stages(&all),
             settlement_blocks_per_s: get_max_rate("settlement_blocks_total"),
             order_log_blocks_per_s: get_max_rate("order_log_blocks_total"),
