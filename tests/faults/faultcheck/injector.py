@@ -243,10 +243,21 @@ class Injector:
         """Return the process of `admin rotate-matchers`, at a random point of the handover."""
         command = ["admin", "rotate-matchers", "--directory", str(self.cluster.directory)]
         self.record_fault("rotate", [])
+        client = self.session.client
+        epoch_count = len((await client.read_ledger())["epochs"])
         process = await asyncio.create_subprocess_exec(
             self.testbed.binary, *command, stdout=asyncio.subprocess.DEVNULL
         )
-        await asyncio.sleep(self.random.uniform(0, 0.6))
+
+        async def wait_for_schedule() -> None:
+            ledger = await client.read_ledger()
+            while not ledger["scheduled_set"] and len(ledger["epochs"]) == epoch_count:
+                await asyncio.sleep(0.01)
+                ledger = await client.read_ledger()
+
+        # The command refuses to schedule a set whose members do not answer.
+        await self.session.wait_for_task("the next set is scheduled", wait_for_schedule)
+        await asyncio.sleep(self.random.uniform(0, 0.4))
         return process
 
     async def wait_for_rotation(self, process: asyncio.subprocess.Process) -> None:
