@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import logging
 import os
 import shutil
 import subprocess
@@ -94,6 +95,7 @@ async def record_new_cluster(
 
 def main() -> int:
     arguments = parse_arguments()
+    logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of writes to killed nodes.
     if arguments.check:
         return 0 if check_history(arguments.check, runs_mutations=False) else 1
     if not arguments.directory and not arguments.in_namespace:

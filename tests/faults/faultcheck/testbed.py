@@ -92,8 +92,13 @@ class Testbed:
                 str(self.get_path(node, "config.toml")),
             ]
             with self.get_path(node, "node.log").open("a") as log_file:
+                # A new session spares a paused node the SIGHUP of an orphaned process group.
                 process = await asyncio.create_subprocess_exec(
-                    *get_namespace_prefix(node), *command, stdout=log_file, stderr=log_file
+                    *get_namespace_prefix(node),
+                    *command,
+                    stdout=log_file,
+                    stderr=log_file,
+                    start_new_session=True,
                 )
             exit_task = self.recorder.start_task(self.record_exit(node, process))
             self.processes[node] = NodeProcess(process, exit_task)
