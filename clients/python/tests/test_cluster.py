@@ -5,7 +5,7 @@ import sys
 from dataclasses import replace
 
 import pytest
-from conftest import TIMEOUT_S, read_code_blocks
+from cluster_support import TIMEOUT_S, read_code_blocks
 
 import bexley
 from bexley import ActionError, Client, FillId, GatewayError, ProofError, Side, SigningKey, Trader

@@ -7,6 +7,7 @@ use bexley_node::NodeOptions;
 use clap::{Parser, Subcommand};
 
 use crate::{
+    adapter::AdapterCommand,
     cluster::{ClusterCommand, capacity::raise_descriptor_limit},
     demo::DemoCommand,
     governance::GovernanceCommand,
@@ -45,6 +46,8 @@ enum Command {
     Ledger(LedgerCommand),
     /// Fetch and verify proofs of fills and balances
     Proof(ProofCommand),
+    /// Serve a local Binance-spot-compatible API for one account
+    Adapter(AdapterCommand),
     /// Run one node in the foreground
     Node(NodeCommand),
     /// Generate, start, inspect and stop a test cluster
@@ -78,6 +81,7 @@ impl Arguments {
             Command::Market(command) => block_on(command.run_command(output)),
             Command::Ledger(command) => block_on(command.run_command(output)),
             Command::Proof(command) => block_on(command.run_command(output)),
+            Command::Adapter(command) => block_on(command.run_command(output)),
             Command::Node(command) => {
                 command.run_command(NodeOptions::new(bexley_replica::create_replica))
             }

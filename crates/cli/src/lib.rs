@@ -3,6 +3,7 @@
 //! A command prints its result on stdout, as one JSON object with `--json`. Progress and logs go
 //! to stderr. A failure exits with a non-zero code and a message that names the cause.
 
+mod adapter;
 pub mod audit;
 pub mod bench;
 pub mod chain;

@@ -1,0 +1,77 @@
+"""Runs a real cluster on loopback."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from bexley import Client, GenesisHeader, SigningKey, Trader
+
+DOCS_DIRECTORY = Path(__file__).parents[3] / "docs"
+ACCOUNT_SEED = 7
+TIMEOUT_S = 120
+
+# A proxy from the environment would take the tests' traffic off loopback.
+os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
+
+
+def wait_until(get_value):
+    """Returns the first truthy result of `get_value`."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_S} s"
+        time.sleep(0.05)
+    return value
+
+
+def read_code_blocks(page, language):
+    sections = (DOCS_DIRECTORY / page).read_text().split(f"```{language}\n")[1:]
+    assert sections, f"{page} has no {language} block"
+    return [section.split("```")[0] for section in sections]
+
+
+class Cluster:
+    """Test account `a` has funds in markets `a` and `a + 1`. Each test takes its own market."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.unused_markets = iter(range(10, 32))
+        self.environment = os.environ | {"BEXLEY_DIRECTORY": str(directory)}
+
+    def run_command(self, arguments):
+        command = [os.environ["BEXLEY"], *arguments.split()]
+        return subprocess.check_output(command, env=self.environment, text=True, timeout=400)
+
+    def start(self):
+        self.run_command("cluster start")
+        nodes = json.loads(self.run_command("cluster status --json"))["nodes"]
+        [self.gateway_url] = [node["url"] for node in nodes if node["role"] == "gateway"]
+        assert self.gateway_url.startswith("http://127.0.0.1:")
+        self.genesis = GenesisHeader.read_file(self.directory / "genesis.json")
+        self.client = Client(self.gateway_url, self.genesis, TIMEOUT_S)
+
+    def create_trader(self, account):
+        return Trader(self.client, account, SigningKey.derive_test_key(ACCOUNT_SEED, account))
+
+    def restart_gateway(self):
+        self.run_command("cluster stop --node gateway-0")
+        self.run_command("cluster start --node gateway-0")
+        wait_until(lambda: self.client.get_status().is_ready)
+
+
+@contextlib.contextmanager
+def run_cluster(directory, extra_arguments=""):
+    cluster = Cluster(directory / "net")
+    cluster.run_command(
+        f"cluster init --directory {cluster.directory} --matchers 4 --validators 4"
+        f" --accounts 64 --markets 32 --account-seed {ACCOUNT_SEED} {extra_arguments}"
+    )
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.run_command("cluster stop")
+        shutil.rmtree(cluster.directory)

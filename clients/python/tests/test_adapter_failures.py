@@ -1,0 +1,90 @@
+"""The adapter while it, its gateway or the chain fails. Each test has its own cluster."""
+
+import shutil
+
+import ccxt
+import pytest
+from cluster_support import run_cluster, wait_until
+
+from bexley import Side
+
+TWO_VALIDATORS = "--node validator-0 --node validator-1"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path, "--standby-matchers 4") as cluster:
+        yield cluster
+
+
+def wait_for_order(adapter, order, status, filled):
+    def has_state():
+        response = adapter.call_signed("GET", "order", f"orderId={order['id']}").json()
+        return (response.get("status"), response.get("executedQty")) == (status, filled)
+
+    wait_until(has_state)
+
+
+def test_fill_is_not_reported_until_it_settles(cluster, adapter):
+    exchange, symbol = adapter.exchange, adapter.symbol
+    adapter.place_native_order(Side.SELL, 10, 1)
+    cluster.run_command(f"cluster stop {TWO_VALIDATORS}")
+    order = exchange.create_order(symbol, "limit", "buy", 3, 10)
+    assert cluster.client.get_order(adapter.market, int(order["id"])).order.filled_lots == 1000
+    assert (order["status"], order["filled"], order["trades"]) == ("open", 0, [])
+    assert exchange.cancel_order(order["id"], symbol)["info"]["status"] == "PENDING_CANCEL"
+    assert exchange.fetch_my_trades(symbol) == exchange.fetch_trades(symbol) == []
+    assert adapter.fetch_order(order)["status"] == "open"
+    assert exchange.fetch_balance()["USD"] == {"free": 990, "used": 10, "total": 1000}
+    cluster.run_command(f"cluster start {TWO_VALIDATORS}")
+    wait_for_order(adapter, order, "CANCELED", "1.000")
+    assert len(exchange.fetch_my_trades(symbol)) == 1
+
+
+def test_restart_counts_each_fill_once(cluster, adapter):
+    order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 5, 10)
+    adapter.place_native_order(Side.SELL, 10, 1)
+    wait_for_order(adapter, order, "PARTIALLY_FILLED", "1.000")
+    adapter.kill()
+    cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 2).fill_ids[0])
+    adapter.restart()
+    restored = adapter.fetch_order(order)
+    assert (restored["clientOrderId"], restored["filled"]) == (order["clientOrderId"], 3)
+    adapter.kill()
+    shutil.rmtree(adapter.state_directory)
+    adapter.restart()
+    [restored] = adapter.exchange.fetch_open_orders(adapter.symbol)
+    assert (restored["clientOrderId"], restored["filled"]) == (f"native-{order['id']}", 3)
+
+
+def test_only_cancels_work_without_gateway(cluster, adapter):
+    exchange, symbol = adapter.exchange, adapter.symbol
+    order = exchange.create_order(symbol, "limit", "buy", 1, 10)
+    cluster.run_command("cluster stop --node gateway-0")
+    wait_until(lambda: adapter.call_signed("GET", "openOrders").status_code == 503)
+    with pytest.raises(ccxt.OperationFailed, match="-1001"):
+        exchange.create_order(symbol, "limit", "buy", 1, 10)
+    exchange.cancel_order(order["id"], symbol)
+    cluster.run_command("cluster start --node gateway-0")
+    wait_for_order(adapter, order, "CANCELED", "0.000")
+
+
+def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
+    exchange, symbol = adapter.exchange, adapter.symbol
+    order = exchange.create_order(symbol, "limit", "buy", 3, 10)
+    adapter.place_native_order(Side.SELL, 10, 1)
+    wait_for_order(adapter, order, "PARTIALLY_FILLED", "1.000")
+    cluster.run_command("cluster stop --node matcher-0 --node matcher-1")
+    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=stalled"
+    assert adapter.call_signed("POST", "order", query).json()["code"] in (-1007, -1008)
+    cluster.run_command("admin rotate-matchers --force")
+    wait_for_order(adapter, order, "EXPIRED", "1.000")
+    query = "origClientOrderId=stalled"
+    wait_until(lambda: adapter.call_signed("GET", "order", query).json()["code"] == -2013)
+    adapter.counterparty = cluster.create_trader(adapter.market - 1)
+    adapter.place_native_order(Side.SELL, 10, 1)
+    wait_for_order(adapter, exchange.create_order(symbol, "limit", "buy", 1, 10), "FILLED", "1.000")
+    trade_ids = [1, 2**40 + 1]
+    for first_id, expected_ids in [(1, trade_ids), (2, trade_ids[1:]), (2**40 + 2, [])]:
+        trades = exchange.fetch_my_trades(symbol, params={"fromId": first_id})
+        assert [int(trade["id"]) for trade in trades] == expected_ids

@@ -1,0 +1,99 @@
+//! The local API key and its HMAC secret. No error or log contains the secret.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read},
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
+
+use hmac::{Hmac, KeyInit, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use tempfile::NamedTempFile;
+
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    parameters::Parameters,
+};
+
+const MAX_FILE_BYTES: u64 = 4096;
+const MIN_SECRET_BYTES: usize = 32;
+const DEFAULT_RECEIVE_WINDOW_MS: u64 = 5000;
+const MAX_RECEIVE_WINDOW_MS: u64 = 60_000;
+const MAX_CLOCK_LEAD_MS: u64 = 1000;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    #[serde(rename = "apiKey")]
+    api_key: String,
+    secret: String,
+}
+
+impl Credentials {
+    /// Creates `path` with random values and mode 0600 if it does not exist.
+    pub fn load_or_create(path: &Path) -> io::Result<Self> {
+        if !path.try_exists()? {
+            let [api_key, secret] = rand::random::<[[u8; 32]; 2]>().map(hex::encode);
+            let file = NamedTempFile::new_in(path.with_file_name("."))?;
+            serde_json::to_writer_pretty(&file, &Self { api_key, secret })?;
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
+        }
+        let file = File::open(path)?;
+        let mode = file.metadata()?.mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(io::Error::other(format!("its mode is {mode:04o}; expected 0600")));
+        }
+        let credentials = serde_json::from_reader(BufReader::new(file.take(MAX_FILE_BYTES))).ok();
+        credentials.filter(|value: &Self| value.secret.len() >= MIN_SECRET_BYTES).ok_or_else(|| {
+            io::Error::other(format!(
+                "expected a JSON object with apiKey, and a secret of at least {MIN_SECRET_BYTES} bytes"
+            ))
+        })
+    }
+
+    /// Checks that `signature` is the HMAC of `payload`, and that `timestamp` is within
+    /// `recvWindow`. It removes those three parameters.
+    pub fn verify_call(
+        &self,
+        api_key: Option<&str>,
+        payload: &[u8],
+        parameters: &mut Parameters,
+        now_ms: u64,
+    ) -> ApiResult<()> {
+        let api_key = api_key
+            .ok_or_else(|| ApiError::new(Code::BadApiKeyFormat, "API-key format invalid."))?;
+        if api_key != self.api_key {
+            let message = "Invalid API-key, IP, or permissions for action.";
+            return Err(ApiError::new(Code::RejectedApiKey, message));
+        }
+        let signature = hex::decode(parameters.require::<String>("signature")?).unwrap_or_default();
+        let mac = Hmac::<Sha256>::new_from_slice(self.secret.as_bytes());
+        mac.expect("HMAC takes any key").chain_update(payload).verify_slice(&signature).map_err(
+            |_| ApiError::new(Code::InvalidSignature, "Signature for this request is not valid."),
+        )?;
+        check_timestamp(parameters, now_ms)
+    }
+}
+
+fn check_timestamp(parameters: &mut Parameters, now_ms: u64) -> ApiResult<()> {
+    let timestamp_ms: u64 = parameters.require("timestamp")?;
+    let window_ms = parameters.take("recvWindow")?.unwrap_or(DEFAULT_RECEIVE_WINDOW_MS);
+    if window_ms > MAX_RECEIVE_WINDOW_MS {
+        let message = format!("recvWindow {window_ms} exceeds {MAX_RECEIVE_WINDOW_MS}.");
+        return Err(ApiError::new(Code::InvalidParameter, message));
+    }
+    let message = if timestamp_ms >= now_ms + MAX_CLOCK_LEAD_MS {
+        "Timestamp for this request was 1000ms ahead of the server's time."
+    } else if now_ms.saturating_sub(timestamp_ms) > window_ms {
+        "Timestamp for this request is outside of the recvWindow."
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(Code::InvalidTimestamp, message))
+}
+
+#[cfg(test)]
+mod tests;

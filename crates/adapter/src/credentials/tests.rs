@@ -1,0 +1,29 @@
+use super::*;
+
+fn check_call(query: &str, now_ms: u64) -> Result<(), i32> {
+    let mut parameters = Parameters::parse(query.as_bytes()).unwrap();
+    check_timestamp(&mut parameters, now_ms).map_err(|error| error.code)
+}
+
+#[test]
+fn timestamp_bounds_are_exact() {
+    assert_eq!(check_call("timestamp=10000", 15_000), Ok(()));
+    assert_eq!(check_call("timestamp=10000", 15_001), Err(-1021));
+    assert_eq!(check_call("timestamp=10000", 9001), Ok(()));
+    assert_eq!(check_call("timestamp=10000", 9000), Err(-1021));
+    assert_eq!(check_call("timestamp=10000&recvWindow=60000", 70_000), Ok(()));
+    assert_eq!(check_call("timestamp=10000&recvWindow=60001", 10_000), Err(-1130));
+    assert_eq!(check_call("timestamp=18446744073709551615", 10_000), Err(-1021));
+    assert_eq!(check_call("recvWindow=1", 10_000), Err(-1102));
+}
+
+#[test]
+fn short_secret_is_refused_without_being_quoted() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("credentials.json");
+    let secret = Credentials::load_or_create(&path).unwrap().secret;
+    assert_eq!(Credentials::load_or_create(&path).unwrap().secret, secret);
+    std::fs::write(&path, r#"{"apiKey": "a", "secret": "hunter2"}"#).unwrap();
+    let message = Credentials::load_or_create(&path).err().unwrap().to_string();
+    assert!(message.contains("at least 32 bytes") && !message.contains("hunter2"), "{message}");
+}

@@ -1,0 +1,154 @@
+//! Start-up errors, and failed calls in Binance's form.
+//!
+//! A 4xx status means that nothing executed. Clients match Binance's messages by their text, so a
+//! message that Binance also has is either exact or a prefix.
+
+use std::{fmt::Display, io, net::SocketAddr, path::PathBuf};
+
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use bexley_client::{ClientError, SubmitError};
+use bexley_types::{ActionError, RequestError};
+use serde::Serialize;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {source}")]
+    Bind { address: SocketAddr, source: io::Error },
+    #[error("cannot use credentials file {path}: {source}")]
+    Credentials { path: PathBuf, source: io::Error },
+    #[error("cannot use order database {path}: {reason}")]
+    Database { path: PathBuf, reason: String },
+    #[error("cannot use gateway {url}: {reason}")]
+    Gateway { url: String, reason: String },
+    #[error("cannot read the markets: {0}")]
+    Ledger(#[from] ClientError),
+}
+
+/// The codes of Binance's `errors.md`.
+#[derive(Clone, Copy, Debug)]
+pub enum Code {
+    Unknown = -1000,
+    Disconnected = -1001,
+    Timeout = -1007,
+    ServerBusy = -1008,
+    FilterFailure = -1013,
+    UnsupportedOperation = -1020,
+    InvalidTimestamp = -1021,
+    InvalidSignature = -1022,
+    IllegalCharacters = -1100,
+    TooManyParameters = -1101,
+    MalformedParameter = -1102,
+    UnknownParameter = -1103,
+    NoDepth = -1112,
+    InvalidTimeInForce = -1115,
+    InvalidOrderType = -1116,
+    InvalidSide = -1117,
+    BadInterval = -1120,
+    BadSymbol = -1121,
+    LookupTooLong = -1127,
+    InvalidParameter = -1130,
+    InvalidJson = -1135,
+    NewOrderRejected = -2010,
+    CancelRejected = -2011,
+    NoSuchOrder = -2013,
+    BadApiKeyFormat = -2014,
+    RejectedApiKey = -2015,
+}
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    #[serde(skip)]
+    pub status: StatusCode,
+    pub code: i32,
+    #[serde(rename = "msg")]
+    message: String,
+}
+
+impl ApiError {
+    pub fn new(code: Code, message: impl Display) -> Self {
+        let status = match code {
+            Code::Unknown => StatusCode::INTERNAL_SERVER_ERROR,
+            Code::Disconnected | Code::ServerBusy => StatusCode::SERVICE_UNAVAILABLE,
+            Code::Timeout => StatusCode::GATEWAY_TIMEOUT,
+            Code::UnsupportedOperation => StatusCode::NOT_FOUND,
+            Code::BadApiKeyFormat | Code::RejectedApiKey => StatusCode::UNAUTHORIZED,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Self { status, code: code as i32, message: message.to_string() }
+    }
+
+    pub fn for_gateway(reason: impl Display) -> Self {
+        Self::new(Code::Disconnected, format!("The gateway call failed: {reason}"))
+    }
+
+    pub fn for_filter(filter_name: &str, detail: impl Display) -> Self {
+        Self::new(Code::FilterFailure, format!("Filter failure: {filter_name} ({detail})"))
+    }
+
+    pub fn for_unknown_order() -> Self {
+        Self::new(Code::CancelRejected, "Unknown order sent.")
+    }
+
+    /// Whether the call may have executed.
+    pub fn is_ambiguous(&self) -> bool {
+        [Code::Timeout, Code::Unknown].iter().any(|code| *code as i32 == self.code)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}
+
+impl From<ActionError> for ApiError {
+    fn from(error: ActionError) -> Self {
+        let message = match error {
+            ActionError::InsufficientFunds { .. } => {
+                "Account has insufficient balance for requested action."
+            }
+            ActionError::MarketNotOpen { .. } => "Market is closed.",
+            ActionError::DuplicateClientOrderId { .. } => "Duplicate order sent.",
+            ActionError::PostOnlyWouldCross => "Order would immediately match and take.",
+            ActionError::OrderNotResting { .. } => return Self::for_unknown_order(),
+            ActionError::TooManyOpenOrders { .. } => {
+                return Self::for_filter("EXCHANGE_MAX_NUM_ORDERS", error);
+            }
+            ActionError::SettlementBacklog => return Self::new(Code::ServerBusy, error),
+            _ => &error.to_string(),
+        };
+        Self::new(Code::NewOrderRejected, message)
+    }
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let code = match &error {
+            ClientError::Action(error) => return (*error).into(),
+            ClientError::Submit(SubmitError::Refused(_)) => Code::ServerBusy,
+            ClientError::Submit(SubmitError::Rejected(RequestError::UnauthorizedKey {
+                ..
+            })) => Code::RejectedApiKey,
+            ClientError::Submit(SubmitError::Rejected(RequestError::ExpiryTooFar { .. })) => {
+                Code::InvalidTimestamp
+            }
+            // Any other failure of a request, an expiry included, may follow an executed copy.
+            ClientError::Submit(_) | ClientError::UnexpectedResponse { .. } => Code::Timeout,
+            _ => Code::Disconnected,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<fjall::Error> for ApiError {
+    fn from(error: fjall::Error) -> Self {
+        Self::new(Code::Unknown, format!("The order database failed: {error}"))
+    }
+}

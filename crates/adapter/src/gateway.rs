@@ -1,0 +1,107 @@
+//! A client of the gateway's REST and WebSocket API. Each call has a timeout and a size limit.
+
+use std::time::Duration;
+
+use axum::{body::Bytes, http::Uri};
+use bexley_gateway::{MessageBody, ServerMessage, model::Status};
+use futures_util::{SinkExt, StreamExt};
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async, tungstenite::Message};
+
+use crate::error::{ApiError, ApiResult};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// The gateway sends a ping every 20 s.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
+
+type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
+pub struct GatewayClient {
+    /// The URL after its scheme.
+    location: String,
+    client: Client<HttpConnector, Empty<Bytes>>,
+}
+
+pub struct GatewayStream {
+    socket: WebSocketStream<MaybeTlsStream<TcpStream>>,
+    idle_deadline: Instant,
+}
+
+impl GatewayClient {
+    /// Returns `None` unless `url` starts with `http://`.
+    pub fn new(url: &str) -> Option<Self> {
+        let location = url.strip_prefix("http://")?.trim_end_matches('/').to_owned();
+        Some(Self { location, client: Client::builder(TokioExecutor::new()).build_http() })
+    }
+
+    /// `path` is relative to `/v1`, and includes the query.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> ApiResult<T> {
+        run_with_timeout(async {
+            let uri: Uri = format!("http://{}/v1{path}", self.location).parse()?;
+            let (head, body) = self.client.get(uri).await?.into_parts();
+            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
+            if !head.status.is_success() {
+                let error: bexley_gateway::ApiError = serde_json::from_slice(&body)?;
+                return Err(error.message.into());
+            }
+            Ok(serde_json::from_slice(&body)?)
+        })
+        .await
+    }
+
+    pub async fn wait_for_status(&self, is_expected: impl Fn(&Status) -> bool) -> ApiResult<()> {
+        run_with_timeout(async {
+            while !is_expected(&self.get_json("/status").await?) {
+                sleep(STATUS_POLL_INTERVAL).await;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn open_stream(&self) -> ApiResult<GatewayStream> {
+        let url = format!("ws://{}/v1/stream", self.location);
+        let (socket, _) = run_with_timeout(async { Ok(connect_async(url).await?) }).await?;
+        Ok(GatewayStream { socket, idle_deadline: Instant::now() + STREAM_IDLE_TIMEOUT })
+    }
+}
+
+impl GatewayStream {
+    pub async fn subscribe_topic(&mut self, topic: &str) -> ApiResult<()> {
+        let message = Message::text(json!({ "op": "subscribe", "topic": topic }).to_string());
+        run_with_timeout(async { Ok(self.socket.send(message).await?) }).await
+    }
+
+    /// Returns a topic and its message. An `error` message is an `Err`. It is cancel-safe.
+    pub async fn receive_message(&mut self) -> ApiResult<(String, MessageBody)> {
+        loop {
+            let frame = timeout_at(self.idle_deadline, self.socket.next()).await;
+            let frame = frame.map_err(ApiError::for_gateway)?;
+            let frame = frame.ok_or_else(|| ApiError::for_gateway("the stream was closed"))?;
+            self.idle_deadline = Instant::now() + STREAM_IDLE_TIMEOUT;
+            let Message::Text(text) = frame.map_err(ApiError::for_gateway)? else { continue };
+            let ServerMessage { topic, body, .. } =
+                serde_json::from_str(&text).map_err(ApiError::for_gateway)?;
+            return match body {
+                MessageBody::Error(error) => Err(ApiError::for_gateway(error.message)),
+                body => Ok((topic.map(|topic| topic.to_string()).unwrap_or_default(), body)),
+            };
+        }
+    }
+}
+
+async fn run_with_timeout<T>(call: impl Future<Output = Result<T, BoxedError>>) -> ApiResult<T> {
+    timeout(CALL_TIMEOUT, call).await.map_err(ApiError::for_gateway)?.map_err(ApiError::for_gateway)
+}

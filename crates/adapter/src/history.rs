@@ -1,0 +1,176 @@
+//! Binance's queries by trade ID and time, on the gateway's cursor-paged fills.
+//!
+//! Within a market, trade IDs and fill times both ascend in match order, so each bound is found by
+//! binary search.
+
+use bexley_gateway::model::{Fill, FillId, FillPage, FillStatus};
+
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    gateway::GatewayClient,
+    orders::OrderRecord,
+    parameters::{MAX_LIMIT, Parameters},
+};
+
+const FILL_SEQUENCE_BITS: u32 = 40;
+const MAX_PAGE_COUNT: usize = 100;
+
+/// Unique and ascending in a market, across book generations.
+pub fn get_trade_id(fill: &Fill) -> u64 {
+    u64::from(fill.id.0.book_generation.0) << FILL_SEQUENCE_BITS | fill.id.0.fill_sequence
+}
+
+pub fn get_fill_time_ms(fill: &Fill) -> u64 {
+    fill.time_us.0 / 1000
+}
+
+pub fn is_settled(fill: &Fill) -> bool {
+    matches!(fill.status, FillStatus::Settled)
+}
+
+/// All bounds are inclusive. It selects the oldest fills with a lower bound, else the newest.
+#[derive(Default)]
+pub struct TradeQuery {
+    pub market: u16,
+    pub account: Option<u32>,
+    pub order_id: Option<u64>,
+    pub first_trade_id: Option<u64>,
+    pub last_trade_id: Option<u64>,
+    pub start_time_ms: Option<u64>,
+    pub end_time_ms: Option<u64>,
+    pub limit: usize,
+}
+
+impl TradeQuery {
+    pub fn take_parameters(market: u16, parameters: &mut Parameters) -> ApiResult<Self> {
+        let (start_time_ms, end_time_ms) = parameters.take_times()?;
+        let (first_trade_id, limit) = (parameters.take("fromId")?, parameters.take_limit()?);
+        Ok(Self { market, first_trade_id, start_time_ms, end_time_ms, limit, ..Self::default() })
+    }
+
+    /// Restricts the query to `record`'s settled fills. Returns `None` if it has none.
+    pub fn select_order(self, record: &OrderRecord) -> Option<Self> {
+        let (first_id, last_id) = record.totals.trade_ids?;
+        Some(Self {
+            order_id: Some(record.key.1),
+            first_trade_id: self.first_trade_id.max(Some(first_id)),
+            last_trade_id: Some(last_id),
+            ..self
+        })
+    }
+
+    /// Returns settled fills in match order.
+    pub async fn list_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
+        let is_forward = self.first_trade_id.or(self.start_time_ms).is_some();
+        let mut cursor = self.find_first_cursor(gateway, is_forward).await?;
+        let mut fills = Vec::new();
+        for _ in 0..MAX_PAGE_COUNT {
+            let path = format!("{}?limit={}{cursor}", self.format_path(), self.get_page_size());
+            let mut page: FillPage = gateway.get_json(&path).await?;
+            let has_ended = is_forward && page.fills.last().is_some_and(|fill| self.is_after(fill));
+            if !is_forward {
+                page.fills.reverse();
+            }
+            fills.extend(page.fills.into_iter().filter(|fill| self.is_selected(fill)));
+            let Some(id) = page.next_cursor.filter(|_| !has_ended && fills.len() < self.limit)
+            else {
+                fills.truncate(self.limit);
+                fills.sort_by_key(get_trade_id);
+                return Ok(fills);
+            };
+            cursor = format!("&{}={id}", if is_forward { "after" } else { "before" });
+        }
+        let message = format!("The lookup exceeds {MAX_PAGE_COUNT} pages; narrow its range.");
+        Err(ApiError::new(Code::LookupTooLong, message))
+    }
+
+    fn format_path(&self) -> String {
+        match self.account {
+            Some(account) => format!("/accounts/{account}/markets/{}/fills", self.market),
+            None => format!("/markets/{}/trades", self.market),
+        }
+    }
+
+    /// A page is larger than a small `limit`, because some of its fills may not be selected.
+    fn get_page_size(&self) -> usize {
+        self.limit.clamp(100, MAX_LIMIT)
+    }
+
+    fn is_before(&self, fill: &Fill) -> bool {
+        get_trade_id(fill) < self.first_trade_id.unwrap_or(0)
+            || get_fill_time_ms(fill) < self.start_time_ms.unwrap_or(0)
+    }
+
+    fn is_after(&self, fill: &Fill) -> bool {
+        get_trade_id(fill) > self.last_trade_id.unwrap_or(u64::MAX)
+            || get_fill_time_ms(fill) > self.end_time_ms.unwrap_or(u64::MAX)
+    }
+
+    fn is_selected(&self, fill: &Fill) -> bool {
+        let is_of_order = self.account.zip(self.order_id).is_none_or(|order| {
+            order == (fill.maker_account, fill.maker_client_order_id.0)
+                || order == (fill.taker_account, fill.taker_client_order_id.0)
+        });
+        is_of_order && is_settled(fill) && !self.is_before(fill) && !self.is_after(fill)
+    }
+
+    /// Returns the cursor parameter of the first page, with its leading `&`.
+    async fn find_first_cursor(
+        &self,
+        gateway: &GatewayClient,
+        is_forward: bool,
+    ) -> ApiResult<String> {
+        let search = MarketSearch { gateway, market: self.market };
+        let format_after =
+            |id: Option<FillId>| id.map_or("&after=start".into(), |id| format!("&after={id}"));
+        if is_forward {
+            return search.find_last_id(|fill| self.is_before(fill)).await.map(format_after);
+        }
+        if self.end_time_ms.is_none() {
+            return Ok(String::new());
+        }
+        let last_id = search.find_last_id(|fill| !self.is_after(fill)).await?;
+        let next_fill = search.get_adjacent_fill(&format_after(last_id)).await?;
+        Ok(next_fill.map(|fill| format!("&before={}", fill.id)).unwrap_or_default())
+    }
+}
+
+struct MarketSearch<'a> {
+    gateway: &'a GatewayClient,
+    market: u16,
+}
+
+impl MarketSearch<'_> {
+    async fn get_adjacent_fill(&self, cursor: &str) -> ApiResult<Option<Fill>> {
+        let path = format!("/markets/{}/trades?limit=1{cursor}", self.market);
+        Ok(self.gateway.get_json::<FillPage>(&path).await?.fills.pop())
+    }
+
+    /// Returns the last final fill in the prefix of the market's fills that `is_in_prefix` defines.
+    async fn find_last_id(
+        &self,
+        is_in_prefix: impl Fn(&Fill) -> bool,
+    ) -> ApiResult<Option<FillId>> {
+        let mut cursor = String::new();
+        // Each iteration searches one book generation, newest first.
+        for _ in 0..MAX_PAGE_COUNT {
+            let Some(newest) = self.get_adjacent_fill(&cursor).await? else { return Ok(None) };
+            if is_in_prefix(&newest) {
+                return Ok(Some(newest.id));
+            }
+            let create_id =
+                |fill_sequence| FillId(bexley_types::FillId { fill_sequence, ..newest.id.0 });
+            let (mut inside, mut outside) = (0, newest.id.0.fill_sequence);
+            while outside - inside > 1 {
+                let middle = inside.midpoint(outside);
+                let fill = self.gateway.get_json(&format!("/fills/{}", create_id(middle))).await?;
+                *(if is_in_prefix(&fill) { &mut inside } else { &mut outside }) = middle;
+            }
+            if inside > 0 {
+                return Ok(Some(create_id(inside)));
+            }
+            cursor = format!("&before={}", create_id(1));
+        }
+        Err(ApiError::new(Code::LookupTooLong, "The lookup spans too many book generations."))
+    }
+}

@@ -1,0 +1,19 @@
+//! A local endpoint that speaks the Binance spot API for one account; see `docs/adapter.md`.
+//!
+//! Requests go to the matchers through the SDK. Market data, order changes and fills come from a
+//! gateway, which cannot sign anything. No response or event counts a fill before it has settled.
+
+mod catalog;
+mod credentials;
+mod error;
+mod gateway;
+mod history;
+mod orders;
+mod parameters;
+mod rest;
+mod server;
+mod state;
+mod streams;
+
+pub use error::StartError;
+pub use server::{Adapter, AdapterOptions};

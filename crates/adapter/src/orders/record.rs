@@ -1,0 +1,252 @@
+//! One order's state. It does no I/O.
+//!
+//! Acks, order changes and final fills arrive in any order, so progress only advances. An order is
+//! open until it is off the book and each of its fills is final; a final status never changes.
+
+use bexley_gateway::model;
+use bexley_types::{ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    history::{get_trade_id, is_settled},
+};
+
+const MAX_NAME_BYTES: usize = 36;
+
+/// Defines enums whose Serde names are Binance's.
+macro_rules! binance_enums {
+    ($($name:ident { $($variant:ident),* })*) => {$(
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+        #[allow(clippy::enum_variant_names)]
+        pub enum $name { $($variant),* }
+    )*};
+}
+
+binance_enums! {
+    OrderSide { Buy, Sell }
+    OrderType { Limit, LimitMaker, Market }
+    TimeInForce { Gtc, Ioc, Fok }
+    PreventionMode { ExpireMaker, ExpireTaker, ExpireBoth }
+    OrderStatus { New, PartiallyFilled, Filled, Canceled, PendingCancel, Expired }
+    ResponseType { Ack, Result, Full }
+    ReplaceMode { StopOnFailure, AllowFailure }
+}
+
+/// The market and the native `client_order_id`, which is Binance's `orderId`.
+pub type OrderKey = (u16, u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrderTerms {
+    /// Binance's `clientOrderId`.
+    pub name: String,
+    pub side: OrderSide,
+    pub order_type: OrderType,
+    pub time_in_force: TimeInForce,
+    pub prevention_mode: PreventionMode,
+    pub price_ticks: u64,
+    pub quantity_lots: u64,
+}
+
+/// What is known of the order in the matchers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum BookState {
+    #[default]
+    Unknown,
+    Resting,
+    Rejected,
+    Cancelled,
+    /// Filled or expired.
+    Ended,
+    /// The matchers no longer know it, so `matched_lots` is only a lower bound.
+    Missing,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FillTotals {
+    /// The lots of final fills, settled or not.
+    pub final_lots: u64,
+    pub settled_lots: u64,
+    pub settled_tick_lots: u128,
+    /// The first and the last settled trade ID.
+    pub trade_ids: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OrderRecord {
+    pub key: OrderKey,
+    /// `None` while only fills of another client's order are known.
+    pub terms: Option<OrderTerms>,
+    /// Whether this adapter placed it.
+    pub is_own: bool,
+    /// How many earlier orders of other clients had this key.
+    pub reuse_count: u64,
+    /// Whether it is known to have executed.
+    pub is_accepted: bool,
+    pub book_state: BookState,
+    pub matched_lots: u64,
+    pub totals: FillTotals,
+    /// Set once no further fill can become final, although `final_lots` cannot show it.
+    pub is_drained: bool,
+    /// A log time at which it was already off the book.
+    pub closed_by_us: Option<u64>,
+    /// The order log height of `book_state`.
+    pub log_height: u64,
+    /// Set while `book_state` is in doubt: the log time after which a lookup is definite.
+    pub lookup_time_us: Option<u64>,
+    pub created_ms: u64,
+    pub updated_ms: u64,
+}
+
+impl OrderTerms {
+    pub fn to_new_order(&self, (market, order_id): OrderKey) -> NewOrder {
+        NewOrder {
+            client_order_id: ClientOrderId(order_id),
+            market: MarketId(market),
+            side: if self.side == OrderSide::Buy { Side::Buy } else { Side::Sell },
+            time_in_force: match (self.order_type, self.time_in_force) {
+                (OrderType::LimitMaker, _) => bexley_types::TimeInForce::PostOnly,
+                (OrderType::Market, _) | (_, TimeInForce::Ioc) => bexley_types::TimeInForce::Ioc,
+                (_, TimeInForce::Fok) => bexley_types::TimeInForce::Fok,
+                (_, TimeInForce::Gtc) => bexley_types::TimeInForce::Gtc,
+            },
+            self_trade_mode: match self.prevention_mode {
+                PreventionMode::ExpireMaker => SelfTradeMode::CancelMaker,
+                PreventionMode::ExpireTaker => SelfTradeMode::CancelTaker,
+                PreventionMode::ExpireBoth => SelfTradeMode::CancelBoth,
+            },
+            price_ticks: self.price_ticks,
+            quantity_lots: self.quantity_lots,
+        }
+    }
+
+    fn from_view(view: &model::Order) -> Self {
+        let (order_type, time_in_force) = match view.time_in_force {
+            model::TimeInForce::PostOnly => (OrderType::LimitMaker, TimeInForce::Gtc),
+            model::TimeInForce::Ioc => (OrderType::Limit, TimeInForce::Ioc),
+            model::TimeInForce::Fok => (OrderType::Limit, TimeInForce::Fok),
+            _ => (OrderType::Limit, TimeInForce::Gtc),
+        };
+        Self {
+            name: format!("native-{}", view.client_order_id),
+            side: if matches!(view.side, model::Side::Buy) {
+                OrderSide::Buy
+            } else {
+                OrderSide::Sell
+            },
+            order_type,
+            time_in_force,
+            prevention_mode: match view.self_trade_mode {
+                model::SelfTradeMode::CancelMaker => PreventionMode::ExpireMaker,
+                model::SelfTradeMode::CancelTaker => PreventionMode::ExpireTaker,
+                model::SelfTradeMode::CancelBoth => PreventionMode::ExpireBoth,
+            },
+            price_ticks: view.price_ticks.0,
+            quantity_lots: view.quantity_lots.0,
+        }
+    }
+}
+
+impl OrderRecord {
+    pub fn is_off_book(&self) -> bool {
+        !matches!(self.book_state, BookState::Unknown | BookState::Resting)
+    }
+
+    pub fn is_open(&self) -> bool {
+        let has_final_fills = self.is_off_book()
+            && self.book_state != BookState::Missing
+            && self.totals.final_lots >= self.matched_lots;
+        self.terms.is_some() && !(self.is_filled() || self.is_drained || has_final_fills)
+    }
+
+    fn is_filled(&self) -> bool {
+        self.terms.as_ref().is_some_and(|terms| self.totals.settled_lots >= terms.quantity_lots)
+    }
+
+    pub fn get_status(&self) -> OrderStatus {
+        let is_immediate = self.terms.as_ref().is_some_and(|terms| {
+            terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
+        });
+        match self.book_state {
+            _ if self.is_open() || self.is_filled() => self.get_fill_status(),
+            BookState::Cancelled if !is_immediate => OrderStatus::Canceled,
+            _ => OrderStatus::Expired,
+        }
+    }
+
+    /// The status by the settled quantity alone.
+    pub fn get_fill_status(&self) -> OrderStatus {
+        match self.totals.settled_lots {
+            0 => OrderStatus::New,
+            _ if self.is_filled() => OrderStatus::Filled,
+            _ => OrderStatus::PartiallyFilled,
+        }
+    }
+
+    /// A rejection may be the adapter's own conclusion, so evidence of execution overrides it.
+    pub fn advance_state(&mut self, book_state: BookState, matched_lots: u64, log_height: u64) {
+        let is_rejection = book_state == BookState::Rejected;
+        let can_change = match self.book_state {
+            BookState::Unknown => true,
+            BookState::Resting | BookState::Rejected => !is_rejection,
+            BookState::Cancelled | BookState::Ended | BookState::Missing => false,
+        };
+        if can_change {
+            self.book_state = book_state;
+        }
+        self.is_accepted |= !is_rejection && book_state != BookState::Missing;
+        self.matched_lots = self.matched_lots.max(matched_lots);
+        self.log_height = self.log_height.max(log_height);
+        self.lookup_time_us = None;
+    }
+
+    pub fn apply_view(&mut self, view: &model::Order, log_height: u64) {
+        let book_state = match view.status {
+            model::OrderStatus::Resting => BookState::Resting,
+            model::OrderStatus::Cancelled => BookState::Cancelled,
+            model::OrderStatus::Filled | model::OrderStatus::Expired => BookState::Ended,
+            model::OrderStatus::Rejected => BookState::Rejected,
+        };
+        if log_height < self.log_height {
+            return;
+        }
+        if !self.is_own && self.is_off_book() && log_height > self.log_height {
+            // Another client has reused the ID of a closed order.
+            let (created_ms, reuse_count) = (self.updated_ms, self.reuse_count + 1);
+            *self = Self { key: self.key, created_ms, reuse_count, ..Self::default() };
+        }
+        // Another client may amend any order of the account.
+        let terms = self.terms.get_or_insert_with(|| OrderTerms::from_view(view));
+        (terms.price_ticks, terms.quantity_lots) = (view.price_ticks.0, view.quantity_lots.0);
+        self.advance_state(book_state, view.filled_lots.0, log_height);
+    }
+
+    pub fn apply_final_fill(&mut self, fill: &model::Fill) {
+        let (totals, lots) = (&mut self.totals, fill.quantity_lots.0);
+        totals.final_lots = totals.final_lots.saturating_add(lots);
+        if is_settled(fill) {
+            let trade_id = get_trade_id(fill);
+            totals.settled_lots = totals.settled_lots.saturating_add(lots);
+            totals.settled_tick_lots = totals.settled_tick_lots.saturating_add(get_tick_lots(fill));
+            totals.trade_ids = Some((totals.trade_ids.map_or(trade_id, |ids| ids.0), trade_id));
+        }
+        self.is_accepted |= self.terms.is_some();
+    }
+}
+
+pub fn get_tick_lots(fill: &model::Fill) -> u128 {
+    u128::from(fill.price_ticks.0) * u128::from(fill.quantity_lots.0)
+}
+
+/// Checks the syntax of the `clientOrderId` in the parameter `key`.
+pub fn check_order_name(key: &str, name: String) -> ApiResult<String> {
+    let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._:/-".contains(&byte);
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_legal) {
+        return Ok(name);
+    }
+    let range = format!("^[a-zA-Z0-9._:/-]{{1,{MAX_NAME_BYTES}}}$");
+    let message =
+        format!("Illegal characters found in parameter '{key}'; legal range is '{range}'.");
+    Err(ApiError::new(Code::IllegalCharacters, message))
+}

@@ -1,0 +1,143 @@
+//! Orders and the account's trades in Binance's JSON.
+
+use bexley_gateway::model::{Fill, Side};
+use serde_json::{Value, json};
+
+use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
+use crate::{
+    catalog::{Listing, format_atoms},
+    history::{get_fill_time_ms, get_trade_id},
+};
+
+/// The account's side of a fill. The matchers never fill an account against itself.
+pub struct OwnFill<'a> {
+    fill: &'a Fill,
+    pub order_id: u64,
+    is_maker: bool,
+    is_buyer: bool,
+}
+
+impl<'a> OwnFill<'a> {
+    pub fn new(fill: &'a Fill, account: u32) -> Self {
+        let is_maker = fill.maker_account == account;
+        let order_id =
+            if is_maker { fill.maker_client_order_id } else { fill.taker_client_order_id };
+        let is_buyer = matches!(fill.taker_side, Side::Buy) != is_maker;
+        Self { fill, order_id: order_id.0, is_maker, is_buyer }
+    }
+
+    /// Returns the fee and its asset, which is the one that the account receives.
+    fn format_commission<'b>(&self, listing: &'b Listing) -> (String, &'b str) {
+        let Fill { price_ticks, quantity_lots, maker_fee_ppm, taker_fee_ppm, .. } = *self.fill;
+        let (asset, amount) = match self.is_buyer {
+            true => (&listing.base, listing.market.compute_base_amount(quantity_lots.0)),
+            false => (
+                &listing.quote,
+                listing.market.compute_quote_amount(price_ticks.0, quantity_lots.0),
+            ),
+        };
+        let rate_ppm = if self.is_maker { maker_fee_ppm } else { taker_fee_ppm };
+        let fee = amount.map_or(0, |amount| amount.compute_fee(rate_ppm).0);
+        (format_atoms(fee, asset), &asset.symbol)
+    }
+
+    /// An item of a `FULL` order response's `fills`.
+    pub fn format_order_fill(&self, listing: &Listing) -> Value {
+        let (commission, asset) = self.format_commission(listing);
+        json!({
+            "price": listing.format_price(self.fill.price_ticks.0),
+            "qty": listing.format_quantity(self.fill.quantity_lots.0),
+            "commission": commission, "commissionAsset": asset, "tradeId": get_trade_id(self.fill),
+        })
+    }
+
+    /// An item of `myTrades`.
+    pub fn format_trade(&self, listing: &Listing) -> Value {
+        let (commission, asset) = self.format_commission(listing);
+        json!({
+            "symbol": listing.symbol, "id": get_trade_id(self.fill), "orderId": self.order_id,
+            "orderListId": -1, "price": listing.format_price(self.fill.price_ticks.0),
+            "qty": listing.format_quantity(self.fill.quantity_lots.0),
+            "quoteQty": listing.format_quote_amount(get_tick_lots(self.fill)),
+            "commission": commission, "commissionAsset": asset, "time": get_fill_time_ms(self.fill),
+            "isBuyer": self.is_buyer, "isMaker": self.is_maker, "isBestMatch": true,
+        })
+    }
+}
+
+impl OrderRecord {
+    /// The fields that every order response has, and then `extra_fields`.
+    pub fn format_order(&self, listing: &Listing, extra_fields: Value) -> Value {
+        let Some(terms) = &self.terms else { return Value::Null };
+        let price_ticks = if terms.order_type == OrderType::Market { 0 } else { terms.price_ticks };
+        let order = json!({
+            "symbol": listing.symbol, "orderId": self.key.1, "orderListId": -1,
+            "clientOrderId": terms.name, "price": listing.format_price(price_ticks),
+            "origQty": listing.format_quantity(terms.quantity_lots),
+            "executedQty": listing.format_quantity(self.totals.settled_lots),
+            "cummulativeQuoteQty": listing.format_quote_amount(self.totals.settled_tick_lots),
+            "origQuoteOrderQty": "0", "status": self.get_status(), "timeInForce": terms.time_in_force,
+            "type": terms.order_type, "side": terms.side, "workingTime": self.created_ms,
+            "selfTradePreventionMode": terms.prevention_mode,
+        });
+        merge_objects(order, extra_fields)
+    }
+
+    /// The form of `GET /order`, `/openOrders` and `/allOrders`.
+    pub fn format_query_result(&self, listing: &Listing) -> Value {
+        let fields = json!({
+            "stopPrice": "0", "icebergQty": "0", "time": self.created_ms,
+            "updateTime": self.updated_ms, "isWorking": true,
+        });
+        self.format_order(listing, fields)
+    }
+
+    /// The response to an executed cancel. Earlier fills of an open order are not final yet.
+    pub fn format_cancellation(&self, listing: &Listing) -> Value {
+        let status = if self.is_open() { OrderStatus::PendingCancel } else { self.get_status() };
+        let name = self.terms.as_ref().map(|terms| &terms.name);
+        let fields =
+            json!({ "origClientOrderId": name, "transactTime": self.updated_ms, "status": status });
+        self.format_order(listing, fields)
+    }
+}
+
+impl OrderEvent {
+    pub fn format_execution_report(&self, listing: &Listing, account: u32) -> Value {
+        let Self { execution, status, record } = self;
+        let order = record.format_order(listing, Value::Null);
+        let report = json!({
+            "e": "executionReport", "E": record.updated_ms, "T": record.updated_ms, "s": listing.symbol,
+            "c": order["clientOrderId"], "C": "", "S": order["side"], "o": order["type"],
+            "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": "0", "F": "0",
+            "g": -1, "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
+            "Z": order["cummulativeQuoteQty"], "l": "0", "L": "0", "Y": "0", "n": "0", "N": null,
+            "t": -1, "I": 0, "w": record.book_state == BookState::Resting, "m": false, "M": false,
+            "O": record.created_ms, "W": record.created_ms, "Q": "0",
+            "V": order["selfTradePreventionMode"],
+        });
+        let fields = match execution {
+            Execution::New => json!({ "x": "NEW" }),
+            Execution::Closed if *status == OrderStatus::Canceled => {
+                json!({ "x": status, "C": order["clientOrderId"] })
+            }
+            Execution::Closed => json!({ "x": status }),
+            Execution::Trade(fill) => {
+                let trade = OwnFill::new(fill, account).format_trade(listing);
+                json!({
+                    "x": "TRADE", "l": trade["qty"], "L": trade["price"], "Y": trade["quoteQty"],
+                    "n": trade["commission"], "N": trade["commissionAsset"], "t": trade["id"],
+                    "T": trade["time"], "m": trade["isMaker"],
+                })
+            }
+        };
+        merge_objects(report, fields)
+    }
+}
+
+fn merge_objects(mut object: Value, overrides: Value) -> Value {
+    if let (Value::Object(fields), Value::Object(overrides)) = (&mut object, overrides) {
+        fields.extend(overrides);
+    }
+    object
+}

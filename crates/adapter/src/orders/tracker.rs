@@ -1,0 +1,175 @@
+//! Keeps the order store equal to the gateway's state, across disconnections and restarts.
+//!
+//! Order changes come from the WebSocket. Fills come only from the REST pages after the stored
+//! cursor; a `fill` message merely triggers that read.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use bexley_gateway::{
+    MessageBody,
+    model::{FillPage, FillStatus, OrderList, OrderLookup},
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{BookState, OrderRecord};
+use crate::{
+    error::ApiResult,
+    gateway::GatewayStream,
+    parameters::MAX_LIMIT,
+    state::{AdapterState, SharedState},
+};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+const RECONCILE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn follow_account(state: SharedState) {
+    loop {
+        let Err(error) = follow_connection(&state).await;
+        state.is_synced.send_replace(false);
+        tracing::warn!(%error, "cannot follow the account; reconnecting to the gateway");
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
+    let mut stream = state.gateway.open_stream().await?;
+    for topic in ["fills", "orders"] {
+        stream.subscribe_topic(&format!("{topic}:{}", state.account)).await?;
+    }
+    let (snapshot_signal, fill_signal) = (Notify::new(), Notify::new());
+    tokio::select! {
+        result = read_messages(state, &mut stream, &snapshot_signal, &fill_signal) => result,
+        result = async {
+            snapshot_signal.notified().await;
+            reconcile_repeatedly(state, &fill_signal).await
+        } => result,
+    }
+}
+
+async fn read_messages(
+    state: &AdapterState,
+    stream: &mut GatewayStream,
+    snapshot_signal: &Notify,
+    fill_signal: &Notify,
+) -> ApiResult<Infallible> {
+    loop {
+        match stream.receive_message().await?.1 {
+            MessageBody::OrdersSnapshot(list) => {
+                apply_orders(state, &list)?;
+                mark_absent_orders(state, &list)?;
+                snapshot_signal.notify_one();
+            }
+            MessageBody::OrdersUpdate(list) => apply_orders(state, &list)?,
+            MessageBody::Fill(fill) if !matches!(fill.status, FillStatus::Certified) => {
+                fill_signal.notify_one();
+            }
+            _ => {}
+        }
+    }
+}
+
+fn apply_orders(state: &AdapterState, list: &OrderList) -> ApiResult<()> {
+    list.orders.iter().try_for_each(|view| {
+        let key = (view.market, view.client_order_id.0);
+        state.orders.update_record(key, |record| record.apply_view(view, list.sequence.0))
+    })
+}
+
+/// Schedules a lookup of each resting order that `snapshot` lacks.
+fn mark_absent_orders(state: &AdapterState, snapshot: &OrderList) -> ApiResult<()> {
+    let keys: BTreeSet<_> =
+        snapshot.orders.iter().map(|view| (view.market, view.client_order_id.0)).collect();
+    for record in state.orders.list_open_records()? {
+        if record.book_state == BookState::Resting && !keys.contains(&record.key) {
+            state.orders.update_record(record.key, |record| record.lookup_time_us = Some(0))?;
+        }
+    }
+    Ok(())
+}
+
+async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> ApiResult<Infallible> {
+    loop {
+        read_new_fills(state).await?;
+        look_up_orders(state).await?;
+        drain_closed_orders(state).await?;
+        state.is_synced.send_if_modified(|is_synced| !std::mem::replace(is_synced, true));
+        let deadline = Instant::now() + RECONCILE_INTERVAL;
+        while Instant::now() < deadline {
+            if timeout(RECONCILE_INTERVAL, fill_signal.notified()).await.is_ok() {
+                read_new_fills(state).await?;
+            }
+        }
+    }
+}
+
+async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
+    loop {
+        let cursor =
+            state.orders.get_fill_cursor().map_or("start".into(), |cursor| cursor.id.to_string());
+        let path = format!("/accounts/{}/fills?after={cursor}&limit={MAX_LIMIT}", state.account);
+        let page: FillPage = state.gateway.get_json(&path).await?;
+        page.fills.iter().try_for_each(|fill| state.orders.apply_final_fill(fill))?;
+        if page.next_cursor.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+async fn look_up_order(
+    state: &AdapterState,
+    order_id: u64,
+    min_log_height: u64,
+) -> ApiResult<OrderLookup> {
+    let path =
+        format!("/accounts/{}/orders/{order_id}?min_log_height={min_log_height}", state.account);
+    state.gateway.get_json(&path).await
+}
+
+/// Resolves the orders that got no ack, or that closed while the stream was down.
+async fn look_up_orders(state: &AdapterState) -> ApiResult<()> {
+    let now_us = bexley_client::get_wall_time().0;
+    let is_due =
+        |record: &OrderRecord| record.lookup_time_us.is_some_and(|time_us| time_us < now_us);
+    for OrderRecord { key, .. } in state.orders.list_open_records()?.into_iter().filter(is_due) {
+        let OrderLookup { sequence, time_us, order } = look_up_order(state, key.1, 0).await?;
+        state.orders.update_record(key, |record| {
+            let Some(lookup_time_us) = record.lookup_time_us else { return };
+            if let Some(view) = order.filter(|view| view.market == key.0) {
+                record.apply_view(&view, sequence.0);
+            } else if time_us.0 > lookup_time_us && sequence.0 >= record.log_height {
+                record.advance_state(BookState::Missing, 0, sequence.0);
+            }
+        })?;
+    }
+    Ok(())
+}
+
+/// Finalizes the closed orders whose matched quantity is unknown, or includes void fills.
+///
+/// Their fills are all final once the account has no pending debit. A busy account always has one,
+/// but fills become final in match order, so a final fill later than `closed_by_us` also shows it.
+async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
+    let mut records = state.orders.list_open_records()?;
+    records.retain(OrderRecord::is_off_book);
+    let Some(log_height) = records.iter().map(|record| record.log_height).max() else {
+        return Ok(());
+    };
+    let first_id = records[0].key.1;
+    let account = state.get_account(log_height).await?;
+    let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
+    let fill_time_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);
+    let log_time_us = look_up_order(state, first_id, log_height).await?.time_us.0;
+    state.gateway.wait_for_status(|status| status.indexed_height.0 >= account.height.0).await?;
+    read_new_fills(state).await?;
+    records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {
+        state.orders.update_record(*key, |record| {
+            if record.log_height == *log_height {
+                let closed_by_us = *record.closed_by_us.get_or_insert(log_time_us);
+                record.is_drained = !has_pending_debit || fill_time_us > closed_by_us;
+            }
+        })
+    })
+}

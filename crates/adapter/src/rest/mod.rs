@@ -1,0 +1,47 @@
+//! The REST API under `/api/v3`.
+
+mod account;
+mod candles;
+mod market_data;
+mod new_order;
+mod tickers;
+mod trading;
+
+use axum::{
+    Json, Router,
+    routing::{get, post},
+};
+pub use market_data::format_aggregate_trade;
+use serde_json::{Value, json};
+
+use crate::{
+    error::ApiResult,
+    state::{SharedState, get_time_ms},
+};
+
+type JsonResult = ApiResult<Json<Value>>;
+
+pub fn create_router() -> Router<SharedState> {
+    Router::new()
+        .route("/ping", get(async || Json(json!({}))))
+        .route("/time", get(async || Json(json!({ "serverTime": get_time_ms() }))))
+        .route("/exchangeInfo", get(market_data::get_exchange_info))
+        .route("/depth", get(market_data::get_depth))
+        .route("/trades", get(market_data::list_trades))
+        .route("/historicalTrades", get(market_data::list_trades))
+        .route("/aggTrades", get(market_data::list_aggregate_trades))
+        .route("/klines", get(candles::list_candles))
+        .route("/ticker/24hr", get(tickers::get_day_tickers))
+        .route("/ticker/price", get(tickers::get_price_tickers))
+        .route("/ticker/bookTicker", get(tickers::get_book_tickers))
+        .route("/account", get(account::get_account))
+        .route("/myTrades", get(account::list_own_trades))
+        .route("/allOrders", get(account::list_all_orders))
+        .route("/openOrders", get(account::list_open_orders).delete(trading::cancel_open_orders))
+        .route(
+            "/order",
+            get(account::get_order).post(trading::create_order).delete(trading::cancel_order),
+        )
+        .route("/order/test", post(trading::test_order))
+        .route("/order/cancelReplace", post(trading::replace_order))
+}

@@ -1,0 +1,122 @@
+//! Start-up and the routes.
+
+use std::{
+    fs::DirBuilder, io, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc,
+};
+
+use axum::{Router, routing::get, serve::ListenerExt};
+use bexley_client::{Client, Trader};
+use bexley_gateway::model::{Account, Status};
+use tokio::{net::TcpListener, sync::watch};
+
+use crate::{
+    catalog::Catalog,
+    credentials::Credentials,
+    error::{ApiError, Code, StartError},
+    gateway::GatewayClient,
+    orders::{OrderStore, follow_account},
+    rest,
+    state::{AdapterState, SharedState},
+    streams,
+};
+
+pub struct AdapterOptions {
+    pub listen_address: SocketAddr,
+    pub gateway_url: String,
+    /// Holds `credentials.json` and the order database. It is created with mode 0700.
+    pub state_directory: PathBuf,
+    /// How far past the best price a `MARKET` order may fill, in basis points.
+    pub max_slippage_bps: u16,
+}
+
+impl AdapterOptions {
+    pub fn get_credentials_path(&self) -> PathBuf {
+        self.state_directory.join("credentials.json")
+    }
+
+    fn load_credentials(&self) -> Result<Credentials, StartError> {
+        let path = self.get_credentials_path();
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.state_directory))
+            .and_then(|()| Credentials::load_or_create(&path))
+            .map_err(|source| StartError::Credentials { path, source })
+    }
+
+    /// Checks that the gateway follows `chain_id`, and knows `account`.
+    async fn connect_gateway(
+        &self,
+        chain_id: &str,
+        account: u32,
+    ) -> Result<GatewayClient, StartError> {
+        let describe = |reason| StartError::Gateway { url: self.gateway_url.clone(), reason };
+        let convert = |error: ApiError| describe(error.to_string());
+        let gateway = GatewayClient::new(&self.gateway_url)
+            .ok_or_else(|| describe("the URL must start with http://".into()))?;
+        let status: Status = gateway.get_json("/status").await.map_err(convert)?;
+        if status.chain_id != chain_id {
+            return Err(describe(format!(
+                "its chain ID is {}; expected {chain_id}",
+                status.chain_id
+            )));
+        }
+        gateway.get_json::<Account>(&format!("/accounts/{account}")).await.map_err(convert)?;
+        Ok(gateway)
+    }
+}
+
+pub struct Adapter {
+    listener: TcpListener,
+    state: SharedState,
+}
+
+impl Adapter {
+    /// Returns once the port is bound and the account's orders and fills are up to date.
+    pub async fn start(
+        options: &AdapterOptions,
+        client: Client,
+        trader: Trader,
+    ) -> Result<Self, StartError> {
+        let (chain_id, account) = (client.get_chain_id().to_string(), trader.get_account_id().0);
+        let (credentials, path) =
+            (options.load_credentials()?, options.state_directory.join("orders"));
+        let orders = OrderStore::open(&path, &chain_id, account)
+            .map_err(|error| StartError::Database { path, reason: error.to_string() })?;
+        let address = options.listen_address;
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|source| StartError::Bind { address, source })?;
+        let state = Arc::new(AdapterState {
+            gateway: options.connect_gateway(&chain_id, account).await?,
+            catalog: Arc::new(Catalog::new(&*client.get_ledger().await?)).into(),
+            max_slippage_bps: options.max_slippage_bps,
+            is_synced: watch::Sender::new(false),
+            min_log_height: 0.into(),
+            account,
+            client,
+            trader,
+            credentials,
+            orders,
+        });
+        tokio::spawn(follow_account(state.clone()));
+        _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
+        Ok(Self { listener, state })
+    }
+
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    pub async fn serve_clients(self) -> io::Result<()> {
+        let refuse_call =
+            async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
+        let router = Router::new()
+            .nest("/api/v3", rest::create_router())
+            .route("/ws", get(streams::open_raw_streams))
+            .route("/ws/{*names}", get(streams::open_raw_streams))
+            .route("/stream", get(streams::open_combined_streams))
+            .route("/ws-api/v3", get(streams::open_user_stream))
+            .fallback(refuse_call)
+            .method_not_allowed_fallback(refuse_call);
+        let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        axum::serve(listener, router.with_state(self.state)).await
+    }
+}

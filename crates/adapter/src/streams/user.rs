@@ -1,0 +1,124 @@
+//! The WebSocket API's user data stream: execution reports and balances.
+
+use std::{convert::Infallible, time::Duration};
+
+use axum::{
+    extract::{State, WebSocketUpgrade, ws::WebSocket},
+    response::Response,
+};
+use futures_util::{Stream, StreamExt, stream};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::{Call, limit_message_size, receive_call, send_json};
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    parameters::Parameters,
+    state::{AdapterState, Balance, SharedState, get_time_ms},
+};
+
+const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// A lock or an unlock changes no order, so balances are also polled.
+const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn open_user_stream(
+    State(state): State<SharedState>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    limit_message_size(upgrade).on_upgrade(async move |mut socket| {
+        let Err(error) = serve_socket(&state, &mut socket).await;
+        tracing::debug!(%error, "closing a user data stream");
+    })
+}
+
+async fn serve_socket(state: &AdapterState, socket: &mut WebSocket) -> ApiResult<Infallible> {
+    let mut events = stream::pending().boxed();
+    loop {
+        let message = tokio::select! {
+            call = receive_call(socket) => {
+                let Call { id, method, parameters } = call?;
+                let result = match method.as_str() {
+                    "ping" => Ok(json!({})),
+                    "time" => Ok(json!({ "serverTime": get_time_ms() })),
+                    "userDataStream.subscribe.signature" => verify_call(state, parameters).map(|()| {
+                        events = stream::select(stream_reports(state), stream_balances(state)).boxed();
+                        json!({ "subscriptionId": 0 })
+                    }),
+                    "userDataStream.unsubscribe" => {
+                        events = stream::pending().boxed();
+                        Ok(json!({}))
+                    }
+                    _ => Err(ApiError::new(Code::UnsupportedOperation, format!("Method '{method}' is not supported."))),
+                };
+                format_response(id, result)
+            }
+            Some(event) = events.next() => json!({ "subscriptionId": 0, "event": event? }),
+        };
+        send_json(socket, message).await?;
+    }
+}
+
+fn format_response(id: Value, result: ApiResult<Value>) -> Value {
+    match result {
+        Ok(result) => json!({ "id": id, "status": 200, "result": result }),
+        Err(error) => json!({ "id": id, "status": error.status.as_u16(), "error": error }),
+    }
+}
+
+/// The signed payload is the other parameters as `name=value`, sorted by name and joined by `&`.
+fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
+    let entries = parameters.as_object().into_iter().flatten().map(|(name, value)| {
+        (name.clone(), value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+    });
+    let mut parameters = Parameters(entries.collect());
+    let signed_entries = parameters.0.iter().filter(|(name, _)| *name != "signature");
+    let payload =
+        Vec::from_iter(signed_entries.map(|(name, value)| format!("{name}={value}"))).join("&");
+    let api_key: Option<String> = parameters.take("apiKey")?;
+    state.credentials.verify_call(
+        api_key.as_deref(),
+        payload.as_bytes(),
+        &mut parameters,
+        get_time_ms(),
+    )?;
+    parameters.finish()
+}
+
+fn stream_reports(state: &AdapterState) -> impl Stream<Item = ApiResult<Value>> + Send {
+    stream::unfold(state.orders.events.subscribe(), move |mut events| async move {
+        let report = loop {
+            let event = match events.recv().await {
+                Ok(event) => event,
+                Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
+            };
+            if let Some(listing) = state.get_catalog().listings.get(&event.record.key.0) {
+                break Ok(event.format_execution_report(listing, state.account));
+            }
+        };
+        Some((report, events))
+    })
+}
+
+/// The first event holds every asset, and each later one the assets that changed.
+fn stream_balances(state: &AdapterState) -> impl Stream<Item = ApiResult<Value>> + Send {
+    let initial = (state.orders.changes.subscribe(), Vec::<Balance>::new());
+    stream::unfold(initial, move |(mut changes, previous)| async move {
+        loop {
+            sleep(MIN_BALANCE_INTERVAL).await;
+            changes.mark_unchanged();
+            // A failed read loses nothing: the next one is compared with `previous`.
+            let balances = state.list_balances().await.unwrap_or_default();
+            let changed = balances
+                .iter()
+                .enumerate()
+                .filter(|(index, balance)| previous.get(*index) != Some(balance));
+            let entries = Vec::from_iter(changed.map(|(_, Balance { asset, free, locked })| json!({ "a": asset, "f": free, "l": locked })));
+            if !entries.is_empty() {
+                let time_ms = get_time_ms();
+                let event = json!({ "e": "outboundAccountPosition", "E": time_ms, "u": time_ms, "B": entries });
+                return Some((Ok(event), (changes, balances)));
+            }
+            _ = timeout(MAX_BALANCE_INTERVAL, changes.changed()).await;
+        }
+    })
+}

@@ -1,0 +1,49 @@
+//! `bexley adapter`: a local Binance-spot-compatible endpoint for one account.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::Result;
+use bexley_adapter::{Adapter, AdapterOptions};
+use bexley_node::{LogSettings, init_logging};
+use clap::Args;
+use serde_json::json;
+
+use crate::{chain::AccountOptions, output::Output};
+
+#[derive(Args)]
+pub struct AdapterCommand {
+    /// The http:// URL of a gateway, which supplies market data and the account's fills
+    #[arg(long, value_name = "URL")]
+    gateway: String,
+    /// Holds the order history and credentials.json. Both are created at the first start
+    #[arg(long, value_name = "DIR")]
+    state_directory: PathBuf,
+    /// The address of the REST and WebSocket endpoint, which has no TLS
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9443")]
+    listen: SocketAddr,
+    /// How far past the best price a MARKET order may fill, in basis points
+    #[arg(long, default_value_t = 100)]
+    max_slippage_bps: u16,
+    #[command(flatten)]
+    account: AccountOptions,
+}
+
+impl AdapterCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        init_logging(&LogSettings::default());
+        let options = AdapterOptions {
+            listen_address: self.listen,
+            gateway_url: self.gateway,
+            state_directory: self.state_directory,
+            max_slippage_bps: self.max_slippage_bps,
+        };
+        let client = self.account.chain.connect_client().await?;
+        let trader = self.account.create_trader(&client).await?;
+        let adapter = Adapter::start(&options, client, trader).await?;
+        let url = format!("http://{}", adapter.get_local_address()?);
+        let path = options.get_credentials_path();
+        let text = format!("Listening on {url}\nAPI credentials: {}", path.display());
+        output.print_result(&json!({ "url": url, "credentials_file": path }), text)?;
+        Ok(adapter.serve_clients().await?)
+    }
+}
