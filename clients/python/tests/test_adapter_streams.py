@@ -88,12 +88,14 @@ def test_watch_orders_and_balance(adapter):
 
 
 def test_user_stream_needs_valid_signature(adapter):
-    async def test(exchange):
-        exchange.secret = "wrong"
-        with pytest.raises(ccxt.AuthenticationError, match="-1022"):
-            await exchange.watch_orders(adapter.symbol)
-
-    run_with_exchange(adapter, test)
+    parameters = adapter.create_exchange(ccxt.pro.binance).sign_params({}) | {"recvWindow": 60_000}
+    call = {"id": 1, "method": "userDataStream.subscribe.signature", "params": parameters}
+    with connect(f"ws://{adapter.address}/ws-api/v3") as socket:
+        socket.send(json.dumps(call))
+        assert receive_json(socket)["error"]["code"] == -1022
+        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 1)
+        socket.send(json.dumps({"id": 2, "method": "ping"}))
+        assert receive_json(socket) == {"id": 2, "status": 200, "result": {}}
 
 
 def test_combined_stream_closes_instead_of_skipping(adapter):

@@ -211,7 +211,8 @@ impl OrderRecord {
         if log_height < self.log_height {
             return;
         }
-        if !self.is_own && self.is_off_book() && log_height > self.log_height {
+        let is_later = log_height > self.log_height || book_state == BookState::Resting;
+        if !self.is_own && self.is_off_book() && is_later {
             // Another client has reused the ID of a closed order.
             let (created_ms, reuse_count) = (self.updated_ms, self.reuse_count + 1);
             *self = Self { key: self.key, created_ms, reuse_count, ..Self::default() };

@@ -153,7 +153,7 @@ fn other_clients_order_keeps_earlier_fills_until_its_id_is_reused() {
     fixture.apply_fill(1, 2, "settled");
     fixture.apply_view("resting", 2, 1);
     fixture.apply_view("cancelled", 2, 2);
-    fixture.apply_view("resting", 0, 3);
+    fixture.apply_view("resting", 0, 2);
     assert_eq!(fixture.take_events(), [(PartiallyFilled, 2), (Canceled, 2), (New, 0)]);
 }
 

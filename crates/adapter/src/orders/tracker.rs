@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use bexley_gateway::{
     MessageBody,
-    model::{FillPage, FillStatus, OrderList, OrderLookup},
+    model::{FillPage, FillStatus, OrderList, OrderLookup, Status},
 };
 use tokio::{
     sync::Notify,
@@ -94,6 +94,7 @@ async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> Api
     loop {
         read_new_fills(state).await?;
         look_up_orders(state).await?;
+        follow_book_generation(state).await?;
         drain_closed_orders(state).await?;
         state.is_synced.send_if_modified(|is_synced| !std::mem::replace(is_synced, true));
         let deadline = Instant::now() + RECONCILE_INTERVAL;
@@ -116,6 +117,16 @@ async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
             return Ok(());
         }
     }
+}
+
+/// The SDK adopts a new generation when it reads the ledger. Otherwise it would learn of one only
+/// from the ambiguous failure of the next order.
+async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
+    let status: Status = state.gateway.get_json("/status").await?;
+    if status.book_generation > state.client.get_book_generation().0 {
+        state.refresh_catalog().await?;
+    }
+    Ok(())
 }
 
 async fn look_up_order(
