@@ -218,8 +218,15 @@ pub(crate) fn load_newest_snapshot<A: Application>(
 ) -> Option<(BlockHeader, A::State)> {
     let (store, tier) = (&*environment.store, A::TIER);
     let mut heights = store.list_snapshots(tier);
-    heights
-        .retain(|height| !is_archive || super::pruning::has_history_through(store, tier, *height));
+    heights.retain(|&height| {
+        let is_usable = !is_archive || super::pruning::has_history_through(store, tier, height);
+        // Refilling discards the blocks above the gap. A crash then leaves no trace of the gap, so
+        // the next start must not find a later generation's anchor.
+        if !is_usable && height == BookGeneration::from_log_height(height).get_anchor_height() {
+            store.delete_snapshot(SnapshotId { tier, height });
+        }
+        is_usable
+    });
     heights.into_iter().rev().find_map(|height| {
         let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());
         let restored = restore_snapshot::<A>(store, genesis, crypto, height);
