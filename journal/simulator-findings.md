@@ -32,6 +32,7 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 69 | Four validators finalize 7 blocks in 90 s. | A restarted node resumes after two stalled view timeouts. A Byzantine member whose vote was needed slowed each round, which raised the timeout, so the honest node kept waiting. | That wait uses at most twice the first view timeout. |
 | 2993 | Settlement stops for good, with three honest voters connected. | One missed the notarization of a view that was also nullified. It asked for certificates only while a view was abandoned, and its own nullify vote ended each view before the timer fired. | A proposal with an unknown parent starts a request. |
 | 43, 24433 | A new generation never starts. | A set was lost right after a handover with a backlog. Followers held the sealed batches, but only members of the last set resend. | The scheduled set gathers the certificates and delivers them. |
+| 4002292 | An archive loses a whole closed generation. | It crashed while it refilled a damaged block, and then started from the next generation's anchor snapshot. | It deletes that snapshot when it finds the gap. |
 
 The first four rows came from the first 600 seeds with faults. I inferred the causes of seeds 357
 and of the "sealed" reports from the code, not from a trace; the failures went away with the fixes.
@@ -70,6 +71,31 @@ while the old log still runs.
   last settled batch, and at blocks that no remaining honest node holds. It was narrowed together
   with the archive fix, and has not had an independent review.
 - The simulated operator closes a sealed epoch whose next batch has no certificate on any honest
-  node that has run without a restart, as the runbook for a lost backlog says.
+  node that has run without a restart, as `docs/ledger.md` says.
 - The view count changed for cost, as above, not for a failing seed.
 
+## Runs
+
+Every seed has at least one fault, and at least 100 views of the two chains together (about 235 on
+average). The aim was 100,000 seeds on one commit. It is missed: the machine's load average was 60
+to 190, and the runs had the lowest priority.
+
+| Commit | Size | Seeds | Failed |
+|---|---|--:|--:|
+| `c1b1146` | Chosen by the seed | 30,500 | 0 |
+| `c1b1146` | 1,000 validators, 12 matchers | 6 | 0 |
+| `754ebcd` | Chosen by the seed | 19,300 | 1 (4002292, fixed afterwards) |
+| `754ebcd` | 100 validators | 16 | 0 |
+| `754ebcd` | 1,000 validators, 12 matchers | 4 | 0 |
+
+At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
+the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
+log, and within the first 9 seeds for the others.
+
+## Known gaps
+
+- An archive cannot tell that the last blocks of a closed generation are damaged, and does not
+  fetch them again.
+- A running archive that finds a damaged block refills it only after a restart.
+- After a forced closure, a member that lost its vote log needs a fresh key.
+- Settlement checkpoints, and so pruning, pause until a new generation's first batch.
