@@ -4,11 +4,15 @@
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::NodeConnection;
+use bexley_client::{ClientError, NodeConnection, ResponseStream};
 use bexley_storage::BlockLogReader;
-use bexley_types::{BlockHeight, ChainId, FinalizedBlock, Tier, decode_value};
+use bexley_types::{
+    BlockHeight, ChainId, FinalizedBlock, Tier,
+    client_protocol::{CallError, Response, Subscription},
+    decode_value,
+};
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::ChainPayload;
 use crate::{
@@ -18,6 +22,7 @@ use crate::{
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether to continue.
 type BlockHandler<'a, P> = dyn FnMut(Arc<FinalizedBlock<P>>) -> Result<bool> + 'a;
@@ -71,6 +76,20 @@ async fn query_height(node: &NodeEntry, chain_id: ChainId, tier: Tier) -> Result
     Ok(chain.context("the node has no order log")?.height)
 }
 
+/// Returns the stream and its first response. An archive syncs briefly after a forced closure.
+async fn subscribe_when_ready(
+    connection: &NodeConnection,
+    subscription: Subscription,
+) -> Result<(ResponseStream, Response)> {
+    loop {
+        let mut responses = connection.subscribe(subscription.clone()).await?;
+        match responses.recv().await {
+            Err(ClientError::Call(CallError::Syncing)) => sleep(SYNC_POLL_INTERVAL).await,
+            response => return Ok((responses, response?)),
+        }
+    }
+}
+
 /// Reads the last block in `node`'s data directory.
 pub fn find_last_stored_block<P: ChainPayload>(
     cluster: &Cluster,
@@ -101,14 +120,15 @@ impl Archive {
         match &self.location {
             Location::Network(chain_id) => block_on(async {
                 let connection = NodeConnection::open(self.node.get_endpoint(), *chain_id);
-                let mut responses =
-                    connection.subscribe(P::create_subscription(from_height)).await?;
-                loop {
-                    let response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
-                    if !handle_block(P::extract_block(response).context("unexpected response")?)? {
-                        return Ok(());
-                    }
+                let subscription = P::create_subscription(from_height);
+                let (mut responses, mut response) =
+                    timeout(BLOCK_TIMEOUT, subscribe_when_ready(&connection, subscription))
+                        .await
+                        .context("it is syncing or silent")??;
+                while handle_block(P::extract_block(response).context("unexpected response")?)? {
+                    response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
                 }
+                Ok(())
             }),
             Location::Disk(directory) => {
                 let reader = BlockLogReader::open(directory, P::TIER)?;
