@@ -3,9 +3,11 @@
 //! One matcher per batch sends it to one validator in each grid row, which relays it to its row.
 //! That matcher and the next also send it straight to the last proposer, which probably leads.
 
+use std::ops::Range;
+
 use bexley_consensus::Grid;
 use bexley_crypto::Committee;
-use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
+use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
 use super::certifier::{Certifier, list_node_keys};
 use crate::{BatchDelivery, PeerMessage, context::Context, settlement::SettlementChain};
@@ -14,8 +16,6 @@ const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// From a few batches to two full settlement blocks.
 const MIN_RESEND_WINDOW_BYTES: usize = 64 << 10;
 const MAX_RESEND_WINDOW_BYTES: usize = 2 << 20;
-/// The window starts small again after this many intervals without a resend.
-const WINDOW_RESET_INTERVAL_COUNT: u64 = 8;
 
 pub(super) struct Disseminator {
     rows: Vec<Vec<NodeKey>>,
@@ -23,9 +23,14 @@ pub(super) struct Disseminator {
     oldest_sequence: Option<u64>,
     /// A final block with a later timestamp had time to include the oldest batch.
     overdue_at: Timestamp,
-    /// The size of the next resend, which grows while resends are needed.
+    resend: Option<Resend>,
+}
+
+/// This member's resend of a backlog. Its window slides and grows as the ledger consumes it.
+struct Resend {
+    /// The sequences from the first batch that is not resent yet, to the end of the backlog.
+    remaining: Range<u64>,
     window_bytes: usize,
-    resent_at: MonotonicTime,
 }
 
 pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey> {
@@ -44,8 +49,7 @@ impl Disseminator {
             rows: grid.list_rows().iter().map(|row| row.iter().map(get_key).collect()).collect(),
             oldest_sequence: None,
             overdue_at: Timestamp(0),
-            window_bytes: MIN_RESEND_WINDOW_BYTES,
-            resent_at: MonotonicTime(0),
+            resend: None,
         }
     }
 
@@ -56,7 +60,7 @@ impl Disseminator {
         (settlement, matchers, certifier): (&SettlementChain, &Committee, &Certifier),
         certified: &CertifiedBatch,
     ) {
-        let sequence = certified.batch.get_header().batch_sequence;
+        let sequence = get_sequence(certified);
         let mut members: Vec<_> = list_node_keys(matchers).collect();
         let first_index = sequence as usize % members.len();
         members.rotate_left(first_index);
@@ -101,7 +105,7 @@ impl Disseminator {
     }
 
     /// Resends the oldest batches if the settlement chain advances without them. Each member sends
-    /// the first to the proposer, and one member at a time sends a window through the grid.
+    /// the first to the proposer, and one member at a time sends the backlog through the grid.
     pub fn resend_batches(
         &mut self,
         context: &mut Context<'_>,
@@ -110,34 +114,63 @@ impl Disseminator {
         let block_interval_us = context.environment.config.settlement.min_block_interval_us;
         let interval_us = MIN_RESEND_INTERVAL_US.max(4 * block_interval_us);
         let oldest = certifier.iter_certified().next();
-        let oldest_sequence =
-            oldest.as_ref().map(|oldest| oldest.batch.get_header().batch_sequence);
+        let oldest_sequence = oldest.as_ref().map(get_sequence);
+        let turn = (context.wall_time.0 / interval_us) as usize;
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
             self.overdue_at = context.wall_time.add_us(interval_us);
+            // A ledger that is past the resent batches had the later ones already.
+            if let Some(resend) = self.resend.take()
+                && oldest_sequence.is_some_and(|sequence| sequence <= resend.remaining.start)
+            {
+                let window_bytes = (4 * resend.window_bytes).min(MAX_RESEND_WINDOW_BYTES);
+                self.send_window(
+                    context,
+                    (settlement, certifier),
+                    Resend { window_bytes, ..resend },
+                    turn,
+                );
+            }
         }
         // Slow blocks alone cause no resend, which would only make them slower.
         let is_overdue = settlement.get_committed().get_header().timestamp > self.overdue_at;
         let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
         self.overdue_at = context.wall_time.add_us(interval_us);
-        let quiet_us =
-            context.now.get_us_since(std::mem::replace(&mut self.resent_at, context.now));
-        self.window_bytes = match quiet_us > WINDOW_RESET_INTERVAL_COUNT * interval_us {
-            true => MIN_RESEND_WINDOW_BYTES,
-            false => (4 * self.window_bytes).min(MAX_RESEND_WINDOW_BYTES),
-        };
-        let turn = (context.wall_time.0 / interval_us) as usize;
         let own_index =
             matchers.find_member(&context.environment.node_key).map(|index| usize::from(index.0));
         if own_index != Some(turn % matchers.get_members().len()) {
+            self.resend = None;
             return self.send_batch(context, settlement, &oldest, None);
         }
+        let newest = certifier.iter_certified().last().unwrap_or_else(|| oldest.clone());
+        let remaining = get_sequence(&oldest)..get_sequence(&newest) + 1;
+        let resend = Resend { remaining, window_bytes: MIN_RESEND_WINDOW_BYTES };
+        self.send_window(context, (settlement, certifier), resend, turn);
+    }
+
+    /// Sends the remaining batches among the oldest `resend.window_bytes` that are unresolved.
+    fn send_window(
+        &mut self,
+        context: &mut Context<'_>,
+        (settlement, certifier): (&SettlementChain, &Certifier),
+        mut resend: Resend,
+        turn: usize,
+    ) {
         let mut byte_count = 0;
-        for (index, certified) in certifier.iter_certified().enumerate() {
-            self.send_batch(context, settlement, &certified, Some(turn + index));
+        for certified in certifier.iter_certified() {
+            let sequence = get_sequence(&certified);
+            if resend.remaining.contains(&sequence) {
+                self.send_batch(context, settlement, &certified, Some(turn + sequence as usize));
+                resend.remaining.start = sequence + 1;
+            }
             byte_count += certified.batch.count_bytes();
-            if byte_count >= self.window_bytes {
+            if byte_count >= resend.window_bytes {
                 break;
             }
         }
+        self.resend = Some(resend).filter(|resend| !resend.remaining.is_empty());
     }
+}
+
+fn get_sequence(certified: &CertifiedBatch) -> u64 {
+    certified.batch.get_header().batch_sequence
 }
