@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::{
     RequestOutcome, Submission,
-    link::{EventSender, LinkTag, PROBE_CALL_ID},
+    link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::PendingRequest,
     router::Router,
 };
@@ -125,15 +125,29 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    pub fn handle_event(&mut self, (tag, event): ChannelEvent<LinkTag>, now: Instant) {
+    /// Resends at most once, because a resend visits every pending request.
+    pub fn handle_events(
+        &mut self,
+        events: impl Iterator<Item = ChannelEvent<LinkTag>>,
+        now: Instant,
+    ) {
+        let mut has_link_change = false;
+        events.for_each(|event| has_link_change |= self.handle_event(event, now));
+        if has_link_change {
+            self.resend_requests(now);
+        }
+    }
+
+    /// Returns whether the link became usable or unusable.
+    fn handle_event(&mut self, (tag, event): ChannelEvent<LinkTag>, now: Instant) -> bool {
         let index = tag.link_index;
         let Some(link) = self.router.links.get_mut(index).filter(|link| link.tag == tag) else {
-            return;
+            return false;
         };
         let was_usable = link.is_usable;
         match event {
             Ok(ServerFrame { call_id, response }) => {
-                link.record_frame(now);
+                link.record_frame(call_id, now);
                 match call_id {
                     PROBE_CALL_ID => self.router.handle_status(index, &response, now),
                     _ => self.handle_response(index, call_id, response, now),
@@ -144,9 +158,7 @@ impl<'a> Dispatcher<'a> {
                 link.close(now);
             }
         }
-        if self.router.links[index].is_usable != was_usable {
-            self.resend_requests(now);
-        }
+        self.router.links[index].is_usable != was_usable
     }
 
     fn handle_response(&mut self, index: usize, call_id: u64, response: Response, now: Instant) {
@@ -186,6 +198,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn resend_requests(&mut self, now: Instant) {
+        self.router.links.iter_mut().for_each(Link::reopen_window);
         for (call_id, pending) in &mut self.requests {
             self.router.abandon_attempts(pending);
             self.router.send_attempts(*call_id, pending, now);

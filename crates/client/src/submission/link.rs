@@ -2,10 +2,16 @@
 //!
 //! A link starts usable, so accounts spread over all matchers before any has answered. After a
 //! failure it is usable again once its penalty has passed and a status probe says so.
+//!
+//! A window bounds the unanswered requests, so that a backlog cannot bury the probes, and a
+//! failover resends one window and not the whole backlog.
 
 use std::time::Duration;
 
-use bexley_types::client_protocol::{Call, ClientFrame, Query};
+use bexley_types::{
+    SignedRequest,
+    client_protocol::{Call, ClientFrame, Query},
+};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
@@ -22,6 +28,9 @@ const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that is silent this long is replaced, because its packets may be dropped.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The windows equal a matcher's own limits, beyond which it would answer `Overloaded`.
+const WINDOW_REQUEST_COUNT: usize = 4_096;
+const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
 const MIN_PENALTY: Duration = Duration::from_millis(20);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 
@@ -39,6 +48,10 @@ pub struct Link {
     pub tag: LinkTag,
     pub is_usable: bool,
     channel: Option<FrameChannel>,
+    /// On this connection, with abandoned attempts.
+    unanswered_count: usize,
+    /// Falls only in `reopen_window`, so that a new request cannot overtake one that waits.
+    used_window_count: usize,
     last_frame_at: Instant,
     /// Set until any frame arrives.
     probed_at: Option<Instant>,
@@ -55,6 +68,8 @@ impl Link {
             tag: LinkTag { link_index, opened_at: now },
             is_usable: true,
             channel: None,
+            unanswered_count: 0,
+            used_window_count: 0,
             last_frame_at: now,
             probed_at: None,
             failure_count: 0,
@@ -64,13 +79,32 @@ impl Link {
 
     /// Drops `query` if the connection is closed or its queue is full. The connection's error, or
     /// a timeout, then suspends the link.
-    pub fn send_query(&self, call_id: u64, query: Query) {
+    fn send_query(&self, call_id: u64, query: Query) {
         if let Some(channel) = &self.channel {
             channel.outgoing.try_send(ClientFrame { call_id, call: Call::Query(query) }).ok();
         }
     }
 
-    pub fn record_frame(&mut self, now: Instant) {
+    pub fn has_room_for(&self, signed: &SignedRequest) -> bool {
+        self.used_window_count < WINDOW_REQUEST_COUNT
+            || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
+                && signed.request.is_cancel_only())
+    }
+
+    /// The caller then offers every waiting request, oldest first.
+    pub fn reopen_window(&mut self) {
+        self.used_window_count = self.unanswered_count;
+    }
+
+    pub fn send_request(&mut self, call_id: u64, signed: SignedRequest) {
+        self.send_query(call_id, Query::SubmitRequest(signed));
+        self.unanswered_count += 1;
+        self.used_window_count = self.used_window_count.max(self.unanswered_count);
+    }
+
+    pub fn record_frame(&mut self, call_id: u64, now: Instant) {
+        self.unanswered_count =
+            self.unanswered_count.saturating_sub((call_id != PROBE_CALL_ID).into());
         (self.last_frame_at, self.probed_at) = (now, None);
     }
 
@@ -78,8 +112,11 @@ impl Link {
         self.failure_count = 0;
     }
 
+    /// A full window would make requests wait without an attempt that could time out.
     pub fn try_restore(&mut self, now: Instant) {
-        self.is_usable |= self.channel.is_some() && now >= self.penalty_ends_at;
+        self.is_usable |= self.channel.is_some()
+            && now >= self.penalty_ends_at
+            && self.unanswered_count < WINDOW_REQUEST_COUNT;
     }
 
     /// Keeps the connection, on which a late ack may still arrive.
@@ -120,9 +157,9 @@ impl Link {
     }
 
     fn dial(&mut self, directory: &Directory, events: &EventSender, now: Instant) {
-        self.tag.opened_at = now;
-        // Room for every pending request and a probe.
-        let capacity = directory.options.max_pending_request_count.min(1 << 24) + 1;
+        (self.tag.opened_at, self.unanswered_count) = (now, 0);
+        // Room for the largest window and a probe.
+        let capacity = CANCEL_WINDOW_REQUEST_COUNT + 1;
         let (endpoint, events) = (self.endpoint.clone(), events.clone());
         self.channel =
             Some(FrameChannel::open(endpoint, directory.chain_id, capacity, self.tag, events));

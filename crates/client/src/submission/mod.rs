@@ -87,8 +87,7 @@ async fn run_dispatcher(
     while is_open || !dispatcher.is_idle() {
         tokio::select! {
             _ = events.recv_many(&mut new_events, STEP_CAPACITY) => {
-                let now = Instant::now();
-                new_events.drain(..).for_each(|event| dispatcher.handle_event(event, now));
+                dispatcher.handle_events(new_events.drain(..), Instant::now());
             }
             count = submissions.recv_many(&mut new_submissions, STEP_CAPACITY), if is_open => {
                 is_open = count > 0;

@@ -15,6 +15,9 @@ use crate::{RefusalReason, SubmitError, options::compute_backoff};
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 /// Above the longest valid lifetime, which the matchers enforce.
 const MAX_LIFETIME: Duration = Duration::from_secs(120);
+/// Under sustained overload the oldest waiting request is about to expire. Sending it would leave
+/// no capacity for requests that can still execute.
+const MIN_LIFETIME_AFTER_WAITING: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,7 @@ pub struct PendingRequest {
     /// Bit `i` is set while link `i` owes an answer, even to an abandoned attempt.
     pub awaited_links: u64,
     pub delay_count: u32,
+    has_waited_for_window: bool,
     pub last_refusal: Option<RefusalReason>,
 }
 
@@ -68,6 +72,7 @@ impl PendingRequest {
             unanswered_count: 0,
             awaited_links: 0,
             delay_count: 0,
+            has_waited_for_window: false,
             last_refusal: None,
         }
     }
@@ -108,6 +113,17 @@ impl PendingRequest {
         let ack_count = self.results.drain(..).filter(|(_, result)| result.is_ok()).count();
         self.unanswered_count += ack_count as u32;
         self.awaited_links = 0;
+    }
+
+    pub fn wait_for_window(&mut self) {
+        self.has_waited_for_window = true;
+        self.last_refusal = Some(RefusalReason::Request(RequestError::Overloaded));
+    }
+
+    pub fn has_waited_too_long(&self, now: Instant) -> bool {
+        self.has_waited_for_window
+            && !self.may_have_executed()
+            && now + MIN_LIFETIME_AFTER_WAITING + EXPIRY_GRACE > self.deadline
     }
 
     pub fn delay_retry(&mut self, now: Instant) {

@@ -5,11 +5,7 @@
 
 use std::collections::hash_map::Entry;
 
-use bexley_types::{
-    AccountId, Epoch,
-    client_protocol::{Query, Response},
-    compute_fault_limit,
-};
+use bexley_types::{AccountId, Epoch, client_protocol::Response, compute_fault_limit};
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -97,7 +93,7 @@ impl<'a> Router<'a> {
     /// Sends as many attempts as `pending` lacks, unless its retry is delayed.
     pub fn send_attempts(&mut self, call_id: u64, pending: &mut PendingRequest, now: Instant) {
         let mut missing_count = pending.count_missing_attempts(self.thresholds);
-        if missing_count == 0 || now < pending.retry_at {
+        if missing_count == 0 || now < pending.retry_at || pending.has_waited_too_long(now) {
             return;
         }
         let Some(route_index) = self.select_link(pending.request.request.account) else {
@@ -107,12 +103,17 @@ impl<'a> Router<'a> {
         // A delayed request has lost its order anyway, so it tries another matcher each time.
         let first_index = route_index + pending.delay_count as usize;
         let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
-        for link_index in (first_index..).take(self.links.len()).map(|i| i % self.links.len()) {
-            let link = &self.links[link_index];
+        let link_count = self.links.len();
+        for link_index in (first_index..).take(link_count).map(|i| i % link_count) {
+            let link = &mut self.links[link_index];
             if missing_count == 0 || !link.is_usable || pending.has_used_link(link_index) {
                 continue;
             }
-            link.send_query(call_id, Query::SubmitRequest(pending.request.clone()));
+            if !link.has_room_for(&pending.request) {
+                // Another link would reorder the account's requests.
+                return pending.wait_for_window();
+            }
+            link.send_request(call_id, pending.request.clone());
             pending.attempts.push(Attempt { link_index, timeout_at: now + timeout });
             pending.unanswered_count += 1;
             pending.awaited_links |= 1 << link_index;

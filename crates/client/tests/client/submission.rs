@@ -87,6 +87,27 @@ async fn fails_over_in_order_from_each_kind_of_failed_matcher() {
 }
 
 #[tokio::test]
+async fn sends_a_backlog_in_order_and_at_most_one_window_to_a_matcher_that_ignores_it() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault([0], Fault::IgnoresCalls);
+    let ignored_count = Arc::new(Mutex::new(0));
+    let ignoring_key = cluster.read(|state| state.chain.genesis.matchers.set.members[0].node_key);
+    let counter = ignored_count.clone();
+    let options = ClientOptions {
+        attempt_observer: Some(Arc::new(move |event| {
+            let is_sent = matches!(event.kind, AttemptKind::Sent);
+            *counter.lock() += u32::from(is_sent && *event.matcher == ignoring_key);
+        })),
+        ..ClientOptions::default()
+    };
+    let client = cluster.connect_with(options).await;
+    submit_requests(&client, 1, 0..20_000).await;
+    assert!(!check_execution_order(&cluster).contains(&0));
+    // The requests are cancels, which have the larger window.
+    assert!(*ignored_count.lock() <= 16_384);
+}
+
+#[tokio::test]
 async fn detects_a_paused_matcher_without_the_attempt_timeout() {
     let cluster = MockCluster::start().await;
     let silence_timeout = ClientOptions::default().silence_timeout;
