@@ -24,7 +24,7 @@ impl PeerMessage {
     /// Returns whether `frame` starts with the tags of a request, which is all that an unregistered
     /// peer may send. Decoding any other message can hash its payloads.
     pub fn is_request_frame(frame: &[u8]) -> bool {
-        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13, ..] | [4, 2, ..])
+        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13, ..] | [4, 2 | 7, ..])
     }
 }
 
@@ -109,6 +109,9 @@ pub struct BatchDelivery {
     pub sent_at: Timestamp,
 }
 
+/// A matcher ignores further entries of `GetBatches`.
+pub(crate) const MAX_PULLED_BATCH_COUNT: usize = 32;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum MatcherMessage {
     /// An honest leader logs `batch` only after `previous`, the sender's preceding pending batch.
@@ -140,5 +143,9 @@ pub enum MatcherMessage {
     SealShare {
         seal_digest: Digest,
         share: BlsShare,
+    },
+    /// From the settlement leader. Answered with a `ReceiptBatch` for each certified one.
+    GetBatches {
+        batch_sequences: Vec<u64>,
     },
 }

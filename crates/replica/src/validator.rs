@@ -17,8 +17,8 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchSource, CertificateChecked, Executor, SettlementApplication, SettlementChain,
-        answer_ledger_query, load_settlement_chain,
+        BatchPuller, BatchSource, CertificateChecked, Executor, SettlementApplication,
+        SettlementChain, answer_ledger_query, load_settlement_chain,
     },
 };
 
@@ -48,6 +48,9 @@ pub(crate) struct Validator {
     /// The other members of this validator's grid row.
     row: Vec<NodeKey>,
     matchers: BTreeSet<NodeKey>,
+    /// The members of the newest epoch that has been active.
+    last_set_keys: Vec<NodeKey>,
+    puller: BatchPuller,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
@@ -76,6 +79,8 @@ impl Validator {
             chain,
             row,
             matchers: BTreeSet::new(),
+            last_set_keys: Vec::new(),
+            puller: BatchPuller::default(),
             relayed_bytes: Budget::new(RELAYED_BYTES_PER_SECOND),
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
             total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
@@ -98,6 +103,7 @@ impl Validator {
             .collect();
         let last_epoch = application.get_last_epoch();
         context.set_gauge("matcher_epoch", last_epoch.matcher_set.epoch.0);
+        self.last_set_keys = last_epoch.matcher_set.members.iter().map(|m| m.node_key).collect();
         let active_set =
             (last_epoch.status == EpochStatus::Active).then_some(&last_epoch.matcher_set);
         let sets = active_set.into_iter().chain(&application.scheduled_set);
@@ -343,6 +349,7 @@ impl RoleLogic for Validator {
             executor.as_deref_mut().filter(|_| is_leader)
         {
             batches.start_certificate_check(context, ledger, verifier);
+            self.puller.poll(context, batches.list_missing_sequences(ledger), &self.last_set_keys);
         }
         transactions.forward_transactions(context, leader);
     }

@@ -179,6 +179,10 @@ impl Certifier {
         self.uncertified.is_empty()
     }
 
+    pub fn find_certified(&self, batch_sequence: u64) -> Option<CertifiedBatch> {
+        self.slots.get(&batch_sequence)?.get_certified()
+    }
+
     /// Yields the unresolved certified batches, oldest first.
     pub fn iter_certified(&self) -> impl Iterator<Item = CertifiedBatch> + '_ {
         self.slots.values().filter_map(Slot::get_certified)

@@ -2,6 +2,7 @@
 //!
 //! One matcher per batch sends it to one validator in each grid row, which relays it to its row.
 //! That matcher and the next also send it straight to the last proposer, which probably leads.
+//! A leader pulls a batch that still does not reach it.
 
 use std::ops::Range;
 
@@ -10,12 +11,17 @@ use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
 use super::certifier::{Certifier, list_node_keys};
-use crate::{BatchDelivery, PeerMessage, context::Context, settlement::SettlementChain};
+use crate::{
+    BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context,
+    settlement::SettlementChain,
+};
 
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// From a few batches to two full settlement blocks.
 const MIN_RESEND_WINDOW_BYTES: usize = 64 << 10;
 const MAX_RESEND_WINDOW_BYTES: usize = 2 << 20;
+/// For each validator. Together the matchers can supply a leader with every batch of the peak load.
+const PULLED_BYTES_PER_SECOND: u64 = 512 << 10;
 
 pub(super) struct Disseminator {
     rows: Vec<Vec<NodeKey>>,
@@ -24,6 +30,7 @@ pub(super) struct Disseminator {
     /// A final block with a later timestamp had time to include the oldest batch.
     overdue_at: Timestamp,
     resend: Option<Resend>,
+    pulled_bytes: Budget<NodeKey>,
 }
 
 /// This member's resend of a backlog. Its window slides and grows as the ledger consumes it.
@@ -50,6 +57,7 @@ impl Disseminator {
             oldest_sequence: None,
             overdue_at: Timestamp(0),
             resend: None,
+            pulled_bytes: Budget::new(PULLED_BYTES_PER_SECOND),
         }
     }
 
@@ -85,9 +93,7 @@ impl Disseminator {
         certified: &CertifiedBatch,
         relay_offset: Option<usize>,
     ) {
-        let (origin, sent_at) = (context.environment.node_key, context.wall_time);
-        let delivery =
-            BatchDelivery { certified: certified.clone(), origin, should_relay: false, sent_at };
+        let delivery = create_delivery(context, certified.clone());
         context.send_message(
             find_last_proposer(settlement),
             &PeerMessage::ReceiptBatch(delivery.clone()),
@@ -102,6 +108,24 @@ impl Disseminator {
             relays,
             &PeerMessage::ReceiptBatch(BatchDelivery { should_relay: true, ..delivery }),
         );
+    }
+
+    pub fn answer_pull(
+        &mut self,
+        context: &mut Context<'_>,
+        certifier: &Certifier,
+        validator: NodeKey,
+        sequences: &[u64],
+    ) {
+        let sequences = sequences.iter().take(MAX_PULLED_BATCH_COUNT);
+        for certified in sequences.filter_map(|sequence| certifier.find_certified(*sequence)) {
+            if !self.pulled_bytes.has_allowance(context.now, &validator) {
+                return;
+            }
+            self.pulled_bytes.charge_sender(context.now, validator, certified.batch.count_bytes());
+            let message = PeerMessage::ReceiptBatch(create_delivery(context, certified));
+            context.send_message([validator], &message);
+        }
     }
 
     /// Resends the oldest batches if the settlement chain advances without them. Each member sends
@@ -169,6 +193,11 @@ impl Disseminator {
         }
         self.resend = Some(resend).filter(|resend| !resend.remaining.is_empty());
     }
+}
+
+fn create_delivery(context: &Context<'_>, certified: CertifiedBatch) -> BatchDelivery {
+    let (origin, sent_at) = (context.environment.node_key, context.wall_time);
+    BatchDelivery { certified, origin, should_relay: false, sent_at }
 }
 
 fn get_sequence(certified: &CertifiedBatch) -> u64 {

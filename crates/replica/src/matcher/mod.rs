@@ -111,6 +111,11 @@ impl Matcher {
             MatcherMessage::GetCertificates { batch_sequences } => {
                 self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
             }
+            MatcherMessage::GetBatches { batch_sequences }
+                if self.settlement.application.validators.find_member(&sender).is_some() =>
+            {
+                self.disseminator.answer_pull(context, &self.certifier, sender, &batch_sequences);
+            }
             MatcherMessage::BatchCertificate { batch_sequence, certificate }
                 if self.matchers.contains(&sender)
                     || self.order_log.list_archive_keys().contains(&sender) =>

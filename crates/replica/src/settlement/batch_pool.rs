@@ -11,7 +11,7 @@ use bexley_types::{
     MonotonicTime, NodeKey, Payload, ReceiptBatch,
 };
 
-use crate::{JobPriority, budget::Budget, context::Context};
+use crate::{JobPriority, MAX_PULLED_BATCH_COUNT, budget::Budget, context::Context};
 
 /// Above this, the largest source of the larger kind loses its last batch. Matchers resend.
 const MAX_POOL_BYTES: usize = 32 << 20;
@@ -193,6 +193,22 @@ impl BatchPool {
             }
         }
         (ends, reachable)
+    }
+
+    /// Returns the sequences that keep a later candidate out of the next run. The first follows the
+    /// last verified batch, and may have forged candidates.
+    pub fn list_missing_sequences(&self, ledger: &Ledger) -> Vec<u64> {
+        let last_key = self.candidates.keys().next_back().filter(|_| !self.is_checking);
+        let Some(&(last_sequence, _)) = last_key else { return Vec::new() };
+        let (ends, _) = self.find_reachable(ledger);
+        let verified = ends.iter().rfind(|(_, end)| end.is_verified);
+        let first_sequence =
+            verified.map_or(ledger.get_replay_position().next_batch_sequence, |(key, _)| key.0 + 1);
+        let is_missing = |sequence: &u64| {
+            let next_key = self.candidates.range((*sequence, FIRST_SOURCE)..).next();
+            *sequence == first_sequence || next_key.is_none_or(|(key, _)| key.0 > *sequence)
+        };
+        (first_sequence..last_sequence).take(MAX_PULLED_BATCH_COUNT).filter(is_missing).collect()
     }
 
     /// Returns the longest run that ends in a verified certificate.

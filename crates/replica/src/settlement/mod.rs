@@ -2,6 +2,7 @@
 
 mod application;
 mod batch_pool;
+mod batch_puller;
 mod executor;
 mod queries;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod transaction_pool;
 
 pub(crate) use application::{BookStart, SettlementApplication};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
+pub(crate) use batch_puller::BatchPuller;
 pub(crate) use executor::Executor;
 pub(crate) use queries::{QueryAnswered, answer_ledger_query};
 

@@ -261,3 +261,22 @@ fn one_invalid_certificate_removes_its_sources_chain() {
     pools.add_batch(1, &forged[0], &other);
     assert!(forged.iter().all(|batch| pools.batches.find_batch(&batch.get_digest()).is_none()));
 }
+
+#[test]
+fn lists_the_withheld_and_forged_batches_before_a_later_one() {
+    let mut pools = Pools::new();
+    let create_child = |parent: &ReceiptBatch| Some(pools.create_batch(Some(parent), 1));
+    let chain: Vec<_> =
+        std::iter::successors(Some(pools.create_batch(None, 1)), create_child).take(5).collect();
+    pools.add_batch(1, &chain[0], &chain[0]);
+    pools.select_run();
+    assert!(pools.batches.list_missing_sequences(&pools.ledger).is_empty());
+    pools.add_batch(2, &pools.create_batch(Some(&chain[3]), 1), &chain[4]);
+    pools.add_batch(2, &chain[2], &chain[2]);
+    pools.add_batch(3, &pools.create_batch(Some(&chain[0]), 2), &chain[1]);
+    assert_eq!(pools.batches.list_missing_sequences(&pools.ledger), [1, 3]);
+    pools.add_batch(4, &chain[1], &chain[1]);
+    pools.add_batch(4, &chain[3], &chain[3]);
+    assert_eq!(pools.select_run().1, chain);
+    assert!(pools.batches.list_missing_sequences(&pools.ledger).is_empty());
+}

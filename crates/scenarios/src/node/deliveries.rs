@@ -1,12 +1,12 @@
 //! Holds, rewrites and forges the receipt batches that a matcher sends to validators.
 //!
-//! Payload pulls need no filter: a validator pulls only a batch that a proposal names, and no
-//! proposer has a held batch.
+//! A matcher answers a leader's `GetBatches` with deliveries, so the filter covers those. `GetPayloads`
+//! needs no filter: it names only a proposal's batches, and no proposer has a held batch.
 
 use std::collections::BTreeMap;
 
-use bexley_replica::{BatchDelivery, Event, Output, PeerMessage};
-use bexley_types::{CertifiedBatch, NodeKey, Timestamp, decode_value};
+use bexley_replica::{BatchDelivery, ChainMessage, Event, Output, PeerMessage};
+use bexley_types::{CertifiedBatch, NodeKey, Timestamp, decode_value, encode_value};
 
 use super::{
     control::FaultReport,
@@ -32,6 +32,10 @@ pub struct DeliveryFilter {
 
 fn get_sequence(certified: &CertifiedBatch) -> u64 {
     certified.batch.get_header().batch_sequence
+}
+
+fn encode_subscription(with_payloads: bool) -> Vec<u8> {
+    encode_value(&PeerMessage::Settlement(ChainMessage::Subscribe { with_payloads }))
 }
 
 impl DeliveryFilter {
@@ -82,6 +86,13 @@ impl DeliveryFilter {
                     self.queue.push((recipients.clone(), delivery));
                 }
                 return self.flush_queue(now, outputs);
+            }
+            // The replica's own copy of a batch is not the one that a final block names.
+            Output::SendFrame { recipients, frame }
+                if self.rewriter.is_some() && *frame == encode_subscription(false) =>
+            {
+                let (recipients, frame) = (recipients.clone(), encode_subscription(true).into());
+                return outputs.push(Output::SendFrame { recipients, frame });
             }
             Output::Publish(Event::BatchCertified(certified)) => {
                 self.add_certified(now, certified, outputs);
