@@ -15,10 +15,7 @@ use std::{
 };
 
 use bexley_types::{MAX_ACTIONS_PER_REQUEST, RequestAck, RequestError, SignedRequest};
-use tokio::{
-    sync::mpsc,
-    time::{Instant, MissedTickBehavior},
-};
+use tokio::{sync::mpsc, time::Instant};
 
 use self::dispatcher::Dispatcher;
 use crate::{RefusalReason, SubmitError, directory::Directory};
@@ -82,7 +79,6 @@ async fn run_dispatcher(
     let mut sets = directory.matcher_set.subscribe();
     let mut dispatcher = Dispatcher::new(directory, event_sender, free_slot_count);
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut new_submissions, mut new_events, mut is_open) = (Vec::new(), Vec::new(), true);
     while is_open || !dispatcher.is_idle() {
         tokio::select! {
@@ -94,7 +90,13 @@ async fn run_dispatcher(
                 dispatcher.add_requests(new_submissions.drain(..), Instant::now());
             }
             Ok(()) = sets.changed() => dispatcher.replace_links(Instant::now()),
-            _ = ticks.tick() => dispatcher.handle_tick(Instant::now()),
+            _ = ticks.tick() => {
+                let now = Instant::now();
+                dispatcher.handle_tick(now);
+                // With 100,000 pending requests a tick outlasts the interval. Were the next one due
+                // at once, this loop would starve `follow_ledger` and miss a new matcher set.
+                ticks.reset_after(TICK_INTERVAL.max(now.elapsed()));
+            }
         }
     }
 }
