@@ -15,7 +15,7 @@ from pathlib import Path
 from .cluster import Cluster, Node
 from .recorder import Recorder
 
-ROUTER_ADDRESS = "10.77.0.1"
+ROUTER_ADDRESS = "10.213.0.1"
 STORAGE_ERROR_STATUS = 74
 
 
@@ -42,8 +42,8 @@ def get_namespace_prefix(node: Node) -> list[str]:
 
 
 def write_hosts_file(path: Path, matcher_count: int, validator_count: int) -> None:
-    lines = [f"10.77.1.{index + 1} matchers=1\n" for index in range(matcher_count)]
-    lines += [f"10.77.2.{index + 1} validators=1\n" for index in range(validator_count)]
+    lines = [f"10.213.1.{index + 1} matchers=1\n" for index in range(matcher_count)]
+    lines += [f"10.213.2.{index + 1} validators=1\n" for index in range(validator_count)]
     path.write_text("".join(lines))
 
 
