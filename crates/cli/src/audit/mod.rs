@@ -17,13 +17,15 @@ mod validators;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use bexley_node::NodeRole;
 use bexley_types::BlockHeight;
 use clap::Args;
 pub use report::{AuditReport, Check, Violation};
 
 use self::{chain::ChainAuditor, rematch::Rematcher, validators::collect_validator_states};
 use crate::{
-    cluster::Cluster,
+    block_on,
+    cluster::{Cluster, query_statuses},
     history::{ChainReader, OrderLogReplay, load_genesis_ledger},
     output::Output,
 };
@@ -64,12 +66,22 @@ pub fn audit_cluster(cluster: &Cluster, should_rematch: bool) -> Result<AuditRep
     validators::compare_validators(&states, &summary.state_digests, &mut report);
     if should_rematch {
         let mut rematcher = Rematcher::new(OrderLogReplay::new(cluster, ledger), &summary);
-        let blocks = ChainReader::open(cluster, BlockHeight(0), "Rematching the order log")?;
+        let blocks =
+            ChainReader::open(cluster, query_log_height(cluster)?, "Rematching the order log")?;
         let read_result = process_chunks(blocks, |chunk| rematcher.check_blocks(chunk));
         report.add_violations(read_result.err());
         rematcher.finish(&mut report);
     }
     Ok(report)
+}
+
+/// Returns a height that covers every settled batch. The archives may be behind it, because they
+/// follow a forced closure late.
+fn query_log_height(cluster: &Cluster) -> Result<BlockHeight> {
+    let matchers: Vec<_> = cluster.list_nodes(NodeRole::Matcher).collect();
+    let statuses = block_on(async { Ok(query_statuses(cluster, &matchers).await) })?;
+    let logs = statuses.into_iter().filter_map(|status| status?.order_log);
+    Ok(logs.map(|log| log.height).max().unwrap_or_default())
 }
 
 /// Stops when `process_chunk` returns `false`. It gets the blocks before a read error, too.
