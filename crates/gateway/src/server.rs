@@ -2,8 +2,8 @@
 //!
 //! | Threads | Work |
 //! |---|---|
-//! | `gateway-index` | Certified and final fills: the index and its feeds |
-//! | `gateway` | HTTP, WebSocket, and the book and order feeds |
+//! | `gateway-index` | Writes the index |
+//! | `gateway` | HTTP, WebSocket and the feeds |
 
 use std::{
     io,

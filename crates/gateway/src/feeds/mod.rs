@@ -6,6 +6,7 @@
 
 mod books;
 mod connection;
+mod fill_publisher;
 mod fills;
 mod hub;
 mod order_log;

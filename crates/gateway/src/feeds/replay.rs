@@ -3,10 +3,10 @@
 use bexley_types::{AccountId, BlockHeight, MarketId};
 
 use super::{
+    fill_publisher::encode_block,
     fills::encode_fill,
     orders::encode_changes,
     protocol::{Item, MessageBody, Topic},
-    settlement::encode_block,
 };
 use crate::{
     api::{MAX_BOOK_DEPTH, resolve_fill_cursor},

@@ -1,38 +1,40 @@
-//! Indexes every settlement block in order, and publishes fills and blocks.
+//! Indexes every settlement block in order, and passes it to the fill publisher.
 //!
 //! A block that no event supplied comes from the follower's disk, or else from an archive.
 
 use std::sync::Arc;
 
 use bexley_replica::Event;
-use bexley_types::{BlockHeight, BookGeneration, ReceiptBatch, SettlementBlock};
+use bexley_types::{BlockHeight, SettlementBlock};
 use futures_util::StreamExt;
-use tokio::sync::broadcast::{Receiver, error::RecvError};
-
-use super::{
-    fills::publish_fills,
-    protocol::{Item, MessageBody, Topic},
+use tokio::sync::{
+    broadcast::{Receiver, error::RecvError},
+    mpsc,
 };
+
+use super::fill_publisher::{IndexedBlock, follow_fills, get_batch_id};
 use crate::{
-    index::{BlockEntries, BlockRecord, FillRecord, IndexError},
-    state::GatewayState,
+    index::{BlockEntries, IndexError},
+    state::{GatewayState, SharedState},
 };
 
+const PUBLISHER_QUEUE_CAPACITY: usize = 16;
 /// History calls get `syncing` while the index is further behind the follower.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 200;
 
 /// It blocks on the disk, so it needs its own thread.
 pub async fn follow_settlement(
-    state: &GatewayState,
+    state: &SharedState,
     mut events: Receiver<Event>,
 ) -> Result<(), IndexError> {
-    let mut indexer = Indexer { state, last_batch: None, book_generation: BookGeneration(0) };
+    let (publisher, blocks) = mpsc::channel(PUBLISHER_QUEUE_CAPACITY);
+    tokio::spawn(follow_fills(state.clone(), events.resubscribe(), blocks));
+    let indexer = Indexer { state, publisher };
     loop {
         match events.recv().await {
             Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await?,
-            Ok(Event::BatchCertified(certified)) => indexer.handle_batch(&certified.batch),
             Ok(Event::OrderLogExecuted { .. }) => indexer.handle_progress().await?,
-            Err(RecvError::Lagged(_)) => {}
+            Ok(Event::BatchCertified(_)) | Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return Ok(()),
         }
     }
@@ -40,24 +42,22 @@ pub async fn follow_settlement(
 
 struct Indexer<'a> {
     state: &'a GatewayState,
-    /// The generation and sequence of the last batch in a block.
-    last_batch: Option<(BookGeneration, u64)>,
-    book_generation: BookGeneration,
+    publisher: mpsc::Sender<IndexedBlock>,
 }
 
 impl Indexer<'_> {
-    async fn handle_block(&mut self, block: &SettlementBlock) -> Result<(), IndexError> {
+    async fn handle_block(&self, block: &SettlementBlock) -> Result<(), IndexError> {
         let height = block.block.get_header().height;
         if height > self.state.index.get_height() {
             self.catch_up(height).await?;
-            self.apply_block(block)?;
+            self.apply_block(block).await?;
         }
         self.update_synced();
         Ok(())
     }
 
     /// Catches up after a start even if the validators make no block.
-    async fn handle_progress(&mut self) -> Result<(), IndexError> {
+    async fn handle_progress(&self) -> Result<(), IndexError> {
         if !self.state.feeds.fills.is_synced() {
             self.catch_up(self.state.backend.get_status().settlement.height.next()).await?;
             self.update_synced();
@@ -73,7 +73,7 @@ impl Indexer<'_> {
     }
 
     /// Applies the blocks below `end_height`.
-    async fn catch_up(&mut self, end_height: BlockHeight) -> Result<(), IndexError> {
+    async fn catch_up(&self, end_height: BlockHeight) -> Result<(), IndexError> {
         let backend = &self.state.backend;
         let mut archived_blocks = None;
         for height in (self.state.index.get_height().0 + 1..end_height.0).map(BlockHeight) {
@@ -86,43 +86,19 @@ impl Indexer<'_> {
                     archived_blocks.get_or_insert_with(|| backend.stream_archived_blocks(height));
                 blocks.next().await.expect("the stream of archived blocks never ends")
             };
-            self.apply_block(&block)?;
+            self.apply_block(&block).await?;
             // Lets the thread see its stop signal.
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
-    fn apply_block(&mut self, block: &SettlementBlock) -> Result<(), IndexError> {
-        let (entries, feeds) = (BlockEntries::new(block), &self.state.feeds);
+    async fn apply_block(&self, block: &SettlementBlock) -> Result<(), IndexError> {
+        let entries = BlockEntries::new(block);
         self.state.index.append_block(&entries)?;
-        self.last_batch = block.payloads.last().map(get_batch_id).or(self.last_batch);
-        self.book_generation = entries.block.book_generation;
-        let void_records = feeds.fills.resolve_batches(self.book_generation, self.last_batch);
-        publish_fills(&feeds.hub, &entries.fills);
-        publish_fills(&feeds.hub, &void_records);
-        feeds.hub.publish_items(Topic::Blocks, [encode_block(&entries.block)].into());
-        if feeds.fills.is_synced() {
-            feeds.throughput.lock().record_fills(&entries.fills);
-        }
+        let last_batch = block.payloads.last().map(get_batch_id);
+        // The publisher ends only with the node.
+        let _ = self.publisher.send(IndexedBlock { entries, last_batch }).await;
         Ok(())
     }
-
-    fn handle_batch(&self, batch: &ReceiptBatch) {
-        let (feeds, id) = (&self.state.feeds, get_batch_id(batch));
-        if feeds.fills.is_synced() && Some(id) > self.last_batch && id.0 >= self.book_generation {
-            let records = FillRecord::list_certified(batch).into();
-            if feeds.fills.add_certified_batch(&records) {
-                publish_fills(&feeds.hub, &records);
-            }
-        }
-    }
-}
-
-fn get_batch_id(batch: &ReceiptBatch) -> (BookGeneration, u64) {
-    (batch.get_header().book_generation, batch.get_header().batch_sequence)
-}
-
-pub fn encode_block(record: &BlockRecord) -> Item {
-    Item::for_height(Topic::Blocks, record.height.0, MessageBody::Block(record.into()))
 }

@@ -238,12 +238,10 @@ fn a_forced_rotation_voids_certified_fills_and_empties_the_book() {
     assert_eq!(read_book_until(&mut book_socket, &mut book, &gateway).len(), 1);
     gateway.cluster.lock().force_rotation();
     assert!(read_book_until(&mut book_socket, &mut book, &gateway).is_empty());
+    assert_eq!(fills.read_fills(2), ["0-0-2 certified", "0-0-2 void"]);
     gateway.make_trades(1);
     gateway.settle_fills();
-    assert_eq!(
-        fills.read_fills(4),
-        ["0-0-2 certified", "0-0-2 void", "1-0-1 certified", "1-0-1 settled"]
-    );
+    assert_eq!(fills.read_fills(2), ["1-0-1 certified", "1-0-1 settled"]);
     let page = gateway.get_json("/v1/markets/0/trades?after=start");
     assert_eq!(list_fields(&page["fills"], "id"), ["0-0-1", "1-0-1"]);
     gateway.call("/v1/fills/0-0-2", None, 404);

@@ -1,0 +1,90 @@
+//! Publishes certified fills, and the fills and summaries of indexed blocks.
+//!
+//! It runs apart from the index's thread, which has no time for encoding at peak load, and whose
+//! writes would delay certified fills.
+
+use bexley_replica::Event;
+use bexley_types::{BookGeneration, ReceiptBatch};
+use tokio::sync::{
+    broadcast::{self, error::RecvError},
+    mpsc,
+};
+
+use super::{
+    Feeds,
+    fills::publish_fills,
+    protocol::{Item, MessageBody, Topic},
+};
+use crate::{
+    index::{BlockEntries, BlockRecord, FillRecord},
+    state::SharedState,
+};
+
+/// A batch's generation and sequence.
+pub type BatchId = (BookGeneration, u64);
+
+pub struct IndexedBlock {
+    pub entries: BlockEntries,
+    pub last_batch: Option<BatchId>,
+}
+
+pub async fn follow_fills(
+    state: SharedState,
+    mut events: broadcast::Receiver<Event>,
+    mut blocks: mpsc::Receiver<IndexedBlock>,
+) {
+    let mut publisher =
+        Publisher { feeds: &state.feeds, last_batch: None, book_generation: BookGeneration(0) };
+    loop {
+        tokio::select! {
+            // A batch that was certified before its block is published before it.
+            biased;
+            event = events.recv() => match event {
+                Ok(Event::BatchCertified(certified)) => publisher.publish_batch(&certified.batch),
+                Ok(_) | Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            },
+            Some(block) = blocks.recv() => publisher.publish_block(&block),
+        }
+    }
+}
+
+struct Publisher<'a> {
+    feeds: &'a Feeds,
+    /// The last batch in a published block.
+    last_batch: Option<BatchId>,
+    book_generation: BookGeneration,
+}
+
+impl Publisher<'_> {
+    fn publish_block(&mut self, IndexedBlock { entries, last_batch }: &IndexedBlock) {
+        let feeds = self.feeds;
+        self.last_batch = last_batch.or(self.last_batch);
+        self.book_generation = entries.block.book_generation;
+        let void_records = feeds.fills.resolve_batches(self.book_generation, self.last_batch);
+        publish_fills(&feeds.hub, &entries.fills);
+        publish_fills(&feeds.hub, &void_records);
+        feeds.hub.publish_items(Topic::Blocks, [encode_block(&entries.block)].into());
+        if feeds.fills.is_synced() {
+            feeds.throughput.lock().record_fills(&entries.fills);
+        }
+    }
+
+    fn publish_batch(&self, batch: &ReceiptBatch) {
+        let (feeds, id) = (self.feeds, get_batch_id(batch));
+        if feeds.fills.is_synced() && Some(id) > self.last_batch && id.0 == self.book_generation {
+            let records = FillRecord::list_certified(batch).into();
+            if feeds.fills.add_certified_batch(&records) {
+                publish_fills(&feeds.hub, &records);
+            }
+        }
+    }
+}
+
+pub fn get_batch_id(batch: &ReceiptBatch) -> BatchId {
+    (batch.get_header().book_generation, batch.get_header().batch_sequence)
+}
+
+pub fn encode_block(record: &BlockRecord) -> Item {
+    Item::for_height(Topic::Blocks, record.height.0, MessageBody::Block(record.into()))
+}
