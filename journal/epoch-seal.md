@@ -48,3 +48,51 @@ with 30 batches of two epochs takes two pairings.
 Seeded histories mix schedules, seals, closures and backlogs, and compare a validator that speculates and
 reverts with a follower that is restored from a snapshot at each height. With the seal check removed for
 sequences past the list, two tests fail.
+
+## Handover on a running cluster
+
+`scripts/scenario rotation --size full`: 24 matcher and 16 validator processes at 20,000 fills/s, on one
+shared 32-core virtual machine at a load average of 60 to 180. The pause is the log time between the old
+epoch's last batch and the new one's first. The drain runs from the release of the held batches until a batch
+of the new epoch is final. Each row is one run.
+
+| Version | Receipts unsettled at the seal | Pause | Drain | Pause after a set crashes |
+|---|--:|--:|--:|--:|
+| First (had less CPU than the others) | 203,802 | 575 ms | 20.0 s | Not reached |
+| Sliding resend window | 204,942 | 106 ms | 2.4 s | 16 to 47 s |
+| The same; ended by a full disk | 204,096 | 254 ms | 4.6 s | Not reached |
+| And a request window in the SDK | 203,785 | 258 ms | 4.2 s | 16 to 34 s |
+| And a bounded scan in the SDK | 203,656 | 142 ms | 4.7 s | 0.5 to 7.3 s |
+
+The last run passed: 13 rotations, 2,755,827 orders, each acked, and 610,938 receipts confirmed by
+`audit --rematch`. Its longer pauses include the restart of the crashed set. Three earlier runs never reached
+the seal, because other work left the cluster too little CPU for the load.
+
+The handover itself needed no fix. It keeps no record of its own: each step repeats on a timer and derives
+from the two chains, so a crash at any step costs only the restart. The faults were around it.
+
+- **The backlog drained one window per timeout.** Each resend of at most 2 MiB waited for another overdue
+  block and for some member's turn. Now the member that starts a resend continues as the ledger consumes it,
+  up to the batches that were certified when it started. The first row overstates the gain.
+- **Ready matchers got no order for up to 47 s.** The first guess was a retry storm: each link change resent
+  the whole backlog. A window of 4,096 unanswered requests per link ended that, and left the pause. A profile
+  then showed the client scanning its 262,144 pending requests without a break. The scan outlasted its 20 ms
+  timer, so the task that follows the ledger hardly ran, and the client kept the retired set. The timer now
+  restarts after the scan. The window stays as a bound on resent work; the timer fix was not measured
+  without it.
+- **`audit --rematch` failed just after a forced closure.** The order log archives enter the new generation
+  2 s late, and report `syncing` meanwhile. The audit now waits for them.
+- **One check was wrong.** `forced-rotation` expected a refusal from the SDK once one survivor answered
+  `NoQuorum`, and got a timeout at full size. A survivor that has not noticed the stall can take the request,
+  and a timeout is then the right answer. The check now requires `NoQuorum` from every survivor first.
+
+To show that the scenarios can fail, six bugs were planted one at a time. The small size caught each.
+
+| Planted bug | Scenario | Result |
+|---|---|---|
+| No seal check | `rotation` | A forged batch settled |
+| A quorum one signer short | `rotation` | A forged batch settled |
+| No check for a consumed sequence at submission | `replay` | No resubmission was refused |
+| A refund 300 ms early | `refund` | A withdrawal succeeded before `lock_deadline` |
+| Settlement 300 ms past the deadline | `refund` | A late receipt settled |
+| No limit on the clock step | `refund` | 391 receipts expired in the outage |

@@ -99,11 +99,11 @@ impl OrderSender {
         let (markets, rows): (Zipf<f64>, Zipf<f64>) =
             (create_zipf(market_count - 1), create_zipf(row_count));
         let (mut random, mut traders) = (rand::rng(), HashMap::new());
-        let mut order_counts = vec![0; market_count as usize];
+        let mut order_counts = vec![0u64; market_count as usize];
         for index in order_indexes.take_while(|_| !is_stopped.load(Relaxed)) {
             let scheduled_at = start.add_us(index * interval_us);
             let market = random.sample(markets) as u32 - 1;
-            let is_sell = order_counts[market as usize] % (SELL_LOTS + 1) == 0;
+            let is_sell = order_counts[market as usize].is_multiple_of(SELL_LOTS + 1);
             order_counts[market as usize] += 1;
             let (side, lots) = if is_sell { (Side::Sell, SELL_LOTS) } else { (Side::Buy, 1) };
             let column = if is_sell { market } else { (market + market_count - 1) % market_count };

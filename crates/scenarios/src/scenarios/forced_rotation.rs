@@ -38,7 +38,7 @@ pub async fn run_checks(harness: &Harness) -> Result<()> {
     let survivor_count = old_nodes.len() - compute_fault_limit(old_nodes.len()) - 1;
     harness.kill_nodes(&old_nodes[survivor_count..])?;
     report.print_note(format_args!("{survivor_count} of {} matchers are left", old_nodes.len()));
-    check_stall(harness, old_nodes[0]).await?;
+    check_stall(harness, &old_nodes[..survivor_count]).await?;
     let void_batch = close_epoch(harness, drain_end).await?;
     check_next_event(harness, &mut fills, drained_id, FillStatus::Settled).await?;
     let new_set = harness.rotate_matchers(&new_nodes).await?;
@@ -81,23 +81,27 @@ async fn check_next_event(
     Ok(())
 }
 
-async fn check_stall(harness: &Harness, survivor: &NodeEntry) -> Result<()> {
+/// A survivor that has not yet noticed the stall takes a request, whose outcome then stays open.
+async fn check_stall(harness: &Harness, survivors: &[&NodeEntry]) -> Result<()> {
     let trader = harness.create_probe()?.with_request_lifetime(STALLED_REQUEST_LIFETIME);
     let actions = vec![Action::CancelAll { market: None }];
-    let connection = harness.open_connection(survivor);
     let expected = Ok(Response::Request(Err(RequestError::NoQuorum)));
-    harness
-        .wait_for("NoQuorum", async || {
-            let query = Query::SubmitRequest(trader.sign_actions(actions.clone()));
-            (connection.query(query).await == expected).then_some(())
-        })
-        .await?;
+    for survivor in survivors {
+        let connection = harness.open_connection(survivor);
+        harness
+            .wait_for("NoQuorum", async || {
+                let query = Query::SubmitRequest(trader.sign_actions(actions.clone()));
+                (connection.query(query).await == expected).then_some(())
+            })
+            .await?;
+    }
     let outcome = trader.submit_actions(actions).await;
     let is_refused = matches!(outcome, Err(SubmitError::Refused(_)));
     let text = outcome.map_or_else(|error| error.to_string(), |ack| format!("{ack:?}"));
-    harness
-        .report
-        .check_claim(is_refused, format_args!("a matcher answers NoQuorum, and the SDK: {text}"));
+    harness.report.check_claim(
+        is_refused,
+        format_args!("each survivor answers NoQuorum, and the SDK: {text}"),
+    );
     Ok(())
 }
 
