@@ -40,7 +40,8 @@ candles per market in every block. Replaying from the checkpoint writes the same
 ## Queries
 
 `examples/query_load.rs`: 50 million fills over two days, two HTTP clients, and a writer paced at 60,000
-fills/s. The follower is an in-process matching engine. Two rounds of 15 s, at a load of about 100.
+fills/s. The follower is an in-process matching engine. Two rounds of 15 s, at a load of about 100. The
+writer did not hold its pace: one 5 s sample gave 41,000 fills/s. I paused a third round, and discarded it.
 
 | Query | p50 (ms) | p99 (ms) |
 |---|---|---|

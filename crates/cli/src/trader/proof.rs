@@ -60,8 +60,8 @@ enum ProofAction {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProofFile {
-    Fill(FillProof),
-    Balance(BalanceProof),
+    Fill(Box<FillProof>),
+    Balance(Box<BalanceProof>),
 }
 
 #[derive(Serialize)]
@@ -86,14 +86,14 @@ impl ProofCommand {
                 let fill_id =
                     create_fill_id(&client, book_generation, market, fill_sequence).await?;
                 let proof = client.get_fill_proof(fill_id, None).await?;
-                (client, ProofFile::Fill(proof), path)
+                (client, ProofFile::Fill(proof.into()), path)
             }
             ProofAction::Balance { output: path } => {
                 let (_spinner, client) =
                     (create_spinner("Waiting for a checkpoint"), chain.connect_client().await?);
                 let proof =
                     client.get_balance_proof(self.options.find_account_id(&client).await?).await?;
-                (client, ProofFile::Balance(proof), path)
+                (client, ProofFile::Balance(proof.into()), path)
             }
         };
         let verified_proof = proof.verify_proof(client.get_verifier())?;
