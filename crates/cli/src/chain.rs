@@ -20,6 +20,9 @@ use crate::{
     keys::load_signer,
 };
 
+const SELECTION_ERROR: &str =
+    "set exactly one of --genesis (BEXLEY_GENESIS) and --directory (BEXLEY_DIRECTORY)";
+
 #[derive(Args)]
 #[command(next_help_heading = "Chain")]
 pub struct ChainOptions {
@@ -48,9 +51,15 @@ impl ChainOptions {
         match (&self.genesis, &self.directory) {
             (Some(path), None) => Ok(read_genesis(path)?),
             (None, Some(directory)) => Ok(read_genesis(directory.join(GENESIS_FILE))?),
-            _ => bail!(
-                "set exactly one of --genesis (BEXLEY_GENESIS) and --directory (BEXLEY_DIRECTORY)"
-            ),
+            _ => bail!(SELECTION_ERROR),
+        }
+    }
+
+    pub fn open_cluster(&self) -> Result<Cluster> {
+        match (&self.genesis, &self.directory) {
+            (Some(path), None) => Cluster::from_genesis_file(path),
+            (None, Some(directory)) => Cluster::open(directory),
+            _ => bail!(SELECTION_ERROR),
         }
     }
 

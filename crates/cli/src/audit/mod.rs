@@ -14,8 +14,6 @@ mod sequences;
 mod tests;
 mod validators;
 
-use std::path::PathBuf;
-
 use anyhow::{Result, ensure};
 use bexley_node::NodeRole;
 use bexley_types::BlockHeight;
@@ -25,6 +23,7 @@ pub use report::{AuditReport, Check, Violation};
 use self::{chain::ChainAuditor, rematch::Rematcher, validators::collect_validator_states};
 use crate::{
     block_on,
+    chain::ChainOptions,
     cluster::{Cluster, query_statuses},
     history::{ChainReader, OrderLogReplay, load_genesis_ledger},
     output::Output,
@@ -33,18 +32,17 @@ use crate::{
 /// The blocks whose signatures are verified in parallel.
 const CHUNK_BLOCK_COUNT: usize = 256;
 
-#[derive(Debug, Args)]
+#[derive(Args)]
 pub struct AuditArguments {
-    /// The directory of a generated cluster, running or stopped
-    #[arg(long)]
-    directory: PathBuf,
     /// Also replay the order log through the matching engine, and confirm every receipt
     #[arg(long)]
     rematch: bool,
+    #[command(flatten)]
+    chain: ChainOptions,
 }
 
 pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
-    let report = audit_cluster(&Cluster::open(&arguments.directory)?, arguments.rematch)?;
+    let report = audit_cluster(&arguments.chain.open_cluster()?, arguments.rematch)?;
     output.print_report(&report)?;
     ensure!(report.passed, "the audit failed: {}", report.violations[0]);
     Ok(())

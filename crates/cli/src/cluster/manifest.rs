@@ -95,6 +95,35 @@ impl Cluster {
         Ok(Self { directory, manifest, genesis })
     }
 
+    /// Describes any network by its genesis members, for reading its history over the network.
+    /// Each is a candidate archive, and is named by its client address. There is no test account.
+    pub fn from_genesis_file(path: &Path) -> Result<Self> {
+        let genesis = Arc::new(read_genesis(path)?);
+        let matchers = genesis.matchers.members.iter().map(|member| (NodeRole::Matcher, member));
+        let validators = genesis.validators.iter().map(|member| (NodeRole::Validator, member));
+        let nodes = matchers.chain(validators).map(|(role, member)| NodeEntry {
+            name: member.client_address.clone(),
+            role,
+            host: String::new(),
+            node_key: member.node_key,
+            peer_address: member.peer_address.clone(),
+            client_address: member.client_address.clone(),
+            metrics_address: String::new(),
+            is_archive: true,
+            url: None,
+        });
+        let manifest = ClusterManifest {
+            version: MANIFEST_VERSION,
+            account_seed: 0,
+            account_count: 0,
+            market_count: 0,
+            nodes: nodes.collect(),
+        };
+        let mut directory = std::path::absolute(path)?;
+        directory.pop();
+        Ok(Self { directory, manifest, genesis })
+    }
+
     pub fn list_nodes(&self, role: NodeRole) -> impl Iterator<Item = &NodeEntry> {
         self.manifest.nodes.iter().filter(move |node| node.role == role)
     }

@@ -49,7 +49,8 @@ pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>>
     let (mut archives, mut failures) = (Vec::new(), Vec::new());
     for (node, height) in nodes.into_iter().zip(heights) {
         let located = height.map(|height| (height, Location::Network(chain_id))).or_else(|error| {
-            let directory = cluster.load_node_config(node)?.data_directory;
+            let config = cluster.load_node_config(node).with_context(|| format!("{error:#}"))?;
+            let directory = config.data_directory;
             let ranges = (BlockLogReader::open(&directory, P::TIER))
                 .with_context(|| format!("{error:#}"))?
                 .list_ranges();

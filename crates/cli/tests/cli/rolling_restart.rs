@@ -1,0 +1,70 @@
+//! The rolling restart of `docs/operations.md`, under `bench` load.
+
+use std::{fs, thread};
+
+use serde_json::json;
+
+use crate::{
+    examples::{ROLLING_RESTART, run_script},
+    support::{TestCluster, Workspace},
+};
+
+/// `bench` cannot end early, so the load is one segment after another until the restart is done.
+const SEGMENT_US: u64 = 20_000_000;
+
+/// Writes the rows of `trace.csv` in segment `index` to `segment.csv`, and returns their count.
+fn write_segment(workspace: &Workspace, index: u64) -> usize {
+    let trace = fs::read_to_string(workspace.get_path("trace.csv")).unwrap();
+    let (header, rows) = trace.split_once('\n').unwrap();
+    let select_row = |row: &str| {
+        let (time_us, fields) = row.split_once(',').unwrap();
+        let time_us: u64 = time_us.parse().unwrap();
+        (time_us / SEGMENT_US == index).then(|| format!("{},{fields}\n", time_us % SEGMENT_US))
+    };
+    let rows: Vec<_> = rows.lines().filter_map(select_row).collect();
+    fs::write(workspace.get_path("segment.csv"), format!("{header}\n{}", rows.concat())).unwrap();
+    rows.len()
+}
+
+/// Returns the count of settled fills.
+fn replay_segment(test: &TestCluster, index: u64) -> u64 {
+    let row_count = write_segment(test, index);
+    let bench = test.call("bench --trace segment.csv --timeout-seconds 50");
+    assert_eq!(bench["acked_count"], row_count, "{bench}");
+    for field in ["refused_count", "timeout_count", "invalid_count", "final_miss_count"] {
+        assert_eq!(bench[field], 0, "{field}: {bench}");
+    }
+    assert_eq!(bench["error_counts"], json!({}));
+    bench["fill_count"].as_u64().unwrap()
+}
+
+#[test]
+fn restarts_every_node_under_load_with_no_failed_order() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "workload generate --profile fill-heavy --rate 200 --seconds 600 --accounts 4 --markets 2 \
+         --output trace.csv",
+    );
+    let test = TestCluster::start_in(workspace, "--trace trace.csv");
+    let read_pid_files = || -> Vec<_> {
+        let directories =
+            test.cluster.manifest.nodes.iter().map(|node| test.cluster.get_node_directory(node));
+        directories.map(|directory| fs::read(directory.join("node.pid")).unwrap()).collect()
+    };
+    let old_pid_files = read_pid_files();
+    let script = format!(
+        "export BEXLEY_DIRECTORY=net
+         bexley market fills --market 0 --from-sequence 1 --count 1
+         wait_until check_json 'all(.nodes[]; .is_voting)' cluster status
+         {ROLLING_RESTART}"
+    );
+    let workspace: &Workspace = &test;
+    let fill_count: u64 = thread::scope(|scope| {
+        let restart = scope.spawn(|| run_script(workspace, &script));
+        let indexes = (0..).take_while(|_| !restart.is_finished());
+        indexes.map(|index| replay_segment(&test, index)).sum()
+    });
+    assert!(old_pid_files.iter().zip(read_pid_files()).all(|(old, new)| *old != new));
+    let audit = test.call("audit --rematch");
+    assert_eq!((&audit["passed"], &audit["fill_count"]), (&json!(true), &json!(fill_count)));
+}
