@@ -45,7 +45,8 @@ fn restarts_every_node_under_load_with_no_failed_order() {
         "workload generate --profile fill-heavy --rate 200 --seconds 600 --accounts 4 --markets 2 \
          --output trace.csv",
     );
-    let test = TestCluster::start_in(workspace, "--trace trace.csv");
+    let test =
+        TestCluster::start_in(workspace, "--trace trace.csv --standby-matchers 1 --gateways 1");
     let read_pid_files = || -> Vec<_> {
         let directories =
             test.cluster.manifest.nodes.iter().map(|node| test.cluster.get_node_directory(node));
@@ -55,7 +56,9 @@ fn restarts_every_node_under_load_with_no_failed_order() {
     let script = format!(
         "export BEXLEY_DIRECTORY=net
          bexley market fills --market 0 --from-sequence 1 --count 1
-         wait_until check_json 'all(.nodes[]; .is_voting)' cluster status
+         wait_until check_json '[.nodes[] | select(.is_voting)] | length == 8' cluster status
+         bexley cluster stop --node matcher-4 --node gateway-0
+         bexley cluster start --node matcher-4 --node gateway-0
          {ROLLING_RESTART}"
     );
     let workspace: &Workspace = &test;
