@@ -345,7 +345,8 @@ fn rematch_confirms_only_the_batches_of_a_final_log_of_signed_requests() {
         market_count: 2,
         nodes: vec![],
     };
-    let cluster = Cluster { directory: PathBuf::new(), manifest, genesis: genesis.header.clone() };
+    let cluster =
+        Cluster { directory: Default::default(), manifest, genesis: genesis.header.clone() };
     let rematch = |blocks: Vec<OrderLogBlock>| {
         let (mut report, summary) = fixture.run_audit();
         let mut rematcher =
