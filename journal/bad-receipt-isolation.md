@@ -35,9 +35,14 @@ receipts. Every run is listed. No view was lost in any, and every good receipt s
 | | | 2 | 564, 590, 705, 689, 585 | 734, 1152, 1067, 941, 943 | 1.60 |
 | 3, the leader pulls | 94 to 179 | 1 | 118, 119, 129, 143, 93 | 153, 126, 153, 128, 116 | 1.08 |
 | | | 2 | 116, 144, 218, 506, 972 | 140, 171, 238, 666, 817 | 1.10 |
+| 4 | 93 to 125 | 1 | 74, 91, 100, 100, 121 | 103, 129, 110, 114, 134 | 1.14 |
+| | | 2 | 139, 131, 123, 160, 127 | 164, 146, 145, 150, 145 | 1.11 |
+| 5 | 66 to 76 | 1 | 95, 92, 174, 99, 91 | 114, 103, 109, 103, 108 | 1.14 |
+| | | 2 | 115, 97, 94, 109, 95 | 119, 113, 110, 116, 113 | 1.16 |
 
 From run 2, the scenario had a higher scheduling priority than the machine's other work. From run 3, its
-data was on a RAM disk, so a sync cost nothing. Compare the windows of one run, and not two runs.
+data was on a RAM disk, so a sync cost nothing. Stage 2's matchers also began to subscribe to
+payloads, which they otherwise had to pull. Compare the windows of one run, and not two runs.
 
 | Per validator, run 3, stage 1 | Clean | Faulty | One check per receipt |
 |---|--:|--:|--:|
@@ -60,11 +65,12 @@ timeout of 250 ms and an idle block of 200 ms, which matches the rise from 155 t
 | The leader pulls a batch when it holds a later one | Chosen: no traffic without a gap |
 
 The leader waits 5 ms for reordering, and then asks a random matcher every 10 ms. The other validators still
-pull such a batch once it is proposed, one block interval later. That probably is the remaining 8 to 10%.
+pull such a batch once it is proposed, one block interval later. That probably is the remaining 8 to 16%.
+It is a fixed delay, so the ratio grows as the baseline falls, and a faster cluster could exceed 1.2.
 
 ## Known weaknesses
 
 - With no later batch there is no gap to see, so a lone withheld batch still waits for the resend.
 - Only one withholding matcher was measured, and only with 16 validators.
-- Stage 2 is slower than stage 1 in clean windows too. Its matchers sign each batch again with nine keys on
-  the replica thread. The rise within run 3 was not traced; the machine's load doubled during it.
+- Stage 2 is not the production path: its matchers sign each batch again with nine keys, on the replica
+  thread. The rise within run 3 was not traced; the machine's load doubled during it.
