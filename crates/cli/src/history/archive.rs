@@ -4,11 +4,15 @@
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::NodeConnection;
+use bexley_client::{ClientError, NodeConnection, ResponseStream};
 use bexley_storage::BlockLogReader;
-use bexley_types::{BlockHeight, ChainId, FinalizedBlock, Tier, decode_value};
+use bexley_types::{
+    BlockHeight, ChainId, FinalizedBlock, Tier,
+    client_protocol::{CallError, Response, Subscription},
+    decode_value,
+};
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::ChainPayload;
 use crate::{
@@ -18,6 +22,7 @@ use crate::{
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether to continue.
 type BlockHandler<'a, P> = dyn FnMut(Arc<FinalizedBlock<P>>) -> Result<bool> + 'a;
@@ -44,7 +49,8 @@ pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>>
     let (mut archives, mut failures) = (Vec::new(), Vec::new());
     for (node, height) in nodes.into_iter().zip(heights) {
         let located = height.map(|height| (height, Location::Network(chain_id))).or_else(|error| {
-            let directory = cluster.load_node_config(node)?.data_directory;
+            let config = cluster.load_node_config(node).with_context(|| format!("{error:#}"))?;
+            let directory = config.data_directory;
             let ranges = (BlockLogReader::open(&directory, P::TIER))
                 .with_context(|| format!("{error:#}"))?
                 .list_ranges();
@@ -69,6 +75,20 @@ async fn query_height(node: &NodeEntry, chain_id: ChainId, tier: Tier) -> Result
             .await??;
     let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
     Ok(chain.context("the node has no order log")?.height)
+}
+
+/// Returns the stream and its first response. An archive syncs briefly after a forced closure.
+async fn subscribe_when_ready(
+    connection: &NodeConnection,
+    subscription: Subscription,
+) -> Result<(ResponseStream, Response)> {
+    loop {
+        let mut responses = connection.subscribe(subscription.clone()).await?;
+        match responses.recv().await {
+            Err(ClientError::Call(CallError::Syncing)) => sleep(SYNC_POLL_INTERVAL).await,
+            response => return Ok((responses, response?)),
+        }
+    }
 }
 
 /// Reads the last block in `node`'s data directory.
@@ -101,14 +121,15 @@ impl Archive {
         match &self.location {
             Location::Network(chain_id) => block_on(async {
                 let connection = NodeConnection::open(self.node.get_endpoint(), *chain_id);
-                let mut responses =
-                    connection.subscribe(P::create_subscription(from_height)).await?;
-                loop {
-                    let response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
-                    if !handle_block(P::extract_block(response).context("unexpected response")?)? {
-                        return Ok(());
-                    }
+                let subscription = P::create_subscription(from_height);
+                let (mut responses, mut response) =
+                    timeout(BLOCK_TIMEOUT, subscribe_when_ready(&connection, subscription))
+                        .await
+                        .context("it is syncing or silent")??;
+                while handle_block(P::extract_block(response).context("unexpected response")?)? {
+                    response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
                 }
+                Ok(())
             }),
             Location::Disk(directory) => {
                 let reader = BlockLogReader::open(directory, P::TIER)?;
