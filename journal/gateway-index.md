@@ -4,7 +4,7 @@ A gateway must index 60,000 fills a second by market and by account, answer in 1
 stored, and feed 10,000 WebSocket clients within 200 ms at p99.
 
 **Neither p99 target has been shown.** Every run here shared 32 cores with other work, at load averages of
-60 to 170. CPU times and medians say something about the gateway; the tails mostly measure the run queue.
+60 to 220. CPU times and medians say something about the gateway; the tails mostly measure the run queue.
 
 ## The store
 
@@ -72,8 +72,11 @@ include the busiest accounts. Lag starts at log time, so it includes consensus. 
 | The same | 70 | 59,867 | 44, 270 | 175, 729 | 119, 631 | 1,630, 4,915 | 1,778, 5,014 |
 | A separate publisher | 95 | 9,100 | missed | 494, 2,089 | 360, 1,966 | 340, 1,712 | 553, 1,884 |
 | The same | 95 | 11,300 | missed | 101, 1,622 | 46, 1,262 | 50, 1,286 | 105, 5,046 |
+| The same | 80 to 125 | 60,059 | 23, 129 | 116, 469 | 60, 401 | 59, 266 | 113, 375 |
+| The same | 75 | 17,700 | missed | 228, 1,901 | 144, 1,688 | 173, 1,401 | 262, 1,917 |
 
-Only the second run had enough CPU for the cluster itself. It delivered 256,000 messages a second, and
-showed a real fault: the index's thread also encoded 100,000 fill messages a second, and fell seconds
-behind. Publishing now has its own task, and certified fills no longer wait for the index. In every run the
-client that never read was dropped, and no other was.
+Only two runs had enough CPU for the cluster itself. The first of them showed a real fault: the index's
+thread also encoded 100,000 fill messages a second, and fell seconds behind. Publishing now has its own
+task, and certified fills no longer wait for the index. With that, the gateway kept up with 60,059 fills/s
+and sent 339,000 messages a second on 4.8 cores and 1.7 GiB, with an index that started empty. In every run
+the client that never read was dropped, and no other was.
