@@ -14,14 +14,17 @@ wait_until has_trade
 # include gateway.md: curl
 
 # The endpoints of monitoring.md.
-for address in $(jq -r '.nodes[].metrics_address' net/cluster.json); do
+addresses=$(jq -r '.nodes[].metrics_address' net/cluster.json)
+for address in $addresses; do
   wait_until curl -sf "http://$address/health"
-  curl -sf "http://$address/metrics" >>metrics.txt
 done
 
-# Some node exports each metric of the dashboard and the alert rules. A count of skipped views is
-# absent until its first event.
+# Some node exports each metric of the dashboard and the alert rules. A metric may be absent until
+# its first event, and a healthy cluster skips no view.
+is_exported() {
+  echo "+ is_exported $1"
+  for address in $addresses; do curl -sf "http://$address/metrics"; done | grep -q "^$1[ {]"
+}
 for name in $(grep -ohE 'bexley_[a-z_]+' deploy/{alerts.yml,grafana-dashboard.json} | sort -u); do
-  [[ $name == *_views_skipped_total ]] || grep -q "^${name}[ {]" metrics.txt || echo "$name"
-done | tee absent.txt
-[[ ! -s absent.txt ]]
+  [[ $name == *_views_skipped_total ]] || wait_until is_exported "$name"
+done
