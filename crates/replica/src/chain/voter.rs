@@ -44,6 +44,8 @@ pub(super) struct Voting {
     pub voter: Option<Voter>,
     /// The records of epochs without a running voter. Compaction must preserve them.
     inactive_records: BTreeMap<Epoch, Vec<VoteRecord>>,
+    /// A node whose blocks are damaged can fall back to an epoch whose records it has deleted.
+    first_epoch: Epoch,
     early_messages: VecDeque<(NodeKey, Epoch, consensus::Message)>,
     has_yielded: bool,
     pub proposed_at: MonotonicTime,
@@ -62,6 +64,11 @@ impl Voting {
 impl<A: Application> Chain<A> {
     pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {
         self.voting.voter.as_ref().map(|voter| &voter.committee)
+    }
+
+    /// Returns `false` for an epoch that this node has seen end.
+    pub fn can_vote_in(&self, epoch: Epoch) -> bool {
+        epoch >= self.voting.first_epoch
     }
 
     pub fn get_leader(&self) -> Option<NodeKey> {
@@ -146,6 +153,9 @@ impl<A: Application> Chain<A> {
                 ChainRecord::Consensus { epoch, record } => {
                     self.voting.inactive_records.entry(epoch).or_default().push(record);
                 }
+                ChainRecord::FirstEpoch(epoch) => {
+                    self.voting.first_epoch = self.voting.first_epoch.max(epoch);
+                }
                 ChainRecord::Block { block, payloads } => {
                     if block.get_header().height > self.get_height() {
                         self.pool.insert_block(block, &payloads).is_in_vote_log = true;
@@ -157,8 +167,12 @@ impl<A: Application> Chain<A> {
 
     /// Appends every record that must survive the deletion of the older ones.
     pub fn reappend_records(&mut self, context: &mut Context<'_>) {
-        let committed_epoch = self.committed.get_header().epoch;
-        self.voting.inactive_records.retain(|epoch, _| *epoch >= committed_epoch);
+        let first_epoch = self.voting.first_epoch.max(self.committed.get_header().epoch);
+        self.voting.first_epoch = first_epoch;
+        self.voting.inactive_records.retain(|epoch, _| *epoch >= first_epoch);
+        if first_epoch > Epoch(0) {
+            context.append_record(&A::wrap_record(ChainRecord::FirstEpoch(first_epoch)));
+        }
         let active = (self.voting.voter.as_ref())
             .map(|voter| (voter.committee.get_epoch(), voter.consensus.export_records()));
         for (epoch, records) in self.voting.inactive_records.clone().into_iter().chain(active) {

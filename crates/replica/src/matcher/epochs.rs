@@ -169,7 +169,7 @@ impl Matcher {
         }
         let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
         if let Some(EpochCommittee { committee, .. }) =
-            member.filter(|_| is_active && has_reached_start)
+            member.filter(|_| is_active && has_reached_start && self.order_log.can_vote_in(epoch))
             && let Some(mut key) = context.load_epoch_key(committee)
         {
             let epochs = &self.settlement.application.epochs;

@@ -36,6 +36,8 @@ pub enum ChainRecord<P> {
         block: Block,
         payloads: Vec<P>,
     },
+    /// The records of earlier epochs are deleted, so this node never votes in one again.
+    FirstEpoch(Epoch),
 }
 
 /// Replay trusts a record's certificates, so this refuses one with an impossible view.
