@@ -62,3 +62,20 @@ except for `small` with seed 1.
 | `ff6d374` | `small` and `full`, seed 1 | In `full`, 59 state syncs, 15,479 settled and 1,224 expired modelled fills, and 14 refunds |
 
 `small` took 70 s and 83 s, pinned to two cores of the loaded machine.
+
+## On separate machines
+
+One run at `3937fce`, with 1,000 validators on 132 virtual machines, 12 matchers on their own, 2,000,000
+accounts, and 5,000 actions/s from `bench` beside the recorder, for 190 s. The faults, in order:
+
+1. All matchers cut off from all validators for 10 s, with a rotation started meanwhile.
+2. A split for 10 s that left neither side a quorum in either tier.
+3. A power loss on one matcher, eight validators wiped, and one matcher wiped.
+4. A power loss on every node. It dropped unsynced writes, except on the ten archives, whose data was on
+   another disk.
+
+All 20 checkers passed, and so did `audit` over 1,000 validators. Every node had recovered 30 s after the
+recording ended, which was about 35 s after the restart. No lock was refunded in this run.
+
+After a full disk, the replica thread could panic while the storage thread exited with 74. It now waits for
+that exit.

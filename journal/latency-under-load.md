@@ -51,6 +51,23 @@ were environment switches in a scratch build, and were not committed.
   one run stalled for 3.3 s, with three views lost, near its first checkpoint under load. I suspect first
   touches of fresh memory for copy-on-write pages, on all hosts at once, and have not confirmed it.
 
+## One run with faults at peak
+
+This run is flawed, and is no measurement of a target: it reused a trace on a used cluster, so a fifth of
+the orders were rejected, and one machine was lost by itself at an unknown time.
+
+| Fault | Worst final p99 of any second nearby |
+|---|--:|
+| Settlement leader killed | 926 ms |
+| Order log leader paused for 4 s | 750 ms |
+| Two successive order log leaders killed, 0.4 s apart | 4,489 ms |
+| None known, in the first four seconds | 3,719 ms |
+
+The script was meant to leave three matchers and 304 validators down, and left four matchers down. Trading
+stalled with `NoQuorum`, as it must, and the audit passed over the 693 remaining validators. Stalls of 3 to
+4 s have thus occurred three times, twice with no injected fault. Each lost view multiplies a timeout of
+about 600 ms by 1.5, so three in a row explain the length. What makes the views fail is the open question.
+
 ## Roofline
 
 | Part | Floor here | Measured |

@@ -49,7 +49,12 @@ fn spawn_thread(name: &str, body: impl FnOnce() -> Result<()> + Send + 'static) 
 }
 
 fn send_command<T>(sender: &Sender<T>, command: T) {
-    sender.send(command).expect("a storage thread outlives its senders");
+    // The receiver is gone only if its thread failed, and that thread is ending the process.
+    if sender.send(command).is_err() {
+        loop {
+            thread::park();
+        }
+    }
 }
 
 impl StorageWriter {
