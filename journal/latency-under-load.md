@@ -66,7 +66,8 @@ the orders were rejected, and one machine was lost by itself at an unknown time.
 The script was meant to leave three matchers and 304 validators down, and left four matchers down. Trading
 stalled with `NoQuorum`, as it must, and the audit passed over the 693 remaining validators. Stalls of 3 to
 4 s have thus occurred three times, twice with no injected fault. Each lost view multiplies a timeout of
-about 600 ms by 1.5, so three in a row explain the length. What makes the views fail is the open question.
+about 600 ms by 1.5, so three in a row explain the length. Both stalls without a fault were within about 8 s of a
+checkpoint's start, the second at the cluster's ninth. What makes the views fail is the open question.
 
 ## Roofline
 
