@@ -86,6 +86,13 @@ from the two chains, so a crash at any step costs only the restart. The faults w
   `NoQuorum`, and got a timeout at full size. A survivor that has not noticed the stall can take the request,
   and a timeout is then the right answer. The check now requires `NoQuorum` from every survivor first.
 
+  **Model review** (a language model that did not write the change; by reading, with no run): the old check
+  was wrong, and the new one hides no lost promise. `Refused` tells the caller that the request cannot
+  execute, which is false once any survivor has taken it. Each survivor detects the stall on its own timer.
+  The new check keeps the `Refused` assertion, and requires `NoQuorum` from 8 matchers instead of 1 at full
+  size. Neither version checks the SDK's outcome before the detection, or bounds the detection more tightly
+  than the harness's 180 s timeout.
+
 To show that the scenarios can fail, six bugs were planted one at a time. The small size caught each.
 
 | Planted bug | Scenario | Result |

@@ -62,6 +62,20 @@ less CPU time than that. The code was changing, and a second figure is a second 
 | `config_toml` | 6,613,970 | 3,336 |
 | `trace_csv` | 1,893,124 | 934 |
 
+### Reruns with padded frames
+
+The three live replica targets ran again at `ed3bec4`, side by side for 601 s each, from freshly generated
+seeds. They had the lowest priority, at a one-minute load average of about 10 to 30. None failed.
+
+| Target | Inputs | Inputs/s | Edges, seeds only | Edges, at the end | Corpus entries |
+|---|--:|--:|--:|--:|--:|
+| `validator_messages` | 404,262 | 672 | 15,551 | 19,007 | 2,394 |
+| `matcher_messages` | 182,997 | 304 | 15,626 | 18,597 | 1,910 |
+| `client_calls` | 272,743 | 453 | 14,293 | 17,938 | 1,568 |
+
+The first count equals that of an earlier run above; it is copied from the new run's log. The planted
+overflows were not tried again.
+
 ## Not solved
 
 - A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counts encoded bytes.

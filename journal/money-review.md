@@ -27,6 +27,23 @@ matchers that are all behind it, so one of them has to give way: reads wait 4 s,
 matcher's heights until the log reaches them. The test that demanded a failure in this case now uses
 `requires_ack_quorum`, and a second one demands it after a proven read.
 
+**Model review of that test change** (a language model that did not write it): **the old test was not wrong,
+and the new one is less strict.** The old one checked that a client with default options never reads a state
+older than its own ack, and that guarantee was removed. With mock matchers at height 0 after an ack at height
+77, `get_order` gave:
+
+| `requires_ack_quorum` | Result, with an `operation_timeout` of 10 s |
+|---|---|
+| `false` (the default) | `Ok`, no order, at height 0, after 4.0 s |
+| `true` | `Unavailable` with `Behind`, after 10 s |
+
+The reason for the change holds: an ack is one matcher's claim, and a false height must not block every later
+read. `docs/sdk.md` states the weaker rule, and no funds depend on it. But the fallback is silent, and also
+applies to an honest ack. `Trader::get_order` drops the position, so its caller cannot tell that an acked order
+is missing only because the answer is old, and may place it again. An option that was not tried keeps both
+properties: fail the one read that times out with a typed error, and then ignore that matcher's heights as
+now. A Byzantine matcher could then fail only the reads in progress, once per false height that the log reaches.
+
 A proof can be old, so the client asks other nodes while its header is 5 s from its clock. The first
 version treated a header from the future as recent; a test with a future genesis caught that.
 

@@ -69,10 +69,46 @@ while the old log still runs.
 - The first `History` check required every order log block in every archive. That is impossible
   once a closed set's disks are gone, so it now stops at the block that closed the generation's
   last settled batch, and at blocks that no remaining honest node holds. It was narrowed together
-  with the archive fix, and has not had an independent review.
+  with the archive fix.
 - The simulated operator closes a sealed epoch whose next batch has no certificate on any honest
   node that has run without a restart, as `docs/ledger.md` says.
 - The view count changed for cost, as above, not for a failing seed.
+
+### Model review of the first two changes
+
+A language model that wrote neither read them, and ran stricter variants in a temporary copy of `ed3bec4`.
+
+**`History`: the old check was partly wrong, and the new one exempts more than that.** No archive can get a
+block whose every copy is destroyed, so that exemption is right. Settlement blocks and the current generation
+are checked as before. The other exemptions do not follow from the fault model:
+
+- **Blocks after the last settled batch are exempt even if a running honest node holds them.** They can hold
+  acked orders and void fills. With this exemption removed, 1 of 1,500 seeds fails. In seed 1193 an epoch is
+  closed with its members running, the archive skips its order log, and node 19 prunes a block of it. So order
+  log history can be lost with an honest archive. No settled fill depends on such a block.
+- **The pruning check was narrowed too, although a node can always keep a block.** The old pruning check alone
+  fails none of those 1,500 seeds, but seed 1193 then ends before the pruning.
+- A stopped member with an intact disk does not count as a holder, and the operator stops old members as soon
+  as the next epoch is active.
+
+By reading only: an archive that finds no holder for 30 s moves on, and later confirms the next generation's
+heights. A holder that returns may then prune the orders of *settled* batches. The check would report that,
+but simulated faults end within 16 s.
+
+**The lost backlog: the old expectation was wrong, and no lost promise was found.** If every certificate of
+a sealed batch is destroyed, only a closure restores progress. It needs more than `f` destroyed members, and
+voids no final fill. The condition is wider than necessary: `start_count == 1` ignores a holder that has
+restarted, although the handover requires its certificates to be durable. It should ignore only a holder that
+lost its disk. Seeds 0 to 7,999 give the same totals without that term, because **none of them reaches the
+closure**. Nor do seeds 8,000 to 15,999. A planted bug that drops stored certificates at a restart still
+fails 2 further seeds of 2,000.
+
+**The review's runs found a defect at `ed3bec4`: seed 686 fails `Liveness`,** the only failure in those 16,000.
+One of four matchers loses its disk, and then every node loses power. The order log was final at height 45, and
+the block logs end at 4. `find_next_final_block` requests no block that is more than
+`MAX_PARENT_FETCH_DISTANCE` (16) ahead, and history requests serve only committed blocks. So a final block that
+is only in a peer's vote log is never fetched, and trading does not resume. Without the distance condition,
+seeds 0 to 1,999 pass. The review did not commit that change or measure its cost during catch-up.
 
 ## Runs
 
