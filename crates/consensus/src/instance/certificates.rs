@@ -6,7 +6,7 @@ use bexley_types::{
 };
 
 use super::Consensus;
-use crate::{Output, VotingRules, chain::Chain};
+use crate::{Broadcast, Hop, Message, Output, VotingRules, chain::Chain};
 
 /// The limit on delegated checks in progress, for urgent ones and for the others.
 const MAX_CHECK_COUNT: usize = 2;
@@ -184,6 +184,7 @@ impl Consensus {
         let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
         if vote.get_view() == previous_view {
             self.record_view_duration(&vote);
+            self.forward_late_notarization(&certificate);
         }
         self.insert_certificate(certificate);
         self.resolve_tip_header();
@@ -195,6 +196,21 @@ impl Consensus {
             self.update_term();
         }
         self.prune_views();
+    }
+
+    /// In a mesh, a finalize vote tells the others that its view is notarized. A node that has
+    /// abandoned the view casts none, so it sends the certificate. Otherwise Byzantine members that
+    /// vote only to this node keep it a view ahead, where it times out before each proposal.
+    fn forward_late_notarization(&mut self, certificate: &VoteCertificate) {
+        if self.grid.is_mesh()
+            && self.is_voting()
+            && self.view_state.is_abandoned
+            && matches!(certificate.vote, Vote::Notarize(_))
+        {
+            let content = Broadcast::Certificate(certificate.clone());
+            let message = Message::Broadcast { hop: Hop::Direct, content };
+            self.send_message(self.list_own_row(), message);
+        }
     }
 
     /// Adapts the timeouts to the way in which the current view ended.

@@ -3,7 +3,7 @@
 //! The root alone chooses routes, and each vote returns along the path of its request. Without a
 //! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
 //! and after 8 it asks every missing member directly. In a mesh, votes go to everyone, each node
-//! forms its own certificates, and none is broadcast.
+//! forms its own certificates, and only a node that abandoned a view broadcasts its notarization.
 
 use std::collections::{BTreeMap, BTreeSet};
 

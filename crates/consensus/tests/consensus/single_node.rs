@@ -368,3 +368,27 @@ fn node_catches_up_before_it_votes() {
     subject.apply_input(Input::BlockCommitted { header: block.get_header().clone(), proof });
     assert!(subject.consensus.is_voting());
 }
+
+#[test]
+fn notarization_is_forwarded_only_from_an_abandoned_view() {
+    for is_abandoned in [false, true] {
+        let mut subject = Subject::new();
+        let block = subject.create_block(View(1));
+        while is_abandoned && subject.list_votes().is_empty() {
+            subject.now = subject.consensus.get_deadline();
+            subject.poll_node();
+        }
+        let vote = Vote::Notarize(block.get_reference());
+        let recipients = subject.receive_quorum(vote).into_iter().find_map(|output| match output {
+            Output::Send {
+                mut recipients,
+                message: Message::Broadcast { content: Broadcast::Certificate(certificate), .. },
+            } if certificate.vote == vote => {
+                recipients.sort();
+                Some(recipients)
+            }
+            _ => None,
+        });
+        assert_eq!(recipients, is_abandoned.then(|| subject.list_peers()));
+    }
+}
