@@ -101,7 +101,16 @@ impl Matcher {
         self.order_log.proposal_subscribers =
             scheduled_members.map(|member| member.node_key).collect();
         self.order_log.proposal_subscribers.retain(|key| !self.last_set_keys.contains(key));
+        self.reset_sync_peers();
+    }
+
+    /// After a forced closure the last set may be gone, and the scheduled set still needs the
+    /// order log up to the last seal, to deliver its backlog. So the archives are sync peers too.
+    fn reset_sync_peers(&mut self) {
         self.order_log.sync_peers.clone_from(&self.last_set_keys);
+        if self.settlement.application.get_last_epoch().status != EpochStatus::Active {
+            self.order_log.sync_peers.extend(self.order_log.list_archive_keys());
+        }
     }
 
     /// Restarts the order log with empty books after a forced closure.
@@ -123,9 +132,10 @@ impl Matcher {
                 self.order_log.sync_peers = self.matchers.iter().copied().collect();
                 return;
             }
-            self.order_log.sync_peers.clone_from(&self.last_set_keys);
+            self.reset_sync_peers();
             self.book_start_seen_at = None;
         }
+        let book_starts = &mut self.settlement.application.book_starts;
         let start = if is_archive { book_starts.pop_front() } else { book_starts.pop_back() };
         if let Some(BookStart { anchor, ledger }) = start {
             self.order_log.stop_voting();
