@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, SECOND_US, Vote,
-    VoteCertificate, decode_value, encode_value,
+    BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime,
+    SECOND_US, Vote, VoteCertificate, decode_value, encode_value,
 };
 
 use super::{Application, Chain, CommitSource, CompleteBlock};
@@ -14,6 +14,9 @@ use crate::{Output, ProvenBlock, context::Context};
 const MAX_PROOF_DISTANCE: u64 = 512;
 /// A gap of more blocks than this is filled by catch-up rather than one parent at a time.
 const MAX_PARENT_FETCH_DISTANCE: u64 = 16;
+/// After this long without a commit, parents are fetched at any distance. History holds only
+/// committed blocks, and after a power loss everywhere a final block may be only in vote logs.
+const CATCH_UP_STALL_US: u64 = 2 * SECOND_US;
 /// A node whose newest block is this much older than a final block, or than its clock, is syncing.
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
 
@@ -63,7 +66,7 @@ impl<A: Application> Chain<A> {
 
     /// Commits at most one block. Returns whether another is ready.
     pub(super) fn commit_next_block(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(complete) = self.find_next_final_block() else { return false };
+        let Some(complete) = self.find_next_final_block(context.now) else { return false };
         if self.application.is_executing() {
             return true;
         }
@@ -79,11 +82,11 @@ impl<A: Application> Chain<A> {
         let finalized =
             FinalizedBlock { block: complete.block, proof, payloads: complete.payloads };
         self.commit_block(context, Arc::new(finalized), CommitSource::Network);
-        self.find_next_final_block().is_some()
+        self.find_next_final_block(context.now).is_some()
     }
 
     /// Derives proofs downward from the lowest one, and notes what must be fetched.
-    fn find_next_final_block(&mut self) -> Option<CompleteBlock<A::Payload>> {
+    fn find_next_final_block(&mut self, now: MonotonicTime) -> Option<CompleteBlock<A::Payload>> {
         if self.is_diverged || self.state_sync.is_some() {
             return None;
         }
@@ -91,7 +94,8 @@ impl<A: Application> Chain<A> {
         loop {
             let (&height, (digest, proof)) = self.proofs.first_key_value()?;
             let Some(pooled) = self.pool.get_block_mut(digest) else {
-                if height.0 - next_height.0 <= MAX_PARENT_FETCH_DISTANCE {
+                let is_stalled = now.get_us_since(self.committed_at) >= CATCH_UP_STALL_US;
+                if is_stalled || height.0 - next_height.0 <= MAX_PARENT_FETCH_DISTANCE {
                     self.fetcher.require_block(*digest);
                 }
                 return None;
