@@ -104,3 +104,8 @@ would be wrong, because the lock may have been extended in between.
 | | The batch seed is unpredictable | The documentation asks for fresh randomness. Bexley hashes the whole batch, which leaves about 2^-128 per offline attempt. |
 | rustls 0.23.49 | The handshake proves the pinned key; a peer must present one | Holds. A client without ALPN is not refused, which grants nothing. |
 | Linux (from knowledge of the calls; no source read) | New and renamed files need a directory sync; a failed sync must not be retried; `sync_file_range` consumes a writeback error | The block log and the vote log's committer handle each |
+
+## A read below an acked height now fails
+
+After the review above, the first read that gives up on an acked height returns `AckNotReached`, where it
+returned the older state. A caller can no longer take "no such order" for an answer without being told.

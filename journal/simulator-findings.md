@@ -33,6 +33,10 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 2993 | Settlement stops for good, with three honest voters connected. | One missed the notarization of a view that was also nullified. It asked for certificates only while a view was abandoned, and its own nullify vote ended each view before the timer fired. | A proposal with an unknown parent starts a request. |
 | 43, 24433 | A new generation never starts. | A set was lost right after a handover with a backlog. Followers held the sealed batches, but only members of the last set resend. | The scheduled set gathers the certificates and delivers them. |
 | 4002292 | An archive loses a whole closed generation. | It crashed while it refilled a damaged block, and then started from the next generation's anchor snapshot. | It deletes that snapshot when it finds the gap. |
+| 10024970 | An honest matcher signs a second block for view 1 of an ended epoch. | Compaction had deleted that epoch's vote records. Damaged blocks and snapshots put it back there with a log that counted as complete, and two other restarted members answered its recovery. | The log records the first epoch in which the node may vote. |
+| 10011297 | Views take 5, 10, then 19 s. | Byzantine votes reached one node only. It formed each notarization after nullifying the view, stayed a view ahead, and its waits raised its timeout. | In a mesh, a node broadcasts the notarization of a view that it abandoned. |
+| 10128103 | A new generation never starts. | The scheduled members asked only the destroyed set for the blocks with a sealed backlog. | Archives are sync peers while no epoch is active. |
+| 686 | Trading does not resume after a total power loss. | Final blocks more than 16 ahead existed only in vote logs, and nobody asked for them. | After 2 s without a commit, parents are fetched at any distance. |
 
 The first four rows came from the first 600 seeds with faults. I inferred the causes of seeds 357
 and of the "sealed" reports from the code, not from a trace; the failures went away with the fixes.
@@ -113,8 +117,7 @@ seeds 0 to 1,999 pass. The review did not commit that change or measure its cost
 ## Runs
 
 Every seed has at least one fault, and at least 100 views of the two chains together (about 235 on
-average). The aim was 100,000 seeds on one commit. It is missed: the machine's load average was 60
-to 190, and the runs had the lowest priority.
+average). The runs of 100,000 seeds used separate machines.
 
 | Commit | Size | Seeds | Failed |
 |---|---|--:|--:|
@@ -123,6 +126,8 @@ to 190, and the runs had the lowest priority.
 | `754ebcd` | Chosen by the seed | 19,300 | 1 (4002292, fixed afterwards) |
 | `754ebcd` | 100 validators | 16 | 0 |
 | `754ebcd` | 1,000 validators, 12 matchers | 4 | 0 |
+| `ed3bec4` | Chosen by the seed | 103,700 | 3 (10011297, 10024970, 10128103, fixed afterwards) |
+| `ed3bec4` | 1,000 validators, 12 matchers | 11, and one unfinished after 200 s | 0 |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote

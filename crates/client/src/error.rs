@@ -50,6 +50,10 @@ pub enum ClientError {
     UnexpectedResponse { expected: &'static str },
     #[error("no node served the call within {timeout:?}; last error: {last_error}")]
     Unavailable { timeout: Duration, last_error: Box<ClientError> },
+    #[error(
+        "a matcher acked log height {acked_height}, but the log is at {log_height}; the ack may be false, or the matchers behind"
+    )]
+    AckNotReached { acked_height: BlockHeight, log_height: BlockHeight },
     #[error("timed out after {timeout:?} waiting for {condition}")]
     WaitTimeout { timeout: Duration, condition: String },
     #[error(transparent)]

@@ -120,7 +120,12 @@ impl Client {
         }
         let (position, view) = read_from(directory.log_height.get()).await?;
         if position.log_height < acked_height {
+            // Either the ack or this state is wrong. Later reads no longer wait for the ack.
             directory.acked_heights.discard_from(acked_height);
+            return Err(ClientError::AckNotReached {
+                acked_height,
+                log_height: position.log_height,
+            });
         }
         Ok((position, view))
     }

@@ -81,12 +81,17 @@ async fn false_heights_in_responses_do_not_block_later_reads() {
 }
 
 #[tokio::test]
-async fn false_height_in_an_ack_does_not_block_reads() {
+async fn false_height_in_an_ack_fails_one_read_and_blocks_no_other() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
     cluster.set_fault(MATCHERS, Fault::InflatesHeights);
     assert_eq!(client.submit_request(create_request(0, 0)).await.unwrap().log_height, FALSE_HEIGHT);
     cluster.set_fault(MATCHERS, Fault::None);
+    let first_read = client.get_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(
+        first_read,
+        Err(bexley_client::ClientError::AckNotReached { acked_height: FALSE_HEIGHT, .. })
+    ));
     assert_eq!(read_log_height(&client).await, ACK_LOG_HEIGHT);
 }
 
