@@ -57,6 +57,9 @@ A cached ticker does almost no work, so its 17 to 26 ms is the machine's floor. 
 that floor, since it makes 100 point reads, and may miss 10 ms on an idle machine too. All tickers took
 27 ms at p50 (with 5 million fills) until the closed part of each market's day was cached.
 
+One later run, at a load of 10 to 35, indexed 103,000 fills/s. Its p99 was 1.0 to 4.4 ms for seven queries,
+and 10.05 and 10.11 ms for an account's 100 fills, just over the target.
+
 ## Feeds
 
 One message per order log block would be over 3 million socket writes a second for 10,000 clients, so a

@@ -128,6 +128,8 @@ average). The runs of 100,000 seeds used separate machines.
 | `754ebcd` | 1,000 validators, 12 matchers | 4 | 0 |
 | `ed3bec4` | Chosen by the seed | 103,700 | 3 (10011297, 10024970, 10128103, fixed afterwards) |
 | `ed3bec4` | 1,000 validators, 12 matchers | 11, and one unfinished after 200 s | 0 |
+| The code of `f9c546a` | Chosen by the seed | 102,400 | 1 (10079222, **open**) |
+| The code of `f9c546a` | 1,000 validators, 12 matchers | 6, and two unfinished when the machines were released | 0 |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
@@ -135,6 +137,10 @@ log, and within the first 9 seeds for the others.
 
 ## Known gaps
 
+- **Seed 10079222 fails.** An order log archive is down at height 52 during two rotations, and the first set
+  is then shut down for good. The new members answer its history requests with no blocks, so it never
+  catches up. The handover does not wait for an archive to hold the old set's log.
+- Two replica fixes, for seeds 686 and 10128103, have no direct test.
 - An archive cannot tell that the last blocks of a closed generation are damaged, and does not
   fetch them again.
 - A running archive that finds a damaged block refills it only after a restart.
