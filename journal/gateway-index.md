@@ -3,7 +3,7 @@
 A gateway must index 60,000 fills a second by market and by account, answer in 10 ms at p99 with 50 million
 stored, and feed 10,000 WebSocket clients within 200 ms at p99.
 
-**Neither p99 target has been shown.** Every run here shared 32 cores with other work, at load averages of
+**Neither p99 target is met in full**; each section ends with its one quiet run. Every other run shared 32 cores with other work, at load averages of
 60 to 220. CPU times and medians say something about the gateway; the tails mostly measure the run queue.
 
 ## The store
@@ -83,3 +83,7 @@ thread also encoded 100,000 fill messages a second, and fell seconds behind. Pub
 task, and certified fills no longer wait for the index. With that, the gateway kept up with 60,059 fills/s
 and sent 339,000 messages a second on 4.8 cores and 1.7 GiB, with an index that started empty. In every run
 the client that never read was dropped, and no other was.
+
+One later run on an idle machine gave these p50 and p99 lags, in ms: book 81 and 159, orders 25 and 104,
+certified fills 33 and 129, settled fills 73 and 356. The first three meet the target. The last includes
+settlement, whose own p99 was 305 ms in that run, with its worst seconds near a checkpoint.
