@@ -17,6 +17,7 @@ mod serving;
 mod state_sync;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod voter;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -70,6 +71,7 @@ pub(crate) fn start_execution<A: Application>(
     context: &mut Context<'_>,
     job: impl FnOnce() -> A::Execution + Send + 'static,
 ) {
+    tracing::trace!(tier = ?A::TIER, "execute");
     context.run_job(crate::JobPriority::Execution, |_| {
         ChainCompletion::<A>(Completion::Executed(job()))
     });
@@ -270,6 +272,7 @@ impl<A: Application> Chain<A> {
                 self.drive_consensus(context, input);
             }
             Completion::Executed(execution) => {
+                tracing::trace!(tier = ?A::TIER, "executed");
                 match self.application.finish_execution(context, execution) {
                     Ok(()) => self.start_due_checkpoint(context),
                     Err(reason) => self.mark_diverged(&reason),

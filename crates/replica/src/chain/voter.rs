@@ -13,6 +13,7 @@ use rand::Rng;
 use super::{
     Application, Chain, ChainCompletion, Completion,
     proposal::{BuildRequest, VerificationRequest},
+    trace::{describe_input, describe_output},
 };
 use crate::{ChainMessage, ChainRecord, EpochKey, JobPriority, Output, context::Context};
 
@@ -271,6 +272,7 @@ impl<A: Application> Chain<A> {
 
     pub(super) fn drive_consensus(&mut self, context: &mut Context<'_>, input: consensus::Input) {
         let Some(voter) = &mut self.voting.voter else { return };
+        tracing::trace!(tier = ?A::TIER, "{}", describe_input(&input));
         let mut outputs = Vec::new();
         voter.consensus.handle_input(context.now, input, &mut outputs);
         self.apply_consensus_outputs(context, outputs);
@@ -292,6 +294,7 @@ impl<A: Application> Chain<A> {
     fn apply_consensus_output(&mut self, context: &mut Context<'_>, output: consensus::Output) {
         let Some(voter) = &mut self.voting.voter else { return };
         let epoch = voter.committee.get_epoch();
+        tracing::trace!(tier = ?A::TIER, "{}", describe_output(&output));
         match output {
             consensus::Output::Send { recipients, message } => {
                 let keys = recipients.into_iter().filter_map(|member| voter.get_node_key(member));
