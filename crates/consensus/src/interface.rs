@@ -27,6 +27,8 @@ pub struct ConsensusConfig {
     pub min_block_interval_us: u64,
     /// The least view timeout, beyond the block interval.
     pub min_view_timeout_us: u64,
+    /// Whether a root asks two relays of each grid row at once, instead of one.
+    pub uses_two_relays: bool,
     /// Secret, and fresh for each start. Recovery nonces derive from it.
     pub random_seed: [u8; 32],
 }

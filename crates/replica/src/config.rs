@@ -45,6 +45,11 @@ pub struct ChainConfig {
     /// trips are long, but is 80 ms slower at 4 validators per core, so it
     /// is off for settlement. See `journal/latency-under-load.md`.
     pub max_finality_wait_us: u64,
+    /// Whether a root asks two relays of each grid row at once. A silent relay then delays no
+    /// block, where one relay costs a widening delay. It is off because it doubles each
+    /// validator's vote messages and adds half to its links. Enable it on every validator where
+    /// hosts often stall. See `journal/vote-routing-and-pipelining.md`.
+    pub uses_two_relays: bool,
     /// An archive keeps every block, and refills from genesis after it loses its disk.
     pub is_archive: bool,
     /// The nodes that keep every block of this chain.
@@ -60,6 +65,7 @@ impl ChainConfig {
             idle_block_interval_us: 200 * MILLISECOND_US,
             min_view_timeout_us: 250 * MILLISECOND_US,
             max_finality_wait_us: 100 * MILLISECOND_US,
+            uses_two_relays: false,
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,

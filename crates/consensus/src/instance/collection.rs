@@ -37,6 +37,9 @@ impl Consensus {
             &self.peers,
             silence_limit,
         ));
+        if self.config.uses_two_relays {
+            relays.extend(self.relay_table.list_second_relays(&self.grid, &self.peers));
+        }
         let mut members = BTreeSet::from_iter(self.list_own_row());
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);

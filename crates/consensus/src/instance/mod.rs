@@ -83,7 +83,7 @@ impl Consensus {
         let grid = Grid::new(committee);
         let view_window = (VIEW_WINDOW_BUDGET / member_count).clamp(4, 64);
         let mut consensus = Self {
-            neighbors: grid.list_neighbors(config.member_index),
+            neighbors: grid.list_neighbors(config.member_index, config.uses_two_relays),
             schedule: LeaderSchedule::new(committee),
             view_window: view_window as u64,
             now,

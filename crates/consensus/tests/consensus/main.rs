@@ -8,3 +8,4 @@ mod model;
 mod random_faults;
 mod recovery;
 mod single_node;
+mod two_relays;

@@ -106,6 +106,7 @@ impl<A: Application> Chain<A> {
             idle_block_interval_us: self.config.idle_block_interval_us,
             min_block_interval_us: self.config.min_block_interval_us,
             min_view_timeout_us: self.config.min_view_timeout_us,
+            uses_two_relays: self.config.uses_two_relays,
             random_seed: context.environment.rng.random(),
         };
         let records = self.voting.inactive_records.remove(&epoch).unwrap_or_default();

@@ -6,7 +6,7 @@ use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteR
 use bexley_types::*;
 use rand::Rng;
 
-use super::{Cluster, Event};
+use super::{Cluster, Event, Variant};
 
 const PAIRING_US: u64 = 1_600;
 /// A node that polls this often in a row without an output has a wrong deadline.
@@ -104,6 +104,7 @@ impl Cluster {
             idle_block_interval_us: idle_ms * MILLISECOND_US,
             min_block_interval_us: min_ms * MILLISECOND_US,
             min_view_timeout_us: timeout_ms * MILLISECOND_US,
+            uses_two_relays: self.variant == Variant::TwoRelays,
             random_seed: self.random.random(),
         }
     }
