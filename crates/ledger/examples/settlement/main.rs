@@ -1,9 +1,15 @@
 //! Measures restore, apply, clone and snapshot costs and the process's memory, with 2 million
 //! accounts and 6 million balances under Zipf traffic. Signatures are fake, so they cost nothing.
 //!
-//! Usage: `cargo run --release -p bexley-ledger --example settlement [MAX_FILLS_PER_RECEIPT [SEED]]`
+//! Usage: `cargo run --release -p bexley-ledger --example settlement
+//! [MAX_FILLS_PER_RECEIPT [SEED [SCAN_MS]]]`. With `SCAN_MS` it measures checkpoints in real time.
 
-use std::{fs, time::Instant};
+mod checkpoint;
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::{
@@ -95,13 +101,21 @@ impl Workload {
         self.chain.create_batch(&receipts)
     }
 
-    /// Returns the nanoseconds per fill of executing and finalizing one new block.
+    fn create_batches(&mut self) -> Vec<ReceiptBatch> {
+        (0..BATCHES_PER_BLOCK).map(|_| self.create_batch()).collect()
+    }
+
     fn apply_block(&mut self) -> f64 {
-        let batches: Vec<_> = (0..BATCHES_PER_BLOCK).map(|_| self.create_batch()).collect();
+        let batches = self.create_batches();
+        self.apply_batches(&batches)
+    }
+
+    /// Returns the nanoseconds per fill of executing and finalizing one block.
+    fn apply_batches(&mut self, batches: &[ReceiptBatch]) -> f64 {
         let chain = &mut self.chain;
         let (timestamp, batch_runs) =
-            (chain.ledger.get_timestamp().add_us(100_000), &chain.create_runs(&batches));
-        let input = BlockInput { timestamp, transactions: &[], batch_runs, batches: &batches };
+            (chain.ledger.get_timestamp().add_us(100_000), &chain.create_runs(batches));
+        let input = BlockInput { timestamp, transactions: &[], batch_runs, batches };
         let start = Instant::now();
         let result =
             chain.ledger.execute_block(input, &mut chain.verifier).expect("the block is valid");
@@ -174,6 +188,9 @@ fn main() {
     let mut workload =
         Workload { chain: restore_chain(), random, max_fills_per_receipt, next_sequences };
     workload.report_apply_cost("apply", BLOCK_COUNT);
+    if let Some(scan_ms) = arguments.next() {
+        return checkpoint::report_checkpoints(&mut workload, Duration::from_millis(scan_ms));
+    }
 
     workload.report_paced_snapshot();
     let clone = report_duration("clone", || workload.chain.ledger.clone_finalized());
