@@ -2,6 +2,7 @@
 
 mod budget;
 mod chain;
+mod chunks;
 mod config;
 mod context;
 mod interface;
@@ -15,6 +16,7 @@ mod settlement;
 mod tests;
 mod validator;
 
+pub use chunks::{BatchChunk, ChunkHeader, ChunkLayout, ChunkMessage, Dissemination};
 pub use config::*;
 pub use interface::*;
 pub use message::*;

@@ -4,7 +4,7 @@
 //! than enabling all of them would.
 
 use bexley_ledger::fixtures::TestConfig;
-use bexley_replica::{ChainConfig, ReplicaConfig, Role};
+use bexley_replica::{ChainConfig, Dissemination, ReplicaConfig, Role};
 use bexley_types::{Amount, ChainParameters, MILLISECOND_US};
 
 use crate::{byzantine::Behavior, faults::Fault, random::Random};
@@ -78,6 +78,13 @@ impl Scenario {
             has_prepared_keys: random.draw_bool(30),
         };
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
+        // Not drawn from `random`, so that the mode changes no other choice of a seed.
+        scenario.replica.dissemination = match options.seed % 8 {
+            3 => Dissemination::Chunked,
+            7 => Dissemination::ErasureCoded,
+            _ => Dissemination::Whole,
+        };
+        scenario.replica.min_chunk_bytes = 100;
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
         }

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bexley_replica::{ReplicaConfig, Role};
+use bexley_replica::{Dissemination, ReplicaConfig, Role};
 pub use chain::{ArchiveAddress, ChainSettings};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub metrics_address: Option<SocketAddr>,
     #[serde(default = "get_default_clock_tolerance_us")]
     pub clock_tolerance_us: u64,
+    #[serde(default)]
+    pub dissemination: Dissemination,
     #[serde(default)]
     pub log: LogSettings,
     #[serde(default = "ChainSettings::for_settlement")]
@@ -171,6 +173,7 @@ impl NodeConfig {
             client_listen_address,
             metrics_address: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
+            dissemination: Dissemination::default(),
             log: LogSettings::default(),
             settlement: ChainSettings::for_settlement(),
             order_log: ChainSettings::for_order_log(),
@@ -252,6 +255,7 @@ impl NodeConfig {
         self.settlement.apply_to(&mut config.settlement);
         self.order_log.apply_to(&mut config.order_log);
         config.clock_tolerance_us = self.clock_tolerance_us;
+        config.dissemination = self.dissemination;
         config.publishes_book_events = self.role == NodeRole::Gateway;
         config
     }

@@ -16,6 +16,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("client_listen_address", "Accepts SDK clients."),
     ("metrics_address", "Serves /metrics and /health without authentication. Optional."),
     ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),
+    ("dissemination", "How a matcher sends batches: \"whole\", \"chunked\" or \"erasure_coded\"."),
     ("format", "\"text\" or \"json\", on stderr."),
     ("level", "\"error\", \"warn\", \"info\", \"debug\" or \"trace\"."),
     ("min_block_interval_us", "The least time between two proposals of this node."),
