@@ -103,6 +103,10 @@ impl Directory {
         }
     }
 
+    pub fn get_current_node(&self, group: NodeGroup) -> NodeEndpoint {
+        self.select_node(group, self.cursors[group as usize].load(Relaxed))
+    }
+
     /// Returns the shared connection for queries.
     pub fn get_connection(&self, endpoint: NodeEndpoint) -> NodeConnection {
         let mut connections = self.connections.lock();

@@ -11,8 +11,10 @@ use std::{
 use bexley_types::{
     BlockHeader, BlockHeight, SECOND_US, Tier,
     client_protocol::{CallError, LedgerView, Query, Response},
-    hash_matcher_sets,
+    compute_fault_limit, hash_matcher_sets,
 };
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -24,11 +26,12 @@ use crate::{
 };
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A header that is older than this may hide a rotation.
 const MAX_HEADER_AGE_US: u64 = 5 * SECOND_US;
-/// The limit on the nodes that `connect` asks while their headers are old.
-const MAX_INITIAL_READ_COUNT: usize = 4;
+/// The validators in a sample. They exceed f up to n = 48. Beyond that,
+/// all are Byzantine with odds below 3^-16.
+const SAMPLE_SIZE: usize = 16;
 
 /// A node may not answer below the call's `min_height`.
 pub(crate) fn check_min_height(
@@ -85,20 +88,26 @@ impl Directory {
     /// Reads the ledger, and adopts its matcher sets and its book generation.
     pub async fn read_ledger(&self) -> Result<Arc<LedgerView>, ClientError> {
         let min_height = self.settlement_height.get();
-        let attempt = |node| async move {
-            let response = self.query_node(&node, Query::GetLedger { min_height }).await?;
-            let view: Arc<LedgerView> = match_response!(response, Response::Ledger(v) => v.into())?;
-            check_min_height(view.height, min_height)?;
-            let header = match view.height {
-                BlockHeight(0) => BlockHeader::from_genesis(&self.genesis),
-                height => self.fetch_final_header(&node, Tier::Settlement, height).await?,
-            };
-            check_ledger_view(&view, &header)?;
-            self.ledger_timestamp.fetch_max(header.timestamp.0, Relaxed);
-            self.adopt_ledger(&view);
-            Ok(view)
-        };
+        let attempt = |node| self.read_node_ledger(node, min_height);
         self.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
+    }
+
+    async fn read_node_ledger(
+        &self,
+        node: NodeConnection,
+        min_height: BlockHeight,
+    ) -> Result<Arc<LedgerView>, ClientError> {
+        let response = self.query_node(&node, Query::GetLedger { min_height }).await?;
+        let view: Arc<LedgerView> = match_response!(response, Response::Ledger(v) => v.into())?;
+        check_min_height(view.height, min_height)?;
+        let header = match view.height {
+            BlockHeight(0) => BlockHeader::from_genesis(&self.genesis),
+            height => self.fetch_final_header(&node, Tier::Settlement, height).await?,
+        };
+        check_ledger_view(&view, &header)?;
+        self.ledger_timestamp.fetch_max(header.timestamp.0, Relaxed);
+        self.adopt_ledger(&view);
+        Ok(view)
     }
 
     fn adopt_ledger(&self, view: &Arc<LedgerView>) {
@@ -126,22 +135,54 @@ impl Directory {
         get_wall_time().0.abs_diff(self.ledger_timestamp.load(Relaxed)) <= MAX_HEADER_AGE_US
     }
 
+    /// While the newest header is old, reads the ledger of a random sample of nodes at once.
+    async fn sample_ledgers(&self) {
+        let matchers = &self.get_matcher_set().members;
+        let validators = self.genesis.validators.choose_multiple(&mut rand::rng(), SAMPLE_SIZE);
+        let matcher_count = compute_fault_limit(matchers.len()) + 1;
+        let sample = validators.chain(matchers.choose_multiple(&mut rand::rng(), matcher_count));
+        let mut reads: FuturesUnordered<_> = sample
+            .map(|member| async {
+                let node = NodeConnection::open(member.into(), self.chain_id);
+                self.read_node_ledger(node, BlockHeight(0)).await
+            })
+            .collect();
+        let read_all = async { while !self.is_ledger_recent() && reads.next().await.is_some() {} };
+        timeout(self.options.attempt_timeout, read_all).await.ok();
+    }
+
     /// Reads the ledger, from several nodes if the first one's is old.
     pub async fn read_initial_ledger(&self) -> Result<(), ClientError> {
         self.read_ledger().await?;
-        for _ in (1..MAX_INITIAL_READ_COUNT).take_while(|_| !self.is_ledger_recent()) {
-            self.skip_node(NodeGroup::ValidatorsThenMatchers);
-            timeout(self.options.attempt_timeout, self.read_ledger()).await.ok();
-        }
+        self.sample_ledgers().await;
         Ok(())
     }
 
-    /// Reads the ledger periodically and on `refresh_signal`, forever.
+    /// Returns once a node's status, which is far cheaper than its ledger, claims a new epoch or
+    /// book generation. An idle client has no other sign of a forced rotation.
+    async fn wait_for_epoch_claim(&self) {
+        loop {
+            sleep(STATUS_INTERVAL).await;
+            let node =
+                self.get_connection(self.get_current_node(NodeGroup::ValidatorsThenMatchers));
+            let known = (self.get_matcher_set().epoch, self.get_cached_ledger().book_generation);
+            match node.run_with_timeout(self.options.attempt_timeout, node.get_status()).await {
+                Ok(status) if (status.matcher_epoch, status.book_generation) <= known => {}
+                _ => return,
+            }
+        }
+    }
+
+    /// Reads the ledger periodically, on `refresh_signal` and after an epoch claim, forever.
     pub async fn follow_ledger(&self) {
         let mut advanced_at = Instant::now();
         loop {
             sleep(MIN_REFRESH_INTERVAL).await;
-            timeout(MAX_REFRESH_INTERVAL, self.refresh_signal.notified()).await.ok();
+            tokio::select! {
+                () = sleep(self.options.ledger_refresh_interval) => {}
+                () = self.refresh_signal.notified() => {}
+                () = self.wait_for_epoch_claim() => {}
+            }
             let previous_height = self.get_cached_ledger().height;
             match self.read_ledger().await {
                 Ok(view) if view.height > previous_height && self.is_ledger_recent() => {
@@ -150,6 +191,7 @@ impl Directory {
                 // A node that is partitioned, or that replays old headers, would hide a rotation.
                 Ok(_) if advanced_at.elapsed() > self.options.attempt_timeout => {
                     self.skip_node(NodeGroup::ValidatorsThenMatchers);
+                    self.sample_ledgers().await;
                     advanced_at = Instant::now();
                 }
                 Ok(_) => {}

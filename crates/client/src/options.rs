@@ -20,6 +20,9 @@ pub struct ClientOptions {
     pub attempt_timeout: Duration,
     /// The limit on a query, a transaction or a proof, with all its retries.
     pub operation_timeout: Duration,
+    /// How often the client reads the ledger when no node reports a change. It bounds the time for
+    /// which one node can hide a rotation.
+    pub ledger_refresh_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
     pub crypto: SharedCrypto,
@@ -34,6 +37,7 @@ impl Default for ClientOptions {
             silence_timeout: Duration::from_millis(500),
             attempt_timeout: Duration::from_secs(2),
             operation_timeout: Duration::from_secs(30),
+            ledger_refresh_interval: Duration::from_secs(5),
             attempt_observer: None,
             crypto: NativeCrypto::new_shared(),
         }

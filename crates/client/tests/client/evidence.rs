@@ -8,7 +8,8 @@ use bexley_client::{
 use bexley_ledger::fixtures::assemble_batch;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ClientOrderId, Epoch,
-    FillId, MarketId, RequestError, SECOND_US, client_protocol::AccountSelector,
+    EpochStatus, FillId, GovernanceOperation, MarketId, RequestError, SECOND_US,
+    client_protocol::AccountSelector,
 };
 
 use crate::mock::*;
@@ -59,6 +60,39 @@ async fn asks_further_nodes_when_the_first_ledger_is_old() {
     let cluster = start_rotated_cluster().await;
     cluster.set_fault(VALIDATORS, Fault::HidesRotation);
     assert_eq!(cluster.connect().await.get_matcher_set().epoch, Epoch(1));
+}
+
+#[tokio::test]
+async fn finds_the_only_validator_that_shows_a_rotation() {
+    for honest_node in VALIDATORS {
+        let cluster = start_rotated_cluster().await;
+        cluster.set_fault(ALL_NODES, Fault::HidesRotation);
+        cluster.set_fault([honest_node], Fault::None);
+        // Each client starts at a random node.
+        for _ in 0..4 {
+            assert_eq!(cluster.connect().await.get_matcher_set().epoch, Epoch(1));
+        }
+    }
+}
+
+#[tokio::test]
+async fn idle_client_adopts_a_forced_rotation() {
+    let cluster = MockCluster::start().await;
+    let ledger_refresh_interval = Duration::from_secs(3_600);
+    let options = ClientOptions { ledger_refresh_interval, ..Default::default() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::Down);
+    let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
+    let closure = GovernanceOperation::CloseEpoch { epoch, expected_status, drain_period_us: 0 };
+    cluster.update(|state| state.commit_transaction(state.chain.create_proposal(closure)).unwrap());
+    cluster.schedule_standby_matchers();
+    limit_time(async {
+        while client.get_matcher_set().epoch == epoch {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert_eq!(client.get_book_generation(), BookGeneration(1));
 }
 
 #[tokio::test]
