@@ -128,7 +128,7 @@ pub enum Event {
     SettlementFinalized(Arc<SettlementBlock>),
     /// In `batch_sequence` order. It skips batches that are resolved before they are certified.
     BatchCertified(CertifiedBatch),
-    /// Follows its `AppendBlock`.
+    /// Follows its `AppendBlock`. It skips the blocks of a retired epoch, which may be forged.
     OrderLogExecuted { height: BlockHeight, position: LogPosition, book_events: Arc<[BookEvent]> },
 }
 

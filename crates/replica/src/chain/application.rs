@@ -84,6 +84,11 @@ pub(crate) trait Application: Sized + 'static {
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
 
+    /// Checks, or replaces by a checked copy, what the digest of a final block's `payload` omits.
+    fn authenticate_payload(&self, _payload: &mut Self::Payload) -> bool {
+        true
+    }
+
     /// Completes `header`, whose payload digests and content are unset. Returns `None` if there is
     /// nothing to propose and `allows_empty` is false.
     fn build_block(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime,
+    BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime, Payload,
     SECOND_US, Vote, VoteCertificate, decode_value, encode_value,
 };
 
@@ -66,7 +66,7 @@ impl<A: Application> Chain<A> {
 
     /// Commits at most one block. Returns whether another is ready.
     pub(super) fn commit_next_block(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(complete) = self.find_next_final_block(context.now) else { return false };
+        let Some(mut complete) = self.find_next_final_block(context.now) else { return false };
         if self.application.is_executing() {
             return true;
         }
@@ -77,6 +77,13 @@ impl<A: Application> Chain<A> {
         {
             self.mark_diverged("a final block does not extend the committed block");
             return false;
+        }
+        for payload in &mut complete.payloads {
+            if !self.application.authenticate_payload(payload) {
+                self.pool.discard_payload(&payload.get_digest());
+                self.fetcher.require_block(complete.block.get_digest());
+                return false;
+            }
         }
         let (_, proof) = self.proofs.remove(&header.height).expect("the block has a proof");
         let finalized =

@@ -111,6 +111,13 @@ impl<P: Payload> BlockPool<P> {
         }
     }
 
+    /// Empties every slot that holds a copy of the payload `digest`.
+    pub fn discard_payload(&mut self, digest: &Digest) {
+        for slot in self.blocks.values_mut().flat_map(|pooled| &mut pooled.payloads) {
+            slot.take_if(|payload| payload.get_digest() == *digest);
+        }
+    }
+
     pub fn find_block(&self, digest: &Digest) -> Option<&Block> {
         let mut recent_blocks = self.recent.iter().map(|(finalized, _)| &finalized.block);
         (self.blocks.get(digest).map(|pooled| &pooled.block))

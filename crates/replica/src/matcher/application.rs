@@ -53,6 +53,7 @@ pub(super) struct OrderLogApplication {
     pub unverified_settlement: Vec<Arc<SettlementBlock>>,
     /// Set when the engine's unresolved batches must be taken anew.
     pub has_new_engine: bool,
+    validators: Arc<Committee>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
@@ -103,6 +104,7 @@ impl OrderLogApplication {
         context: &Context<'_>,
         mut engine: MatchingEngine,
         freshness: FreshnessProof,
+        validators: Arc<Committee>,
     ) -> Self {
         engine.set_event_recording(context.environment.config.publishes_book_events);
         Self {
@@ -117,10 +119,15 @@ impl OrderLogApplication {
             closed_batches: Vec::new(),
             unverified_settlement: Vec::new(),
             has_new_engine: true,
-
+            validators,
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
         }
+    }
+
+    /// Returns whether a later epoch has started. The keys of `epoch` may then sign anything.
+    pub fn is_retired(&self, epoch: Epoch) -> bool {
+        self.committees.last_key_value().is_some_and(|(newest, _)| *newest > epoch)
     }
 
     /// `block` is verified as final.
@@ -243,6 +250,19 @@ impl Application for OrderLogApplication {
                 .cloned()
                 .map(LogPayload::Settlement)
         })
+    }
+
+    /// A voter has its own copy of each settlement block, so only a lagging node pays a pairing.
+    fn authenticate_payload(&self, payload: &mut LogPayload) -> bool {
+        let LogPayload::Settlement(embedded) = payload else { return true };
+        let header = embedded.block.get_header();
+        match self.settlement_blocks.get(&header.height) {
+            Some((own, _)) if own.block.get_digest() == embedded.block.get_digest() => {
+                *embedded = own.clone();
+                true
+            }
+            _ => self.validators.verify_finality(header, &embedded.proof).is_ok(),
+        }
     }
 
     fn build_block(
@@ -379,7 +399,9 @@ impl Application for OrderLogApplication {
             .record_duration("stage_match_seconds", context.now.get_us_since(execution.started_at));
         let (height, position) = (header.height, self.summary.position);
         let event = Event::OrderLogExecuted { height, position, book_events: result.events.into() };
-        context.outputs.push(Output::Publish(event));
+        if !self.is_retired(header.epoch) {
+            context.outputs.push(Output::Publish(event));
+        }
         Ok(())
     }
 

@@ -158,6 +158,19 @@ impl Matcher {
         });
     }
 
+    /// Retired keys can extend the log of a lagging node. Only the seal exposes that.
+    pub(super) fn compare_log_with_seal(&mut self) {
+        let committed = self.order_log.get_committed();
+        let header = committed.get_header();
+        if let Some(successor) = self.settlement.application.epochs.get(header.epoch.0 as usize + 1)
+            && let EpochStart::Handover { final_log_height, final_log_digest } = successor.start
+            && committed.get_digest() != final_log_digest
+            && (header.ends_epoch() || header.height >= final_log_height)
+        {
+            self.order_log.mark_diverged("the order log differs from the sealed one");
+        }
+    }
+
     /// Votes in the active epoch, once the log has reached the state from which the epoch starts.
     pub(super) fn update_voting(&mut self, context: &mut Context<'_>) {
         let view = self.settlement.application.get_last_epoch();
@@ -169,13 +182,8 @@ impl Matcher {
         self.order_log.stop_voting();
         let committed = self.order_log.get_committed();
         let mut has_reached_start = committed.get_header().epoch == epoch;
-        if let EpochStart::Handover { final_log_height, final_log_digest } = view.start {
+        if let EpochStart::Handover { final_log_digest, .. } = view.start {
             has_reached_start |= committed.get_digest() == final_log_digest;
-            // After a crash, the log can be in a later epoch than the settlement chain shows.
-            let header = committed.get_header();
-            if !has_reached_start && header.epoch < epoch && header.height >= final_log_height {
-                return self.order_log.mark_diverged("the order log differs from the sealed one");
-            }
         }
         let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
         if let Some(EpochCommittee { committee, .. }) =

@@ -31,7 +31,8 @@ use self::{
     request_pool::CheckState,
 };
 use crate::{
-    Caller, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock, StartError,
+    Caller, ChainMessage, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock,
+    StartError,
     chain::{Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
     context::Context,
     role::{RoleLogic, create_status},
@@ -80,8 +81,9 @@ impl Matcher {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut settlement)?,
         };
-        let application =
-            OrderLogApplication::new(context, engine, FreshnessProof::new(fresh_epoch));
+        let (freshness, validators) =
+            (FreshnessProof::new(fresh_epoch), settlement.application.validators.clone());
+        let application = OrderLogApplication::new(context, engine, freshness, validators);
         let mut matcher = Self {
             order_log: Chain::new(context, config, application, header, records),
             disseminator: Disseminator::new(&settlement.application.validators),
@@ -266,6 +268,9 @@ impl RoleLogic for Matcher {
             PeerMessage::Settlement(message) => {
                 self.settlement.handle_message(context, sender, message)
             }
+            // A retired member stays registered, so its epoch comes only from the sync peers.
+            PeerMessage::OrderLog(ChainMessage::Announcement { block, .. })
+                if self.order_log.application.is_retired(block.block.get_header().epoch) => {}
             PeerMessage::OrderLog(message) => {
                 self.order_log.handle_message(context, sender, message)
             }
@@ -341,6 +346,7 @@ impl RoleLogic for Matcher {
         self.restart_books(context);
         self.collect_closed_batches(context);
         self.feed_order_log(context);
+        self.compare_log_with_seal();
         self.update_voting(context);
         self.poll_handover(context);
         self.order_log.poll(context);
@@ -361,12 +367,14 @@ impl RoleLogic for Matcher {
     fn get_status(&self) -> NodeStatus {
         let summary = &self.order_log.application.summary;
         let voting_epoch = self.order_log.get_voting_committee().map(|set| set.get_epoch());
+        let log_epoch = self.order_log.get_committed().get_header().epoch;
         NodeStatus {
-            is_ready: self.settlement.is_ready() && self.order_log.is_ready(),
+            is_ready: self.settlement.is_ready()
+                && self.order_log.is_ready()
+                && (self.is_log_trusted() || !self.order_log.application.is_retired(log_epoch)),
             order_log: Some(self.order_log.get_status()),
             log_position: Some(summary.position),
-            accepts_requests: self.refusal.is_none()
-                && voting_epoch == Some(self.order_log.get_committed().get_header().epoch),
+            accepts_requests: self.refusal.is_none() && voting_epoch == Some(log_epoch),
             unresolved_receipt_count: summary.unresolved_receipt_count,
             ..create_status(&self.settlement)
         }

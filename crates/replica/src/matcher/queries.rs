@@ -7,7 +7,7 @@ use bexley_types::{
 };
 
 use super::{Matcher, ingress::refuse_request};
-use crate::{Caller, context::Context, settlement::answer_ledger_query};
+use crate::{Caller, chain::Application, context::Context, settlement::answer_ledger_query};
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
 const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -46,10 +46,18 @@ impl Matcher {
         }
     }
 
+    /// Returns whether the active epoch or the last seal vouches for the committed block.
+    pub(super) fn is_log_trusted(&self) -> bool {
+        self.order_log.application.is_trusted_tip(self.order_log.get_committed())
+    }
+
     fn get_readable_engine(
         &self,
         min_log_height: BlockHeight,
     ) -> Result<&MatchingEngine, CallError> {
+        if !self.is_log_trusted() {
+            return Err(CallError::Syncing);
+        }
         self.order_log.check_readable(min_log_height)?;
         self.order_log.application.engine.as_deref().ok_or(CallError::Overloaded)
     }

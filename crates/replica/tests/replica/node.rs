@@ -9,7 +9,11 @@ use std::{
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, derive_fixture_seed};
 use bexley_replica::*;
-use bexley_types::{merkle::hash_leaf, *};
+use bexley_types::{
+    client_protocol::{NodeStatus, Query, Response},
+    merkle::hash_leaf,
+    *,
+};
 
 /// Holds only settlement blocks and snapshots.
 #[derive(Default)]
@@ -75,6 +79,41 @@ pub fn create_chain() -> TestChain {
     TestChain::new(FakeCrypto::new_shared(), TestConfig::default())
 }
 
+/// Every matcher of the header's epoch signs it.
+pub fn finalize_log_header(chain: &TestChain, header: BlockHeader) -> ProvenBlock {
+    let (epoch, block) = (header.epoch, Block::new(header, Vec::new()));
+    let vote = Vote::Finalize(block.get_reference());
+    let message = vote.create_signing_message(&chain.genesis.chain_id, Tier::OrderLog, epoch);
+    let node_signers = chain.matchers[&epoch].node_signers.iter();
+    let signatures = node_signers.map(|signer| signer.sign_message(&message)).collect();
+    let signature = QuorumSignature::List { signers: SignerBitmap(vec![0b1111]), signatures };
+    let certificate = VoteCertificate { epoch, vote, signature };
+    ProvenBlock { block, proof: FinalityProof { descendants: Vec::new(), certificate } }
+}
+
+pub fn start_matcher(chain: &TestChain) -> TestNode {
+    TestNode::start(chain, ReplicaConfig::new(Role::Matcher), Default::default())
+}
+
+pub fn commit_transaction(chain: &mut TestChain, node: &mut TestNode, transaction: Transaction) {
+    let block = chain.commit_block(1, &[transaction], &[]).unwrap();
+    assert!(block.block.get_transactions()[0].outcome.is_ok());
+    node.announce_block(chain, block);
+}
+
+/// Rotates to epoch 1 with a seal that names `last_block`.
+pub fn seal_first_epoch(chain: &mut TestChain, node: &mut TestNode, last_block: &Block) {
+    let schedule = chain.create_schedule(4..8);
+    commit_transaction(chain, node, schedule);
+    let (retired, successor) = (&chain.matchers[&Epoch(0)], &chain.matchers[&Epoch(1)].set);
+    let seal = EpochSeal {
+        final_log_height: last_block.get_header().height,
+        final_log_digest: last_block.get_digest(),
+        ..retired.create_seal(successor, &[], 0)
+    };
+    commit_transaction(chain, node, retired.sign_seal(&chain.genesis.chain_id, seal));
+}
+
 /// A node that is in no committee.
 pub struct TestNode {
     replica: Box<dyn Replica>,
@@ -82,6 +121,9 @@ pub struct TestNode {
     now: Now,
     /// Each sent message, with its first recipient.
     pub messages: Vec<(NodeKey, PeerMessage)>,
+    pub log_blocks: Vec<OrderLogBlock>,
+    pub events: Vec<Event>,
+    response: Option<Response>,
 }
 
 impl TestNode {
@@ -100,7 +142,34 @@ impl TestNode {
         };
         let now = Now { wall: genesis.header.timestamp, monotonic: MonotonicTime(SECOND_US) };
         let replica = create_replica(setup, now, &mut Vec::new()).unwrap();
-        Self { replica, store, now, messages: Vec::new() }
+        let (messages, log_blocks, events, response) = Default::default();
+        Self { replica, store, now, messages, log_blocks, events, response }
+    }
+
+    pub fn send_query(&mut self, query: Query) -> Response {
+        let caller = Caller { connection_id: 0, call_id: 0 };
+        self.handle_input(Input::QueryReceived { caller, query });
+        self.response.take().expect("no execution job is pending")
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.replica.get_status()
+    }
+
+    /// Answers the next request for order log history.
+    pub fn send_log_history(&mut self, blocks: &[OrderLogBlock], tip: Option<ProvenBlock>) {
+        self.messages.clear();
+        self.advance_time(5 * SECOND_US);
+        let request = self.messages.drain(..).find_map(|(peer, message)| match message {
+            PeerMessage::OrderLog(ChainMessage::GetHistory { from_height }) => {
+                Some((peer, from_height))
+            }
+            _ => None,
+        });
+        let (peer, from_height) = request.expect("a stalled node asks for history");
+        let encoded_blocks = blocks.iter().map(encode_value).collect();
+        let history = ChainMessage::History { from_height, encoded_blocks, tip };
+        self.receive_message(peer, &PeerMessage::OrderLog(history));
     }
 
     /// Polls until the replica is idle.
@@ -126,7 +195,7 @@ impl TestNode {
         self.receive_message(validator, &PeerMessage::Settlement(message));
     }
 
-    fn handle_input(&mut self, input: Input) {
+    pub fn handle_input(&mut self, input: Input) {
         let mut outputs = Vec::new();
         self.replica.handle_input(self.now, input, &mut outputs);
         self.apply_outputs(outputs);
@@ -144,6 +213,11 @@ impl TestNode {
                 Output::AppendBlock { tier: Tier::Settlement, height, encoded_block } => {
                     self.store.blocks.lock().unwrap().insert(height, encoded_block);
                 }
+                Output::AppendBlock { tier: Tier::OrderLog, encoded_block, .. } => {
+                    self.log_blocks.push(decode_value(&encoded_block).unwrap());
+                }
+                Output::Publish(event) => self.events.push(event),
+                Output::Respond { response, .. } => self.response = Some(response),
                 _ => {}
             }
         }

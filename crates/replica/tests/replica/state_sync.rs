@@ -11,56 +11,21 @@ fn create_tip(chain: &TestChain, epoch: Epoch, height: BlockHeight) -> ProvenBlo
     let mut header = BlockHeader::create_order_log_anchor(&chain.header, epoch);
     header.height = height;
     header.checkpoints.published = Some(Checkpoint { height, root: Digest::ZERO });
-    let block = Block::new(header, Vec::new());
-    let vote = Vote::Finalize(block.get_reference());
-    let message = vote.create_signing_message(&chain.genesis.chain_id, Tier::OrderLog, epoch);
-    let node_signers = chain.matchers[&epoch].node_signers.iter();
-    let signatures = node_signers.map(|signer| signer.sign_message(&message)).collect();
-    let signature = QuorumSignature::List { signers: SignerBitmap(vec![0b1111]), signatures };
-    let certificate = VoteCertificate { epoch, vote, signature };
-    ProvenBlock { block, proof: FinalityProof { descendants: Vec::new(), certificate } }
+    finalize_log_header(chain, header)
 }
 
 /// Answers the node's next history request with `tip` alone.
 fn starts_download(node: &mut TestNode, tip: ProvenBlock) -> bool {
-    node.messages.clear();
-    node.advance_time(5 * SECOND_US);
-    let request = node.messages.drain(..).find_map(|(peer, message)| match message {
-        PeerMessage::OrderLog(ChainMessage::GetHistory { from_height }) => {
-            Some((peer, from_height))
-        }
-        _ => None,
-    });
-    let (peer, from_height) = request.expect("a stalled node asks for history");
-    let history = ChainMessage::History { from_height, encoded_blocks: Vec::new(), tip: Some(tip) };
-    node.receive_message(peer, &PeerMessage::OrderLog(history));
+    node.send_log_history(&[], Some(tip));
     (node.messages.iter()).any(|(_, message)| {
         matches!(message, PeerMessage::OrderLog(ChainMessage::GetManifest { .. }))
     })
 }
 
-fn start_matcher(chain: &TestChain) -> TestNode {
-    TestNode::start(chain, ReplicaConfig::new(Role::Matcher), Default::default())
-}
-
-fn commit_transaction(chain: &mut TestChain, node: &mut TestNode, transaction: Transaction) {
-    let block = chain.commit_block(1, &[transaction], &[]).unwrap();
-    assert!(block.block.get_transactions()[0].outcome.is_ok());
-    node.announce_block(chain, block);
-}
-
 /// Rotates to epoch 1, and returns the block that the seal names.
 fn rotate_matchers(chain: &mut TestChain, node: &mut TestNode) -> ProvenBlock {
-    let schedule = chain.create_schedule(4..8);
-    commit_transaction(chain, node, schedule);
     let last = create_tip(chain, Epoch(0), BlockHeight(50));
-    let (retired, successor) = (&chain.matchers[&Epoch(0)], &chain.matchers[&Epoch(1)].set);
-    let seal = EpochSeal {
-        final_log_height: BlockHeight(50),
-        final_log_digest: last.block.get_digest(),
-        ..retired.create_seal(successor, &[], 0)
-    };
-    commit_transaction(chain, node, retired.sign_seal(&chain.genesis.chain_id, seal));
+    seal_first_epoch(chain, node, &last.block);
     last
 }
 
