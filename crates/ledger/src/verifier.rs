@@ -1,9 +1,12 @@
 //! Signature checks with bounded caches.
 //!
-//! Only successes are cached, each under a digest of the exact bytes verified, so a forged copy
+//! Each result is cached under a digest of the exact bytes verified, so a forged copy
 //! can neither pass as a genuine one nor mark it as bad.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bexley_crypto::{Committee, Ed25519Check, SharedCrypto, verify_members};
 use bexley_types::{
@@ -44,6 +47,8 @@ pub struct SignatureVerifier {
     committees: Vec<Arc<Committee>>,
     certificates: DigestCache,
     transactions: DigestCache,
+    /// By the digest of a set that governance approved, so only governance can add an entry.
+    member_checks: BTreeMap<Digest, Result<(), TransactionError>>,
     pairing_count: u64,
 }
 
@@ -56,6 +61,7 @@ impl SignatureVerifier {
             committees: Vec::new(),
             certificates,
             transactions,
+            member_checks: BTreeMap::new(),
             pairing_count: 0,
         }
     }
@@ -190,9 +196,12 @@ impl SignatureVerifier {
     ) -> Result<(), TransactionError> {
         let Transaction::Governance { proposal, .. } = transaction else { return Ok(()) };
         let GovernanceOperation::ScheduleMatchers(set) = &proposal.operation else { return Ok(()) };
-        self.pairing_count += set.members.len() as u64;
-        verify_members(&*self.crypto, &self.chain_id, Tier::OrderLog, set.epoch, &set.members)
-            .map_err(|error| TransactionError::InvalidArgument { reason: error.to_string() })
+        let verify_set = || {
+            self.pairing_count += set.members.len() as u64;
+            verify_members(&*self.crypto, &self.chain_id, Tier::OrderLog, set.epoch, &set.members)
+                .map_err(|error| TransactionError::InvalidArgument { reason: error.to_string() })
+        };
+        self.member_checks.entry(set.compute_digest()).or_insert_with(verify_set).clone()
     }
 }
 

@@ -21,4 +21,4 @@ mod tls;
 
 pub use client::{ClientAcceptor, FrameReader, FrameWriter, connect_to_node};
 pub use error::NetworkError;
-pub use peer::{PeerEvent, PeerLimits, PeerStatistics, PeerTransport, TransportWaker};
+pub use peer::{PeerEvent, PeerLimits, PeerStatistics, PeerTransport, TransportWaker, get_source};

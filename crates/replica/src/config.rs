@@ -89,6 +89,8 @@ pub struct ReplicaConfig {
     pub settlement: ChainConfig,
     /// Unused by a validator.
     pub order_log: ChainConfig,
+    /// Nodes outside the committees that get a member's limits, and always get a subscription.
+    pub followers: Vec<PeerAddress>,
     /// How far a proposal's timestamp may be from this node's clock.
     pub clock_tolerance_us: u64,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
@@ -105,6 +107,7 @@ impl ReplicaConfig {
             role,
             settlement: ChainConfig::for_settlement(),
             order_log: ChainConfig::for_order_log(),
+            followers: Vec::new(),
             clock_tolerance_us: 2_000 * MILLISECOND_US,
             publishes_book_events: false,
             dissemination: crate::Dissemination::Whole,

@@ -1,6 +1,6 @@
 //! The services that every component of a replica uses: time, peers, the vote log and jobs.
 
-use std::{any::Any, collections::BTreeMap, sync::Arc};
+use std::{any::Any, collections::BTreeMap, net::IpAddr, sync::Arc};
 
 use bexley_crypto::{Committee, Ed25519Signer, SharedCrypto};
 use bexley_types::{
@@ -22,6 +22,13 @@ struct Peer {
     is_down: bool,
 }
 
+/// Who pays for a request. An unregistered peer can make new keys, so its host pays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Requester {
+    Registered(NodeKey),
+    Unregistered(Option<IpAddr>),
+}
+
 pub(crate) struct Environment {
     pub config: ReplicaConfig,
     pub genesis: Arc<GenesisHeader>,
@@ -37,6 +44,8 @@ pub(crate) struct Environment {
     /// The earliest time that a component asked to be polled, since the last poll began.
     pub deadline: MonotonicTime,
     peers: BTreeMap<NodeKey, Peer>,
+    /// Of the unregistered peers with an open link.
+    sources: BTreeMap<NodeKey, IpAddr>,
 }
 
 impl Environment {
@@ -55,6 +64,7 @@ impl Environment {
             synced_record_count: 0,
             deadline: MonotonicTime(0),
             peers: BTreeMap::new(),
+            sources: BTreeMap::new(),
         }
     }
 
@@ -66,9 +76,18 @@ impl Environment {
         self.peers.get(peer).is_some_and(|peer| peer.is_down)
     }
 
-    pub fn set_link_state(&mut self, peer: &NodeKey, is_connected: bool) {
-        if let Some(peer) = self.peers.get_mut(peer) {
-            peer.is_down = !is_connected;
+    pub fn get_requester(&self, peer: &NodeKey) -> Requester {
+        match self.is_registered(peer) {
+            true => Requester::Registered(*peer),
+            false => Requester::Unregistered(self.sources.get(peer).copied()),
+        }
+    }
+
+    pub fn set_link_state(&mut self, peer: &NodeKey, is_connected: bool, source: Option<IpAddr>) {
+        self.sources.remove(peer);
+        match self.peers.get_mut(peer) {
+            Some(registered) => registered.is_down = !is_connected,
+            None => self.sources.extend(source.filter(|_| is_connected).map(|host| (*peer, host))),
         }
     }
 

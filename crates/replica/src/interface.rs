@@ -1,6 +1,6 @@
 //! The contract between a replica and its driver: the node process or the simulator.
 
-use std::{any::Any, sync::Arc};
+use std::{any::Any, net::IpAddr, sync::Arc};
 
 use bexley_matching::BookEvent;
 use bexley_types::{
@@ -36,6 +36,8 @@ pub enum Input {
     LinkChanged {
         peer: NodeKey,
         is_connected: bool,
+        /// The host at the other end, if the link is open. An IPv6 host is its /64 prefix.
+        source: Option<IpAddr>,
     },
     /// Gets exactly one `Output::Respond`.
     QueryReceived {

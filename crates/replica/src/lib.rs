@@ -5,6 +5,7 @@ mod chain;
 mod chunks;
 mod config;
 mod context;
+mod frame_decoder;
 mod interface;
 mod list_limits;
 mod matcher;

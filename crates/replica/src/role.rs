@@ -1,15 +1,15 @@
-//! What the two roles share: decoding inputs, the poll deadline and vote log compaction.
+//! What the two roles share: dispatching inputs, the poll deadline and vote log compaction.
 
 use bexley_crypto::Committee;
 use bexley_types::{
     MonotonicTime, NodeKey, SECOND_US,
     client_protocol::{CallError, NodeStatus, Query, Response},
-    decode_value,
 };
 
 use crate::{
     Caller, Input, JobResult, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
     context::{Context, Environment},
+    frame_decoder::FrameDecoder,
     matcher::Matcher,
     record::decode_record,
     settlement::{QueryAnswered, SettlementChain},
@@ -107,6 +107,9 @@ pub fn create_replica(
     let Environment { crypto, chain_id, genesis, .. } = &environment;
     Committee::for_matchers(crypto.clone(), *chain_id, &genesis.matchers)?;
     let context = &mut Context::new(now, &mut environment, outputs);
+    for follower in context.environment.config.followers.clone() {
+        context.register_peer(follower.node_key, &follower.address, false);
+    }
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
         Role::Validator => Box::new(Validator::load(context, settlement_records)?),
@@ -114,13 +117,20 @@ pub fn create_replica(
             Box::new(Matcher::load(context, order_log_records, certificates, fresh_epoch)?)
         }
     };
-    Ok(Box::new(RoleReplica { environment, role, next_compaction_at, queries: Queries::default() }))
+    Ok(Box::new(RoleReplica {
+        environment,
+        role,
+        next_compaction_at,
+        decoder: FrameDecoder::new(),
+        queries: Queries::default(),
+    }))
 }
 
 struct RoleReplica {
     environment: Environment,
     role: Box<dyn RoleLogic>,
     next_compaction_at: MonotonicTime,
+    decoder: FrameDecoder,
     queries: Queries,
 }
 
@@ -158,15 +168,13 @@ impl Replica for RoleReplica {
         let context = &mut Context::new(now, &mut self.environment, outputs);
         context.schedule_poll(context.now);
         match input {
-            Input::FrameReceived { sender, frame }
-                if !PeerMessage::is_request_frame(&frame)
-                    && !context.environment.is_registered(&sender) => {}
-            Input::FrameReceived { sender, frame } => match decode_value(&frame) {
-                Ok(message) => self.role.handle_message(context, sender, message),
-                Err(_) => context.increment_counter("malformed_frames_total", 1),
-            },
-            Input::LinkChanged { peer, is_connected } => {
-                context.environment.set_link_state(&peer, is_connected);
+            Input::FrameReceived { sender, frame } => {
+                if let Some(message) = self.decoder.decode_frame(context, sender, &frame) {
+                    self.role.handle_message(context, sender, message);
+                }
+            }
+            Input::LinkChanged { peer, is_connected, source } => {
+                context.environment.set_link_state(&peer, is_connected, source);
                 self.role.handle_link_change(context, &peer, is_connected);
             }
             Input::QueryReceived { caller, query } => {

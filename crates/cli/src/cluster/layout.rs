@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bexley_node::{
-    ArchiveAddress, ChainSettings, GatewaySettings, NodeConfig, NodeRole, keys::KeyDirectory,
+    ChainSettings, GatewaySettings, NodeConfig, NodeRole, PeerEndpoint, keys::KeyDirectory,
 };
 use bexley_types::{ChainId, Epoch, Member};
 use rayon::prelude::*;
@@ -151,7 +151,7 @@ impl SharedSettings {
         let create_settings = |mut settings: ChainSettings, role, interval_us| {
             apply_block_interval(&mut settings, interval_us);
             settings.archives = (nodes.iter().filter(|node| node.role == role && node.is_archive))
-                .map(|node| ArchiveAddress {
+                .map(|node| PeerEndpoint {
                     node_key: node.node_key,
                     address: node.peer_address.clone(),
                 })

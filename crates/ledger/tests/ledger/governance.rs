@@ -115,3 +115,22 @@ fn settles_in_a_new_market_at_the_receipts_rates_whatever_its_status() {
     assert_eq!(settle_receipts(&mut chain, &[receipt]), [ReceiptOutcome::Settled]);
     assert_eq!(get_atoms(&chain, FEE_ACCOUNT, QUOTE).0, FUNDS + 100);
 }
+
+#[test]
+fn checks_a_scheduled_sets_proofs_of_possession_once_whatever_the_transaction_or_result() {
+    let mut chain = create_chain();
+    let valid_set = chain.genesis.create_matchers(bexley_types::Epoch(1), 4..8).set;
+    let mut invalid_set = valid_set.clone();
+    invalid_set.members[3].proof_of_possession = valid_set.members[0].proof_of_possession;
+    for (set, is_valid) in [(valid_set, true), (invalid_set, false)] {
+        let initial_count = chain.verifier.get_pairing_count();
+        let mut transaction = chain.create_proposal(ScheduleMatchers(set));
+        for _ in 0..2 {
+            let result = chain.verifier.verify_transaction(&chain.ledger, &transaction);
+            assert_eq!(result.is_ok(), is_valid);
+            let Transaction::Governance { approvals, .. } = &mut transaction else { panic!() };
+            approvals.reverse();
+        }
+        assert_eq!(chain.verifier.get_pairing_count(), initial_count + 4);
+    }
+}

@@ -24,8 +24,8 @@ pub(super) struct InboundHandshakes {
     count: usize,
 }
 
-/// One IPv6 host commonly controls a /64 prefix.
-pub(super) fn get_source(address: SocketAddr) -> IpAddr {
+/// Returns the host to which per-address limits apply. One IPv6 host commonly controls a /64 prefix.
+pub fn get_source(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

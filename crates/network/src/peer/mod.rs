@@ -19,7 +19,7 @@ mod transfer;
 
 use std::{
     collections::{HashMap, VecDeque},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     time::{Duration, Instant},
 };
 
@@ -35,7 +35,7 @@ use self::{
     state::{Link, LinkId, Peer},
     transfer::ReadQueues,
 };
-pub use self::{limits::PeerLimits, poller::TransportWaker};
+pub use self::{accept::get_source, limits::PeerLimits, poller::TransportWaker};
 use crate::{
     NetworkError,
     hello::{Hello, HelloId},
@@ -139,6 +139,11 @@ impl PeerTransport {
     pub fn get_statistics(&self) -> PeerStatistics {
         let inbound_handshake_count = self.inbound_handshakes.get_count();
         PeerStatistics { inbound_handshake_count, ..self.statistics }
+    }
+
+    /// Returns the host at the other end of the established link to `peer_key`.
+    pub fn find_source(&self, peer_key: &NodeKey) -> Option<IpAddr> {
+        Some(get_source(self.links.get(&self.peers.get(peer_key)?.link_id?)?.remote_address))
     }
 
     pub fn create_waker(&self) -> TransportWaker {

@@ -2,6 +2,7 @@
 //! queries and responses with the replica thread.
 
 mod connection;
+mod connection_limit;
 mod outbox;
 mod router;
 mod subscriptions;
@@ -11,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use bexley_network::ClientAcceptor;
+use bexley_network::{ClientAcceptor, get_source};
 pub(crate) use outbox::Outbox;
 pub(crate) use router::{Destination, LOCAL_CONNECTION_ID, QueryRouter};
 use tokio::{
@@ -20,6 +21,7 @@ use tokio::{
     time::sleep,
 };
 
+use self::connection_limit::ConnectionLimit;
 use crate::context::NodeContext;
 
 /// Lets descriptors become free after `accept` fails.
@@ -40,21 +42,24 @@ pub(crate) async fn serve_clients(
     acceptor: ClientAcceptor,
     max_connection_count: usize,
 ) {
-    let connection_permits = create_semaphore(max_connection_count);
-    let subscription_permits = create_semaphore(context.config.limits.max_subscriptions);
+    let limits = &context.config.limits;
+    let connection_limit =
+        ConnectionLimit::new(max_connection_count, limits.max_client_connections_per_address);
+    let subscription_permits =
+        Arc::new(Semaphore::new(limits.max_subscriptions.min(Semaphore::MAX_PERMITS)));
     let outbox_byte_count = Arc::default();
     let service =
         Arc::new(ClientService { context, acceptor, outbox_byte_count, subscription_permits });
     for connection_id in LOCAL_CONNECTION_ID + 1.. {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, address) = match listener.accept().await {
+            Ok(connection) => connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
         };
-        let Ok(permit) = Arc::clone(&connection_permits).try_acquire_owned() else {
+        let Some(permit) = connection_limit.acquire_permit(get_source(address)) else {
             service.context.metrics.record_dropped_client("connection_limit");
             continue;
         };
@@ -64,10 +69,6 @@ pub(crate) async fn serve_clients(
             drop(permit);
         });
     }
-}
-
-fn create_semaphore(permit_count: usize) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS)))
 }
 
 impl ClientService {

@@ -152,13 +152,15 @@ fn is_new_order(query: &Query) -> bool {
 fn estimate_cost(query: &Query) -> usize {
     match query {
         Query::SubmitRequest(signed) => 1 + signed.request.actions.len() / 16,
-        Query::GetStatus | Query::GetAccount { .. } | Query::GetOrder { .. } => 1,
+        Query::GetStatus | Query::GetOrder { .. } => 1,
         Query::GetFinalHeader { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),
-        Query::GetLedger { .. } | Query::GetTradingAccount { .. } | Query::GetOrderBook { .. } => {
-            16
-        }
+        // A validator scans the writes of its speculative blocks for `GetAccount`.
+        Query::GetAccount { .. }
+        | Query::GetLedger { .. }
+        | Query::GetTradingAccount { .. }
+        | Query::GetOrderBook { .. } => 16,
         // The response holds a snapshot chunk.
         Query::GetBalanceProof { .. } => 256,
     }

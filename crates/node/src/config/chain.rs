@@ -19,15 +19,21 @@ pub struct ChainSettings {
     pub uses_two_relays: bool,
     pub is_archive: bool,
     pub required_archive_count: usize,
-    pub archives: Vec<ArchiveAddress>,
+    pub archives: Vec<PeerEndpoint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ArchiveAddress {
+pub struct PeerEndpoint {
     pub node_key: NodeKey,
-    /// The archive's peer `host:port`.
+    /// The peer `host:port`.
     pub address: String,
+}
+
+impl From<&PeerEndpoint> for PeerAddress {
+    fn from(peer: &PeerEndpoint) -> Self {
+        Self { node_key: peer.node_key, address: peer.address.clone() }
+    }
 }
 
 impl ChainSettings {
@@ -99,8 +105,6 @@ impl ChainSettings {
         config.uses_two_relays = self.uses_two_relays;
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
-        config.archives = (self.archives.iter().cloned())
-            .map(|ArchiveAddress { node_key, address }| PeerAddress { node_key, address })
-            .collect();
+        config.archives = self.archives.iter().map(PeerAddress::from).collect();
     }
 }

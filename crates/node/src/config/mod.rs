@@ -11,7 +11,7 @@ use std::{
 };
 
 use bexley_replica::{Dissemination, ReplicaConfig, Role};
-pub use chain::{ArchiveAddress, ChainSettings};
+pub use chain::{ChainSettings, PeerEndpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
@@ -33,6 +33,8 @@ pub struct NodeConfig {
     pub clock_tolerance_us: u64,
     #[serde(default)]
     pub dissemination: Dissemination,
+    #[serde(default)]
+    pub followers: Vec<PeerEndpoint>,
     #[serde(default)]
     pub log: LogSettings,
     #[serde(default = "ChainSettings::for_settlement")]
@@ -86,6 +88,7 @@ pub enum LogLevel {
 #[serde(default, deny_unknown_fields)]
 pub struct LimitSettings {
     pub max_client_connections: usize,
+    pub max_client_connections_per_address: usize,
     pub max_pending_queries: usize,
     pub max_pending_queries_per_connection: usize,
     pub max_subscriptions: usize,
@@ -101,6 +104,8 @@ impl Default for LimitSettings {
     fn default() -> Self {
         Self {
             max_client_connections: 100_000,
+            // Lets one machine open a benchmark's 10,000 connections to one node.
+            max_client_connections_per_address: 12_000,
             // About one second of peak load.
             max_pending_queries: 65_536,
             max_pending_queries_per_connection: 16_384,
@@ -174,6 +179,7 @@ impl NodeConfig {
             metrics_address: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
             dissemination: Dissemination::default(),
+            followers: Vec::new(),
             log: LogSettings::default(),
             settlement: ChainSettings::for_settlement(),
             order_log: ChainSettings::for_order_log(),
@@ -226,6 +232,10 @@ impl NodeConfig {
         check_positive(&[
             ("clock_tolerance_us", self.clock_tolerance_us),
             ("limits.max_client_connections", limits.max_client_connections as u64),
+            (
+                "limits.max_client_connections_per_address",
+                limits.max_client_connections_per_address as u64,
+            ),
             ("limits.max_pending_queries", limits.max_pending_queries as u64),
             (
                 "limits.max_pending_queries_per_connection",
@@ -254,6 +264,7 @@ impl NodeConfig {
         let mut config = ReplicaConfig::new(role);
         self.settlement.apply_to(&mut config.settlement);
         self.order_log.apply_to(&mut config.order_log);
+        config.followers = self.followers.iter().map(Into::into).collect();
         config.clock_tolerance_us = self.clock_tolerance_us;
         config.dissemination = self.dissemination;
         config.publishes_book_events = self.role == NodeRole::Gateway;

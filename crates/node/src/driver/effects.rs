@@ -56,6 +56,15 @@ impl Effects {
         }
     }
 
+    pub(super) fn convert_peer_event(&self, event: PeerEvent) -> Input {
+        match event {
+            PeerEvent::FrameReceived { sender, frame } => Input::FrameReceived { sender, frame },
+            PeerEvent::LinkChanged { peer, is_connected } => {
+                Input::LinkChanged { peer, is_connected, source: self.transport.find_source(&peer) }
+            }
+        }
+    }
+
     pub(super) fn poll_peers(
         &mut self,
         timeout: Duration,

@@ -66,7 +66,8 @@ impl Driver {
                 return outcome;
             }
             self.effects.observe_syncs(&self.inputs);
-            self.inputs.extend(self.peer_events.drain(..).map(convert_peer_event));
+            let events = self.peer_events.drain(..);
+            self.inputs.extend(events.map(|event| self.effects.convert_peer_event(event)));
             self.handle_inputs()?;
             self.context.inbox.take_queries(&mut self.inputs);
             self.handle_inputs()?;
@@ -92,12 +93,5 @@ impl Driver {
             self.replica.handle_input(now, input, &mut self.outputs);
         }
         self.effects.apply_outputs(&mut self.outputs)
-    }
-}
-
-fn convert_peer_event(event: PeerEvent) -> Input {
-    match event {
-        PeerEvent::FrameReceived { sender, frame } => Input::FrameReceived { sender, frame },
-        PeerEvent::LinkChanged { peer, is_connected } => Input::LinkChanged { peer, is_connected },
     }
 }

@@ -108,6 +108,36 @@ async fn closes_connections_over_the_limit() {
 }
 
 #[tokio::test]
+async fn limits_the_connections_of_one_address() {
+    let mut files = NodeFiles::create(NodeRole::Validator);
+    files.config.limits.max_client_connections_per_address = 1;
+    let node = files.start().await;
+    let client = node.connect().await;
+    assert!(node.try_connect().await.is_none());
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut stream = socket.connect(node.handle.get_addresses().client).await.unwrap();
+    // Only an admitted connection reaches the handshake.
+    tokio::io::AsyncWriteExt::write_all(&mut stream, b"not a TLS record").await.unwrap();
+    node.wait_for_metric("bexley_client_connections_dropped_total{reason=\"handshake\"} 1").await;
+    drop(client);
+    wait_until(async || node.try_connect().await.is_some()).await;
+}
+
+#[tokio::test]
+async fn an_account_read_weighs_more_than_a_request() {
+    let mut files = NodeFiles::create(NodeRole::Validator);
+    files.config.limits.max_pending_queries_per_connection = 16;
+    let node = files.start().await;
+    let mut client = node.connect().await;
+    let (selector, min_height) = (AccountSelector::Id(AccountId(0)), BlockHeight(0));
+    for call_id in [1, 2] {
+        client.send_call(call_id, Call::Query(Query::GetAccount { selector, min_height })).await;
+    }
+    assert_eq!(client.receive_response(2).await, Response::Error(CallError::Overloaded));
+}
+
+#[tokio::test]
 async fn drops_a_client_that_does_not_read() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let mut node = files.start().await;

@@ -53,10 +53,7 @@ fn rendered_file_comments_each_key_and_loads_unchanged() {
     config.role = NodeRole::Gateway;
     config.gateway = Some(GatewaySettings::new(config.peer_listen_address));
     config.metrics_address = Some(config.peer_listen_address);
-    config
-        .order_log
-        .archives
-        .push(ArchiveAddress { node_key: NodeKey::ZERO, address: "a:1".into() });
+    config.order_log.archives.push(PeerEndpoint { node_key: NodeKey::ZERO, address: "a:1".into() });
     let text = config.render_toml().unwrap();
     assert_eq!(load_text(&text).unwrap(), config);
     assert!(config.to_replica_config().publishes_book_events);

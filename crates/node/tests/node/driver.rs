@@ -22,7 +22,7 @@ async fn delivers_peer_frames_in_order() {
     sender_node.emit((0..100).map(send_frame)).await;
     assert!(matches!(
         recipient.receive_input().await,
-        Input::LinkChanged { is_connected: true, .. }
+        Input::LinkChanged { is_connected: true, source: Some(source), .. } if source.is_loopback()
     ));
     for index in 0..100 {
         let Input::FrameReceived { sender, frame } = recipient.receive_input().await else {

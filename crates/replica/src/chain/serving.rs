@@ -1,6 +1,9 @@
-//! Answers peers' requests for blocks, payloads and snapshots, within a budget per peer.
+//! Answers peers' requests for blocks, payloads and snapshots, within a budget per requester.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+};
 
 use bexley_types::{
     BlockHeight, Digest, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, NodeKey, Payload, SECOND_US,
@@ -8,7 +11,11 @@ use bexley_types::{
 };
 
 use super::{Application, Chain, ChainCompletion, Completion};
-use crate::{ChainMessage, JobPriority, ProvenBlock, budget::Budget, context::Context};
+use crate::{
+    ChainMessage, JobPriority, ProvenBlock,
+    budget::Budget,
+    context::{Context, Requester},
+};
 
 pub(super) const MAX_HISTORY_BLOCK_COUNT: usize = 256;
 /// A response ends with the item that takes it past this size.
@@ -24,14 +31,14 @@ const MAX_SUBSCRIBER_COUNT: usize = 32;
 
 struct Subscriber {
     with_payloads: bool,
-    is_registered: bool,
+    requester: Requester,
     expires_at: MonotonicTime,
 }
 
 pub(super) struct Server {
-    response_bytes: Budget<NodeKey>,
-    /// The peers with a read job in progress.
-    readers: BTreeSet<NodeKey>,
+    response_bytes: Budget<Requester>,
+    /// The peers with a read job in progress. The requester pays even if the link closes.
+    readers: BTreeMap<NodeKey, Requester>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
 }
 
@@ -39,9 +46,25 @@ impl Server {
     pub fn new() -> Self {
         Self {
             response_bytes: Budget::new(RESPONSE_BYTES_PER_SECOND),
-            readers: BTreeSet::new(),
+            readers: BTreeMap::new(),
             subscribers: BTreeMap::new(),
         }
+    }
+
+    /// Returns whether `requester` may add a subscription. At the limit of its class, it displaces
+    /// one of a host that has at least two more.
+    fn reserve_subscription(&mut self, requester: Requester) -> bool {
+        let same_class = (self.subscribers.iter())
+            .filter(|(_, other)| discriminant(&other.requester) == discriminant(&requester));
+        if same_class.clone().count() < MAX_SUBSCRIBER_COUNT {
+            return true;
+        }
+        let count_subscriptions =
+            |owner| self.subscribers.values().filter(|other| other.requester == owner).count();
+        let largest = same_class.map(|(key, other)| (count_subscriptions(other.requester), *key));
+        let displaced =
+            largest.max().filter(|(count, _)| *count > count_subscriptions(requester) + 1);
+        displaced.and_then(|(_, key)| self.subscribers.remove(&key)).is_some()
     }
 }
 
@@ -65,16 +88,31 @@ impl<A: Application> Chain<A> {
         self.server.subscribers.keys().copied().collect()
     }
 
+    /// Returns whether `peer` is within its budget, and if so charges it for `request_count` requests.
+    pub fn admit_requests(
+        &mut self,
+        context: &Context<'_>,
+        peer: &NodeKey,
+        request_count: usize,
+    ) -> bool {
+        let (budget, requester) =
+            (&mut self.server.response_bytes, context.environment.get_requester(peer));
+        let is_admitted = budget.has_allowance(context.now, &requester);
+        if is_admitted {
+            budget.charge_sender(context.now, requester, request_count * REQUEST_COST_BYTES);
+        }
+        is_admitted
+    }
+
     pub(super) fn serve_request(
         &mut self,
         context: &mut Context<'_>,
         peer: NodeKey,
         request: ChainMessage<A::Payload>,
     ) {
-        if !self.server.response_bytes.has_allowance(context.now, &peer) {
+        if !self.admit_requests(context, &peer, 1) {
             return;
         }
-        self.server.response_bytes.charge_sender(context.now, peer, REQUEST_COST_BYTES);
         let response = match request {
             ChainMessage::GetBlock { digest } => {
                 self.pool.find_block(&digest).cloned().map(ChainMessage::Block)
@@ -93,7 +131,7 @@ impl<A: Application> Chain<A> {
             request => return self.start_read_job(context, peer, request),
         };
         if let Some(response) = response {
-            self.send_response(context, peer, response);
+            self.send_response(context, peer, context.environment.get_requester(&peer), response);
         }
     }
 
@@ -113,9 +151,10 @@ impl<A: Application> Chain<A> {
         request: ChainMessage<A::Payload>,
     ) {
         let job_limit = MAX_READ_JOB_COUNT >> u32::from(!context.environment.is_registered(&peer));
-        if self.server.readers.len() >= job_limit || !self.server.readers.insert(peer) {
+        if self.server.readers.len() >= job_limit || self.server.readers.contains_key(&peer) {
             return;
         }
+        self.server.readers.insert(peer, context.environment.get_requester(&peer));
         let (tip, height) = (self.tip.clone(), self.get_height());
         context.run_job(JobPriority::Read, move |store| {
             let response = Self::read_response(store, request, tip, height);
@@ -163,29 +202,33 @@ impl<A: Application> Chain<A> {
         peer: NodeKey,
         response: ChainMessage<A::Payload>,
     ) {
-        self.server.readers.remove(&peer);
-        self.send_response(context, peer, response);
+        let requester = self.server.readers.remove(&peer).expect("each read job has a reader");
+        self.send_response(context, peer, requester, response);
     }
 
     fn send_response(
         &mut self,
         context: &mut Context<'_>,
         peer: NodeKey,
+        requester: Requester,
         response: ChainMessage<A::Payload>,
     ) {
         let byte_count = borsh::object_length(&response).unwrap_or_default();
-        self.server.response_bytes.charge_sender(context.now, peer, byte_count);
+        self.server.response_bytes.charge_sender(context.now, requester, byte_count);
         Self::send_to(context, [peer], response);
     }
 
     fn add_subscriber(&mut self, context: &Context<'_>, peer: NodeKey, with_payloads: bool) {
-        let is_registered = context.environment.is_registered(&peer);
+        let requester = context.environment.get_requester(&peer);
+        let followers = &context.environment.config.followers;
         let subscribers = &mut self.server.subscribers;
         subscribers.retain(|key, subscriber| *key != peer && subscriber.expires_at > context.now);
-        let same_class = subscribers.values().filter(|other| other.is_registered == is_registered);
-        if same_class.count() < MAX_SUBSCRIBER_COUNT {
+        if followers.iter().any(|follower| follower.node_key == peer)
+            || self.server.reserve_subscription(requester)
+        {
             let expires_at = context.now.add_us(SUBSCRIPTION_LEASE_US);
-            subscribers.insert(peer, Subscriber { with_payloads, is_registered, expires_at });
+            let subscriber = Subscriber { with_payloads, requester, expires_at };
+            self.server.subscribers.insert(peer, subscriber);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::{
 /// Shares and certificates are kept for this many batches that this node has not closed yet.
 const MAX_SEQUENCE_LEAD: u64 = 256;
 const MAX_JOB_COUNT: usize = 4;
-const MAX_SEQUENCES_PER_REQUEST: usize = 64;
+pub(super) const MAX_SEQUENCES_PER_REQUEST: usize = 64;
 const REQUEST_INTERVAL_US: u64 = 100 * MILLISECOND_US;
 /// The shares of members that have sent an invalid one are used only after this delay.
 const SUSPECT_DELAY_US: u64 = 20 * MILLISECOND_US;

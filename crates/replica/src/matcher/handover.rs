@@ -6,13 +6,16 @@
 //!
 //! Every step repeats on a timer and derives from the two chains, so it needs no record of its own.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_crypto::Committee;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    BlsShare, Digest, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey, Payload, Tier,
-    Transaction, compute_quorum_size,
+    BlsShare, Digest, Epoch, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey,
+    Payload, Tier, Transaction, compute_quorum_size,
 };
 
 use super::{
@@ -43,6 +46,8 @@ pub(super) struct Handover {
     caught_up: BTreeMap<NodeKey, Digest>,
     ready_for_seal: BTreeMap<NodeKey, Digest>,
     seal_shares: BTreeMap<NodeKey, (Digest, BlsShare)>,
+    /// The members that sent an invalid seal share. Each costs one search for it, in its epoch.
+    invalid_signers: BTreeSet<(Epoch, NodeKey)>,
     progress: Option<SealProgress>,
     next_report_at: MonotonicTime,
 }
@@ -185,6 +190,9 @@ impl Handover {
     ) -> Option<Transaction> {
         let shares: Vec<_> = (self.seal_shares.iter())
             .filter(|(_, (digest, _))| *digest == progress.digest)
+            .filter(|(sender, _)| {
+                !self.invalid_signers.contains(&(committee.get_epoch(), **sender))
+            })
             .filter_map(|(sender, (_, share))| Some((committee.find_member(sender)?, *share)))
             .collect();
         if shares.len() < committee.get_quorum_size() {
@@ -195,7 +203,8 @@ impl Handover {
             .create_signing_message(committee.get_chain_id(), committee.get_set_digest());
         let (certificate, invalid_members) = committee.aggregate_shares(&message, &shares);
         for member in invalid_members {
-            self.seal_shares.remove(&committee.get_members()[usize::from(member.0)].node_key);
+            let node_key = committee.get_members()[usize::from(member.0)].node_key;
+            self.invalid_signers.insert((committee.get_epoch(), node_key));
         }
         Some(Transaction::Seal { seal: progress.seal.clone(), certificate: certificate? })
     }

@@ -23,7 +23,7 @@ use bexley_types::{
 
 use self::{
     application::OrderLogApplication,
-    certifier::{CertificateFormed, Certifier, EpochCommittees},
+    certifier::{CertificateFormed, Certifier, EpochCommittees, MAX_SEQUENCES_PER_REQUEST},
     dissemination::Disseminator,
     epochs::Schedule,
     freshness::FreshnessProof,
@@ -38,6 +38,9 @@ use crate::{
     role::{RoleLogic, create_status},
     settlement::{BatchSource, SettlementApplication, SettlementChain, load_settlement_chain},
 };
+
+/// This many certificates cost a peer one request: 8,192 a second, where a member needs 640.
+const CERTIFICATES_PER_REQUEST: usize = 4;
 
 type OrderLogChain = Chain<OrderLogApplication>;
 
@@ -111,7 +114,11 @@ impl Matcher {
     ) {
         match message {
             MatcherMessage::GetCertificates { batch_sequences } => {
-                self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
+                let sequence_count = batch_sequences.len().min(MAX_SEQUENCES_PER_REQUEST);
+                let request_count = sequence_count.div_ceil(CERTIFICATES_PER_REQUEST);
+                if self.order_log.admit_requests(context, &sender, request_count) {
+                    self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
+                }
             }
             MatcherMessage::GetBatches { batch_sequences }
                 if self.settlement.application.validators.find_member(&sender).is_some() =>

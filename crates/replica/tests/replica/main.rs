@@ -1,5 +1,6 @@
 //! One whole replica against a peer that the test plays.
 
+mod limits;
 mod node;
 mod order_log;
 mod serving;

@@ -119,7 +119,7 @@ pub struct TestNode {
     replica: Box<dyn Replica>,
     store: Arc<MemoryStore>,
     now: Now,
-    /// Each sent message, with its first recipient.
+    /// Each sent message, once per recipient.
     pub messages: Vec<(NodeKey, PeerMessage)>,
     pub log_blocks: Vec<OrderLogBlock>,
     pub events: Vec<Event>,
@@ -208,7 +208,9 @@ impl TestNode {
                     self.handle_input(Input::JobCompleted(job(&*self.store)))
                 }
                 Output::SendFrame { recipients, frame } => {
-                    self.messages.push((recipients[0], decode_value(&frame).unwrap()));
+                    let message: PeerMessage = decode_value(&frame).unwrap();
+                    self.messages
+                        .extend(recipients.into_iter().map(|peer| (peer, message.clone())));
                 }
                 Output::AppendBlock { tier: Tier::Settlement, height, encoded_block } => {
                     self.store.blocks.lock().unwrap().insert(height, encoded_block);

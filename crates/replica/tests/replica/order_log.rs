@@ -7,7 +7,7 @@ use bexley_types::{client_protocol::*, *};
 use crate::node::*;
 
 /// Returns blocks of epoch 0 from height 1, the last of which ends the epoch.
-fn create_log(chain: &TestChain, payloads: &[LogPayload]) -> Vec<OrderLogBlock> {
+pub fn create_log(chain: &TestChain, payloads: &[LogPayload]) -> Vec<OrderLogBlock> {
     let genesis_header = BlockHeader::from_genesis(&chain.genesis.header);
     let mut parent = BlockHeader::create_order_log_anchor(&genesis_header, Epoch(0));
     let create_block = |(payload, height): (&LogPayload, u64)| {

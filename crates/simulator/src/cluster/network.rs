@@ -70,7 +70,7 @@ impl Simulation {
 
     fn set_link_state(&mut self, node: NodeId, peer: NodeId, is_connected: bool) {
         self.get_link(node, peer).is_open = is_connected;
-        let input = Input::LinkChanged { peer: self.nodes[peer].key, is_connected };
+        let input = Input::LinkChanged { peer: self.nodes[peer].key, is_connected, source: None };
         self.deliver_in_order(node, peer, input);
     }
 

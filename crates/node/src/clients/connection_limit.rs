@@ -1,0 +1,57 @@
+//! Counts client connections, in total and per source address.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    net::IpAddr,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+
+pub(super) struct ConnectionLimit {
+    max_total_count: usize,
+    max_source_count: usize,
+    counts: Arc<Mutex<ConnectionCounts>>,
+}
+
+#[derive(Default)]
+struct ConnectionCounts {
+    total: usize,
+    by_source: HashMap<IpAddr, usize>,
+}
+
+/// Counts as one connection until it is dropped.
+pub(super) struct ConnectionPermit {
+    source: IpAddr,
+    counts: Arc<Mutex<ConnectionCounts>>,
+}
+
+impl ConnectionLimit {
+    pub fn new(max_total_count: usize, max_source_count: usize) -> Self {
+        Self { max_total_count, max_source_count, counts: Arc::default() }
+    }
+
+    pub fn acquire_permit(&self, source: IpAddr) -> Option<ConnectionPermit> {
+        let mut counts = self.counts.lock();
+        let source_count = counts.by_source.get(&source).copied().unwrap_or(0);
+        if counts.total >= self.max_total_count || source_count >= self.max_source_count {
+            return None;
+        }
+        counts.total += 1;
+        counts.by_source.insert(source, source_count + 1);
+        Some(ConnectionPermit { source, counts: Arc::clone(&self.counts) })
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        let mut counts = self.counts.lock();
+        counts.total -= 1;
+        if let Entry::Occupied(mut source_count) = counts.by_source.entry(self.source) {
+            *source_count.get_mut() -= 1;
+            if *source_count.get() == 0 {
+                source_count.remove();
+            }
+        }
+    }
+}
