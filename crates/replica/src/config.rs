@@ -50,6 +50,12 @@ pub struct ChainConfig {
     /// validator's vote messages and adds half to its links. Enable it on every validator where
     /// hosts often stall. See `journal/vote-routing-and-pipelining.md`.
     pub uses_two_relays: bool,
+    /// Whether, in a grid, the vote for a leader's next block also finalizes its previous one. It
+    /// halves a validator's vote signatures, syncs and certificate checks per block. It is off
+    /// because a block's finality then waits for its child's execution. Enable it, on every
+    /// validator, where those costs limit the block rate.
+    /// See `journal/vote-routing-and-pipelining.md`.
+    pub uses_pipelined_votes: bool,
     /// An archive keeps every block, and refills from genesis after it loses its disk.
     pub is_archive: bool,
     /// The nodes that keep every block of this chain.
@@ -66,6 +72,7 @@ impl ChainConfig {
             min_view_timeout_us: 250 * MILLISECOND_US,
             max_finality_wait_us: 100 * MILLISECOND_US,
             uses_two_relays: false,
+            uses_pipelined_votes: false,
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,

@@ -102,7 +102,8 @@ impl Consensus {
             self.apply_certificate_verdict(sender, certificate, is_valid);
             return true;
         }
-        let is_urgent = !matches!(certificate.vote, Vote::Finalize(block) if block.view <= self.chain.get_tip_view());
+        let is_urgent = certificate.vote.get_finalized_block().is_none()
+            || certificate.vote.get_view() > self.chain.get_tip_view();
         // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
         if self.has_check_capacity(is_urgent)
             && self.certificate_checks.iter().all(|check| check.certificate != certificate)
@@ -162,8 +163,9 @@ impl Consensus {
     }
 
     fn insert_certificate(&mut self, certificate: VoteCertificate) {
-        let view = certificate.vote.get_view();
-        if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
+        let (view, finalized_block) =
+            (certificate.vote.get_view(), certificate.vote.get_finalized_block());
+        if finalized_block.is_some_and(|block| block.view > self.chain.get_finalized_view()) {
             self.timeouts.record_finalization();
             self.outputs.push(Output::Finalized(certificate.clone()));
         }
@@ -218,7 +220,7 @@ impl Consensus {
         match vote {
             Vote::Nullify(_) if self.view_state.has_timed_out => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
-            Vote::Notarize(block) | Vote::Finalize(block) => {
+            Vote::Notarize(block) | Vote::Finalize(block) | Vote::Pipelined { block, .. } => {
                 let entered_at = self.view_state.entered_at;
                 let due_at = entered_at.add_us(self.get_block_interval_us());
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {

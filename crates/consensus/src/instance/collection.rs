@@ -22,7 +22,7 @@ const RELAY_WIDENING_COUNT: u32 = 3;
 const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
 /// A member that answered the root, and the hop at which to address it.
-type Route = (MemberIndex, Hop);
+pub(super) type Route = (MemberIndex, Hop);
 
 impl Consensus {
     /// Sends `content` down this node's tree and along `extra_routes`. Returns the relays.
@@ -143,11 +143,21 @@ impl Consensus {
         let routes = (!self.grid.is_mesh()).then(|| self.adopt_working_routes(certificate.vote));
         self.accept_certificate(certificate.clone());
         let Some(routes) = routes else { return };
-        match (certificate.vote, Broadcast::Certificate(certificate)) {
-            (Vote::Notarize(block), content) => {
-                self.start_collection(Vote::Finalize(block), content, routes);
-            }
-            (_, content) => {
+        if self.can_defer_notarization(&certificate.vote) {
+            self.defer_notarization(certificate, routes);
+        } else {
+            self.broadcast_certificate(certificate, routes);
+        }
+    }
+
+    pub(super) fn broadcast_certificate(
+        &mut self,
+        certificate: VoteCertificate,
+        routes: Vec<Route>,
+    ) {
+        match (certificate.vote.get_notarized_block(), Broadcast::Certificate(certificate)) {
+            (Some(block), content) => self.start_collection(Vote::Finalize(block), content, routes),
+            (None, content) => {
                 self.broadcast_content(&content, routes);
             }
         }

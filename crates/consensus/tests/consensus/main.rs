@@ -5,6 +5,7 @@ mod checker;
 mod harness;
 mod liveness;
 mod model;
+mod pipelining;
 mod random_faults;
 mod recovery;
 mod single_node;

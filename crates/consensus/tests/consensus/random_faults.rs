@@ -104,6 +104,11 @@ fn grid_with_two_relays_survives() {
 }
 
 #[test]
+fn grid_with_pipelined_votes_survives() {
+    run_variant_seeds(Variant::PipelinedVotes, Tier::Settlement, 21, 60, 30);
+}
+
+#[test]
 fn hundred_validators_survive() {
     run_seeds(Tier::Settlement, 100, 8, 20);
 }

@@ -155,8 +155,11 @@ impl Subject {
     fn receive_proposal(&mut self, block: &Block) -> Vec<Output> {
         let proposer = block.get_header().proposer;
         let message = create_proposal_message(&self.cluster.keys.committee, &block.get_reference());
-        let proposal =
-            Proposal { block: block.clone(), signature: self.sign_message(proposer, &message) };
+        let proposal = Proposal {
+            block: block.clone(),
+            signature: self.sign_message(proposer, &message),
+            parent_certificate: None,
+        };
         let content = Broadcast::Proposal(proposal);
         self.receive_message(proposer, Message::Broadcast { hop: Hop::Direct, content })
     }

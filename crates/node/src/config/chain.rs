@@ -17,6 +17,7 @@ pub struct ChainSettings {
     pub min_view_timeout_us: u64,
     pub max_finality_wait_us: u64,
     pub uses_two_relays: bool,
+    pub uses_pipelined_votes: bool,
     pub is_archive: bool,
     pub required_archive_count: usize,
     pub archives: Vec<PeerEndpoint>,
@@ -52,6 +53,7 @@ impl ChainSettings {
             min_view_timeout_us: defaults.min_view_timeout_us,
             max_finality_wait_us: defaults.max_finality_wait_us,
             uses_two_relays: defaults.uses_two_relays,
+            uses_pipelined_votes: defaults.uses_pipelined_votes,
             is_archive: defaults.is_archive,
             required_archive_count: defaults.required_archive_count,
             archives: Vec::new(),
@@ -103,6 +105,7 @@ impl ChainSettings {
         config.min_view_timeout_us = self.min_view_timeout_us;
         config.max_finality_wait_us = self.max_finality_wait_us;
         config.uses_two_relays = self.uses_two_relays;
+        config.uses_pipelined_votes = self.uses_pipelined_votes;
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
         config.archives = self.archives.iter().map(PeerAddress::from).collect();

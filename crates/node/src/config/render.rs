@@ -25,6 +25,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("max_finality_wait_us", "How long a leader waits for its parent block to be final."),
     ("min_view_timeout_us", "The least view timeout. The timeout adapts upward from it."),
     ("uses_two_relays", "Whether votes travel through two relays of each grid row."),
+    ("uses_pipelined_votes", "One vote per block. It must be equal on every validator."),
     ("is_archive", "Whether this node keeps every block of the chain."),
     ("required_archive_count", "A block is pruned only once this many archives hold it durably."),
     ("archives", "The nodes that keep every block, each with node_key and address."),

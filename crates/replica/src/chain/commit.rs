@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime, Payload,
-    SECOND_US, Vote, VoteCertificate, decode_value, encode_value,
+    SECOND_US, VoteCertificate, decode_value, encode_value,
 };
 
 use super::{Application, Chain, CommitSource, CompleteBlock};
@@ -27,7 +27,7 @@ fn can_follow(committed: &BlockHeader, epoch: Epoch) -> bool {
 
 impl<A: Application> Chain<A> {
     pub(super) fn record_finalization(&mut self, certificate: VoteCertificate) {
-        if let Vote::Finalize(block) = certificate.vote {
+        if let Some(block) = certificate.vote.get_finalized_block() {
             let proof = FinalityProof { descendants: Vec::new(), certificate };
             self.record_proof(block.height, block.digest, proof);
         }

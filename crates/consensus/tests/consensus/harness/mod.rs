@@ -30,6 +30,7 @@ pub type Filter = Box<dyn FnMut(MemberIndex, MemberIndex, &mut Message) -> bool>
 pub enum Variant {
     Default,
     TwoRelays,
+    PipelinedVotes,
 }
 
 enum Event {
@@ -57,7 +58,7 @@ pub struct Cluster {
     pub message_count: u64,
     /// The pairs of members that exchanged a message without a persistent link.
     pub dialed_links: BTreeSet<(MemberIndex, MemberIndex)>,
-    variant: Variant,
+    pub variant: Variant,
     neighbors: Vec<Vec<MemberIndex>>,
     seed: u64,
     /// By time and sequence number: the node's index, its start count, and the event.

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteRecord};
+use bexley_consensus::{
+    Consensus, ConsensusConfig, Input, Message, Output, VoteRecord, create_block_vote,
+};
 use bexley_types::*;
 use rand::Rng;
 
@@ -105,6 +107,7 @@ impl Cluster {
             min_block_interval_us: min_ms * MILLISECOND_US,
             min_view_timeout_us: timeout_ms * MILLISECOND_US,
             uses_two_relays: self.variant == Variant::TwoRelays,
+            uses_pipelined_votes: self.variant == Variant::PipelinedVotes,
             random_seed: self.random.random(),
         }
     }
@@ -187,7 +190,7 @@ impl Cluster {
                     Input::RecordsSynced { record_count },
                 );
             }
-            Output::BuildBlock { view, parent, mut consensus_data } => {
+            Output::BuildBlock { view, parent, mut consensus_data, .. } => {
                 if let Some(mask) = self.forced_absent_mask {
                     *consensus_data.last_chunk_mut().unwrap() = mask.to_le_bytes();
                 }
@@ -225,7 +228,7 @@ impl Cluster {
             Message::Broadcast {
                 content: bexley_consensus::Broadcast::Proposal(proposal), ..
             } if proposal.block.get_header().proposer == node.member => {
-                node.assert_durable(Vote::Notarize(proposal.block.get_reference()));
+                node.assert_durable(create_block_vote(&proposal.block));
             }
             _ => {}
         }
@@ -257,7 +260,7 @@ impl Cluster {
     }
 
     fn commit_blocks(&mut self, index: usize, certificate: VoteCertificate) {
-        let Vote::Finalize(block) = certificate.vote else {
+        let Some(block) = certificate.vote.get_finalized_block() else {
             panic!("{certificate:?} is not a finalization")
         };
         self.checker.check_finalization(block, self.now_us);
