@@ -20,7 +20,7 @@ use crate::{
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
     listings::Listings,
-    write_set::WriteLog,
+    write_set::SpareBuffers,
 };
 
 /// Cloning is copy-on-write.
@@ -31,8 +31,7 @@ pub struct Ledger {
     pub(crate) accounts: AccountStore,
     /// One per speculative block, oldest first.
     pub(crate) undo_frames: VecDeque<UndoFrame>,
-    /// Empty buffers for the next block, whose pages are already mapped.
-    pub(crate) spare_log: WriteLog,
+    pub(crate) spare_buffers: SpareBuffers,
 }
 
 /// What never changes.

@@ -249,7 +249,7 @@ impl LedgerRestorer {
             globals,
             accounts: self.accounts,
             undo_frames: VecDeque::new(),
-            spare_log: Default::default(),
+            spare_buffers: Default::default(),
         })
     }
 }

@@ -8,6 +8,9 @@ use borsh::BorshSerialize;
 
 use crate::account_store::{AccountStore, BalanceKind, Write};
 
+/// A block often executes before its parent is final, so several undo logs are in use.
+const MAX_SPARE_UNDO_LOG_COUNT: usize = 3;
+
 pub(crate) struct WriteSet<'a> {
     accounts: &'a mut AccountStore,
     encoded_writes: &'a mut Vec<u8>,
@@ -15,10 +18,35 @@ pub(crate) struct WriteSet<'a> {
 }
 
 /// The buffers that a block's `WriteSet` fills.
-#[derive(Clone, Default)]
 pub(crate) struct WriteLog {
     pub encoded_writes: Vec<u8>,
     pub undo_log: Vec<Write>,
+}
+
+/// Empty buffers for later blocks, whose pages are already mapped.
+#[derive(Clone, Default)]
+pub(crate) struct SpareBuffers {
+    encoded_writes: Vec<u8>,
+    undo_logs: Vec<Vec<Write>>,
+}
+
+impl SpareBuffers {
+    pub fn take_log(&mut self) -> WriteLog {
+        let undo_log = self.undo_logs.pop().unwrap_or_default();
+        WriteLog { encoded_writes: std::mem::take(&mut self.encoded_writes), undo_log }
+    }
+
+    pub fn recycle_encoded_writes(&mut self, mut encoded_writes: Vec<u8>) {
+        encoded_writes.clear();
+        self.encoded_writes = encoded_writes;
+    }
+
+    pub fn recycle_undo_log(&mut self, mut undo_log: Vec<Write>) {
+        if self.undo_logs.len() < MAX_SPARE_UNDO_LOG_COUNT {
+            undo_log.clear();
+            self.undo_logs.push(undo_log);
+        }
+    }
 }
 
 impl<'a> WriteSet<'a> {

@@ -62,8 +62,7 @@ impl Ledger {
     /// Makes the oldest speculative block, which must exist, final.
     pub fn finalize_block(&mut self) {
         let frame = self.undo_frames.pop_front().expect("there is a speculative block");
-        self.spare_log.undo_log = frame.undo_log;
-        self.spare_log.undo_log.clear();
+        self.spare_buffers.recycle_undo_log(frame.undo_log);
     }
 
     /// Executes a block whose finality the caller has verified, without signature checks. There
@@ -110,10 +109,9 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         check_limits(&input)?;
         let parent_globals = self.globals.clone();
-        let mut log = std::mem::take(&mut self.spare_log);
+        let mut log = self.spare_buffers.take_log();
         let result = self.run_block(input, verifier, &parent_globals, &mut log);
-        self.spare_log.encoded_writes = log.encoded_writes;
-        self.spare_log.encoded_writes.clear();
+        self.spare_buffers.recycle_encoded_writes(log.encoded_writes);
         self.undo_frames.push_back(UndoFrame { parent_globals, undo_log: log.undo_log });
         result.inspect_err(|_| self.revert_block())
     }
