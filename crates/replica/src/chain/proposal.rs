@@ -89,14 +89,12 @@ impl<A: Application> Chain<A> {
         let parent_digest = request.parent.map_or(self.committed.get_digest(), |p| p.digest);
         let branch = self.collect_branch(parent_digest)?;
         let wait_us = self.config.max_finality_wait_us.min(self.config.idle_block_interval_us / 2);
-        let is_ready = match request.is_pipelined {
-            // The announcement of a block that this poll committed leaves before the build.
-            true => context.is_due(self.committed_at.add_us(1)),
-            false => {
-                branch.ancestors.is_empty() || context.is_due(request.requested_at.add_us(wait_us))
-            }
-        };
-        if !is_ready {
+        let is_parent_awaited = !request.is_pipelined && !branch.ancestors.is_empty();
+        if is_parent_awaited && !context.is_due(request.requested_at.add_us(wait_us)) {
+            return None;
+        }
+        // The announcement of a block that this poll committed leaves before the build.
+        if !context.is_due(self.committed_at.add_us(1)) {
             return None;
         }
         let voter = self.voting.voter.as_ref()?;
