@@ -63,12 +63,6 @@ impl Credentials {
     }
 }
 
-impl Default for Credentials {
-    fn default() -> Self {
-        Self::new(Ed25519PublicKey::ZERO)
-    }
-}
-
 /// An account as a snapshot chunk encodes it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountRecord {

@@ -1,10 +1,10 @@
-//! All accounts, in two tables.
+//! All accounts, in three tables.
 //!
 //! Fills write to the lock table alone, apart from the fee account, so a snapshot under load
 //! duplicates at most that table. `asset_totals` follows every amount that is stored, whatever the
 //! rule that stored it, which makes it an independent check of each asset's supply.
 
-use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey};
+use bexley_types::{AccountId, Amount, AssetId, Ed25519PublicKey, OverlayVector};
 use borsh::BorshSerialize;
 
 use crate::{
@@ -12,7 +12,6 @@ use crate::{
     account_record::{AccountRecord, BorrowedRecord, Credentials},
     account_table::{AccountTable, AssetAmount},
     lock_row::LockRow,
-    overlay_vector::OverlayVector,
     owner_index::OwnerIndex,
 };
 
@@ -56,24 +55,35 @@ impl Write {
     }
 }
 
+/// With 64-byte elements, just under 1 MiB, which leaves room for the allocator's header.
+const SEGMENT_LENGTH: usize = 16_256;
+
 #[derive(Clone)]
 pub(crate) struct AccountStore {
-    /// Credentials with available amounts.
-    owners: AccountTable<Credentials>,
+    credentials: OverlayVector<Credentials, SEGMENT_LENGTH>,
+    available: AccountTable,
     /// Lock status with locked amounts.
-    locks: OverlayVector<LockRow>,
+    locks: OverlayVector<LockRow, SEGMENT_LENGTH>,
     owner_index: OwnerIndex,
     asset_totals: Vec<u128>,
+    /// The stored amounts, available and locked.
+    amount_count: u64,
 }
 
 impl AccountStore {
     pub fn new() -> Self {
         Self {
-            owners: AccountTable::default(),
+            credentials: OverlayVector::default(),
+            available: AccountTable::default(),
             locks: OverlayVector::default(),
             owner_index: OwnerIndex::default(),
             asset_totals: vec![0; MAX_ASSET_COUNT],
+            amount_count: 0,
         }
+    }
+
+    pub fn get_amount_count(&self) -> u64 {
+        self.amount_count
     }
 
     pub fn get_count(&self) -> u32 {
@@ -85,7 +95,7 @@ impl AccountStore {
     }
 
     pub fn get_credentials(&self, account: AccountId) -> Option<&Credentials> {
-        self.owners.get_record(account.0 as usize)
+        self.credentials.get(account.0 as usize)
     }
 
     /// Returns the stored status, without the effect of an expiry.
@@ -101,7 +111,7 @@ impl AccountStore {
     /// `account` must exist, here and in the other methods that return no `Option`.
     pub fn get_balance(&self, kind: BalanceKind, account: AccountId, asset: AssetId) -> Amount {
         match kind {
-            BalanceKind::Available => self.owners.get_amount(account.0 as usize, asset),
+            BalanceKind::Available => self.available.get_amount(account.0 as usize, asset),
             BalanceKind::Locked => self.get_lock_row(account).get_amount(asset),
         }
     }
@@ -115,7 +125,7 @@ impl AccountStore {
         Some(BorrowedRecord {
             credentials: self.get_credentials(account)?,
             lock: row.get_lock(),
-            available: self.owners.get_amounts(account.0 as usize),
+            available: self.available.get_amounts(account.0 as usize),
             locked: row.get_amounts(),
         })
     }
@@ -138,13 +148,15 @@ impl AccountStore {
         update: impl FnOnce(Amount) -> Option<Amount>,
     ) -> Option<(Amount, Amount)> {
         let (old_amount, new_amount) = match kind {
-            BalanceKind::Available => self.owners.update_amount(account.0 as usize, asset, update),
-            BalanceKind::Locked => {
-                self.locks.get_mut(account.0 as usize).update_amount(asset, update)
+            BalanceKind::Available => {
+                self.available.update_amount(account.0 as usize, asset, update)
             }
+            BalanceKind::Locked => self.locks[account.0 as usize].update_amount(asset, update),
         }?;
         let total = &mut self.asset_totals[usize::from(asset.0)];
         *total = *total + u128::from(new_amount.0) - u128::from(old_amount.0);
+        self.amount_count =
+            self.amount_count + u64::from(new_amount.0 != 0) - u64::from(old_amount.0 != 0);
         Some((old_amount, new_amount))
     }
 
@@ -156,23 +168,25 @@ impl AccountStore {
                 Write::Balance { kind, account, asset, amount: change.expect("update is Some").0 }
             }
             Write::Lock { account, mut status } => {
-                let row = self.locks.get_mut(account.0 as usize);
+                let row = &mut self.locks[account.0 as usize];
                 row.set_lock(std::mem::replace(&mut status, row.get_lock()));
                 Write::Lock { account, status }
             }
             Write::Credentials { account, mut credentials } => {
-                std::mem::swap(self.owners.get_record_mut(account.0 as usize), &mut credentials);
+                std::mem::swap(&mut self.credentials[account.0 as usize], &mut credentials);
                 Write::Credentials { account, credentials }
             }
             Write::OpenAccount { owner_key } => {
                 self.owner_index.insert(&owner_key, AccountId(self.get_count()));
-                self.owners.push(Credentials::new(*owner_key), &[]);
+                self.credentials.push(Credentials::new(*owner_key));
+                self.available.push(&[]);
                 self.locks.push(LockRow::default());
                 Write::RemoveLastAccount
             }
             Write::RemoveLastAccount => {
                 assert!(self.locks.pop().get_amounts().is_empty(), "a removed account holds funds");
-                let owner_key = Box::new(self.owners.pop().owner_key);
+                self.available.remove_last_account();
+                let owner_key = Box::new(self.credentials.pop().owner_key);
                 self.owner_index.remove(&owner_key, AccountId(self.get_count()));
                 Write::OpenAccount { owner_key }
             }
@@ -184,7 +198,9 @@ impl AccountStore {
         for entry in record.available.iter().chain(&record.locked) {
             self.asset_totals[usize::from(entry.asset.0)] += u128::from(entry.amount.0);
         }
-        self.owners.push(record.credentials, &record.available);
+        self.amount_count += (record.available.len() + record.locked.len()) as u64;
+        self.credentials.push(record.credentials);
+        self.available.push(&record.available);
         self.locks.push(LockRow::new(record.lock, &record.locked));
     }
 
@@ -198,11 +214,14 @@ impl AccountStore {
 
     /// For a snapshot that has encoded every account below `account`, and calls this per chunk.
     pub fn release_encoded_accounts(&mut self, account: AccountId) {
+        self.owner_index.release_shards();
+        self.credentials.release_previous_segment(account.0 as usize);
+        self.available.release_previous_segment(account.0 as usize);
         self.locks.release_previous_segment(account.0 as usize);
     }
 
     pub fn prefetch_credentials(&self, account: AccountId) {
-        self.owners.prefetch_record(account.0 as usize);
+        self.credentials.prefetch_element(account.0 as usize);
     }
 
     #[inline]

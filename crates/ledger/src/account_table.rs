@@ -1,14 +1,14 @@
-//! A copy-on-write table with one fixed-size record and one sparse list of amounts per account.
+//! A copy-on-write table with one sparse list of amounts per account.
 //!
 //! A page stores its accounts' amounts in one array, so an account needs no allocation of its
 //! own. Each account's amounts are ascending by asset, and none is zero.
 
 use std::{ops::Range, sync::Arc};
 
-use bexley_types::{Amount, AssetId, prefetch_address};
+use bexley_types::{Amount, AssetId, OverlayVector};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A longer page makes `Clone` cheaper and an insertion dearer; see `journal/lock-model.md`.
+/// A longer page makes an insertion and a copy dearer; see `journal/lock-model.md`.
 const PAGE_LENGTH: usize = 32;
 const COMPACTION_PAGE_COUNT: usize = 256;
 
@@ -41,14 +41,13 @@ fn find_amount(amounts: &[AssetAmount], asset: AssetId) -> Result<usize, usize> 
 /// them. `amounts` comes first to share a cache line with the reference counts.
 #[derive(Clone)]
 #[repr(C)]
-struct Page<R> {
+struct Page {
     amounts: Vec<AssetAmount>,
     lengths: [u16; PAGE_LENGTH],
     offsets: [u32; PAGE_LENGTH + 1],
-    records: [R; PAGE_LENGTH],
 }
 
-impl<R> Page<R> {
+impl Page {
     fn get_range(&self, slot: usize) -> Range<usize> {
         let start = self.offsets[slot] as usize;
         start..start + usize::from(self.lengths[slot])
@@ -88,20 +87,12 @@ impl<R> Page<R> {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct AccountTable<R> {
-    pages: Vec<Arc<Page<R>>>,
+pub(crate) struct AccountTable {
+    pages: OverlayVector<Arc<Page>, 512>,
     length: usize,
 }
 
-impl<R: Clone + Default> AccountTable<R> {
-    pub fn get_record(&self, index: usize) -> Option<&R> {
-        (index < self.length).then(|| &self.pages[index / PAGE_LENGTH].records[index % PAGE_LENGTH])
-    }
-
-    pub fn get_record_mut(&mut self, index: usize) -> &mut R {
-        &mut Arc::make_mut(&mut self.pages[index / PAGE_LENGTH]).records[index % PAGE_LENGTH]
-    }
-
+impl AccountTable {
     pub fn get_amounts(&self, index: usize) -> &[AssetAmount] {
         self.pages[index / PAGE_LENGTH].get_amounts(index % PAGE_LENGTH)
     }
@@ -137,19 +128,13 @@ impl<R: Clone + Default> AccountTable<R> {
         Some((old_amount, new_amount))
     }
 
-    pub fn push(&mut self, record: R, amounts: &[AssetAmount]) {
+    pub fn push(&mut self, amounts: &[AssetAmount]) {
         let slot = self.length % PAGE_LENGTH;
         if slot == 0 {
-            let records = std::array::from_fn(|_| R::default());
-            self.pages.push(Arc::new(Page {
-                amounts: Vec::new(),
-                lengths: [0; _],
-                offsets: [0; _],
-                records,
-            }));
+            let page = Page { amounts: Vec::new(), lengths: [0; _], offsets: [0; _] };
+            self.pages.push(Arc::new(page));
         }
         let page = Arc::make_mut(&mut self.pages[self.length / PAGE_LENGTH]);
-        page.records[slot] = record;
         page.lengths[slot] = amounts.len() as u16;
         page.amounts.truncate(page.offsets[slot] as usize);
         page.amounts.extend_from_slice(amounts);
@@ -163,29 +148,25 @@ impl<R: Clone + Default> AccountTable<R> {
     /// Reallocates arrays at their exact size, all before any is freed. They then lie side by side,
     /// so the blocks that they leave when they grow merge into ones that the allocator can reuse.
     fn compact_last_pages(&mut self) {
-        let first_index = self.pages.len() - COMPACTION_PAGE_COUNT;
-        let pages = &mut self.pages[first_index..];
-        let arrays: Vec<_> = pages.iter().map(|page| page.amounts.clone()).collect();
-        for (page, amounts) in pages.iter_mut().zip(arrays) {
-            Arc::make_mut(page).amounts = amounts;
+        let indexes = self.pages.len() - COMPACTION_PAGE_COUNT..self.pages.len();
+        let arrays: Vec<_> =
+            indexes.clone().map(|index| self.pages[index].amounts.clone()).collect();
+        for (index, amounts) in indexes.zip(arrays) {
+            Arc::make_mut(&mut self.pages[index]).amounts = amounts;
         }
     }
 
     /// Removes the last account, which holds no amount.
-    pub fn pop(&mut self) -> R {
+    pub fn remove_last_account(&mut self) {
         self.length -= 1;
         assert!(self.get_amounts(self.length).is_empty(), "account {} holds funds", self.length);
-        let record = std::mem::take(self.get_record_mut(self.length));
-        self.pages.truncate(self.length.div_ceil(PAGE_LENGTH));
-        record
+        if self.length.is_multiple_of(PAGE_LENGTH) {
+            self.pages.pop();
+        }
     }
 
-    /// Starts loading the account's record.
-    pub fn prefetch_record(&self, index: usize) {
-        if let Some(page) = self.pages.get(index / PAGE_LENGTH) {
-            let record = &raw const page.records[index % PAGE_LENGTH];
-            prefetch_address(record);
-            prefetch_address(record.wrapping_add(1).wrapping_byte_sub(1));
-        }
+    /// See `OverlayVector::release_previous_segment`.
+    pub fn release_previous_segment(&mut self, index: usize) {
+        self.pages.release_previous_segment(index / PAGE_LENGTH);
     }
 }

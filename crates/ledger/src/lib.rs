@@ -16,7 +16,6 @@ mod genesis;
 mod ledger;
 mod listings;
 mod lock_row;
-mod overlay_vector;
 mod owner_index;
 mod replay_record;
 mod snapshot;

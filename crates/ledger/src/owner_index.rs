@@ -44,6 +44,11 @@ impl OwnerIndex {
         index
     }
 
+    /// Ends the sharing of every shard. The index must not be accessed again.
+    pub fn release_shards(&mut self) {
+        self.shards.clear();
+    }
+
     fn hash_key(&self, owner_key: &Ed25519PublicKey) -> (usize, u32) {
         let hash = self.hasher.hash_one(owner_key);
         (hash as usize % SHARD_COUNT, (hash >> 32) as u32)

@@ -18,6 +18,7 @@ use crate::{
     Ledger, MAX_ASSET_COUNT, ReplayRecord, SnapshotError,
     account_record::AccountRecord,
     account_store::AccountStore,
+    account_table::AssetAmount,
     epochs::EpochRegistry,
     ledger::{ChainContext, Globals},
     listings::Listings,
@@ -26,6 +27,7 @@ use crate::{
 /// About 30 KiB at three assets per account, small enough for a balance proof.
 pub const ACCOUNTS_PER_CHUNK: u32 = 256;
 const EPOCH_BYTES_PER_CHUNK: usize = 1 << 20;
+const EMPTY_RECORD_BYTES: u64 = 61;
 const CHUNK_TAG: &[u8] = b"ledger/1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -60,10 +62,23 @@ impl<R: BorshSerialize> Chunk<R> {
 }
 
 impl Ledger {
-    /// Encodes the state lazily, and releases the locked amounts as it goes. There must be no speculative
-    /// block; see `clone_finalized`.
-    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        assert!(self.undo_frames.is_empty(), "a snapshot holds only finalized state");
+    /// Returns about the total length of `into_chunks`, without trading keys and globals.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        u64::from(self.accounts.get_count()) * EMPTY_RECORD_BYTES
+            + self.accounts.get_amount_count() * size_of::<AssetAmount>() as u64
+    }
+
+    /// Encodes the finalized state, and releases the accounts as it goes. All the work, including
+    /// that of reverting speculative blocks, is done by the returned iterator.
+    pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
+        let create_chunks = move || {
+            self.revert_speculative_blocks();
+            self.encode_chunks()
+        };
+        std::iter::once_with(create_chunks).flatten()
+    }
+
+    fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
         let first_accounts = (0..self.globals.account_count).step_by(ACCOUNTS_PER_CHUNK as usize);
         let mut accounts = self.accounts;
         let account_chunks = first_accounts.map(AccountId).map(move |first_account| {

@@ -56,6 +56,9 @@ pub struct ChainConfig {
     /// validator, where those costs limit the block rate.
     /// See `journal/vote-routing-and-pipelining.md`.
     pub uses_pipelined_votes: bool,
+    /// The mean length of the snapshot data that one background job hashes and writes. It is
+    /// positive.
+    pub snapshot_slice_bytes: u64,
     /// An archive keeps every block, and refills from genesis after it loses its disk.
     pub is_archive: bool,
     /// The nodes that keep every block of this chain.
@@ -73,6 +76,7 @@ impl ChainConfig {
             max_finality_wait_us: 100 * MILLISECOND_US,
             uses_two_relays: false,
             uses_pipelined_votes: false,
+            snapshot_slice_bytes: 512 << 10,
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,

@@ -100,6 +100,11 @@ impl Scenario {
         scenario.replica.min_chunk_bytes = 100;
         scenario.replica.settlement.uses_two_relays = options.two_relays;
         scenario.replica.settlement.uses_pipelined_votes = options.pipelined_votes;
+        if options.seed % 5 == 4 {
+            // These snapshots are small, and only short slices make their scans span several jobs.
+            scenario.replica.settlement.snapshot_slice_bytes = 2_048;
+            scenario.replica.order_log.snapshot_slice_bytes = 8_192;
+        }
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
         }

@@ -13,6 +13,17 @@ use std::{
 
 use crate::error::{IoContext, Result};
 
+/// The alignment of `O_DIRECT` writes, and the most that a power loss can tear around a write.
+pub(crate) const PAGE_BYTES: usize = 4 << 10;
+
+/// Clears `buffer`, and returns the index of a page-aligned address with room for `byte_count`.
+pub(crate) fn align_buffer(buffer: &mut Vec<u8>, byte_count: usize) -> usize {
+    buffer.clear();
+    buffer.reserve(byte_count + PAGE_BYTES);
+    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES, 0);
+    buffer.len()
+}
+
 pub(crate) struct DiskFile {
     file: File,
     pub path: PathBuf,

@@ -11,6 +11,7 @@ mod files;
 mod indexed_segment;
 mod record;
 mod snapshot;
+mod snapshot_writer;
 mod store;
 mod vote_log;
 mod writer;

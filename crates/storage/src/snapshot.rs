@@ -4,46 +4,23 @@
 
 use std::{path::Path, sync::Arc};
 
-use bexley_types::{
-    Digest, MAX_SNAPSHOT_CHUNK_BYTES, decode_value, encode_value, merkle::hash_leaf,
-};
+use bexley_types::{Digest, decode_value};
 
 use crate::{
-    StorageError,
-    files::{DiskFile, remove_path, rename_path},
-    indexed_segment::{SegmentIndex, SegmentWriter},
+    StorageError, files::DiskFile, indexed_segment::SegmentIndex,
+    snapshot_writer::SnapshotFileWriter,
 };
-
-/// A snapshot is never scanned or recycled, so its salt can be constant.
-const SNAPSHOT_SALT: u64 = u64::from_le_bytes(*b"SNAPSHOT");
 
 /// Writes `chunks` to `path` atomically and durably, and returns `hash_leaf` of each.
 pub fn write_snapshot_file(
     path: &Path,
     chunks: &mut dyn Iterator<Item = Vec<u8>>,
 ) -> Result<Vec<Digest>, StorageError> {
-    let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u64>()));
-    let manifest = write_chunks(&temporary_path, chunks)
-        .inspect_err(|_| drop(remove_path(&temporary_path)))?;
-    rename_path(&temporary_path, path).map(|()| manifest)
-}
-
-fn write_chunks(
-    path: &Path,
-    chunks: &mut dyn Iterator<Item = Vec<u8>>,
-) -> Result<Vec<Digest>, StorageError> {
-    let mut writer = SegmentWriter::create_segment(path, 0, SNAPSHOT_SALT)?;
-    let mut manifest = Vec::new();
+    let mut writer = SnapshotFileWriter::create(path)?;
     for chunk in chunks {
-        let (chunk_bytes, limit_bytes) = (chunk.len(), MAX_SNAPSHOT_CHUNK_BYTES);
-        if chunk_bytes > limit_bytes {
-            return Err(StorageError::ChunkTooLarge { chunk_bytes, limit_bytes });
-        }
-        manifest.push(hash_leaf(&chunk));
-        writer.append_entry(&chunk)?;
+        writer.append_chunk(&chunk)?;
     }
-    writer.append_entry(&encode_value(&manifest))?;
-    writer.seal_segment().map(|()| manifest)
+    writer.finish_file()
 }
 
 pub struct SnapshotFile {

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use bexley_types::{BlockHeight, Digest, SnapshotId, Store, Tier};
+use bexley_types::{BlockHeight, Digest, SnapshotId, SnapshotWriter, Store, Tier};
 use parking_lot::Mutex;
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     block_log::BlockLog,
     error::{Result, exit_on_error},
     files::{create_directory, list_file_names, remove_path, sync_directory},
-    write_snapshot_file,
+    snapshot_writer::SnapshotFileWriter,
 };
 
 pub(crate) const TIERS: [Tier; 2] = [Tier::Settlement, Tier::OrderLog];
@@ -29,13 +29,14 @@ pub(crate) fn get_tier_name(tier: Tier) -> &'static str {
 
 /// A snapshot's file, which opens at the first read.
 type LazySnapshot = Arc<Mutex<Option<Arc<SnapshotFile>>>>;
+type SnapshotMap = Arc<Mutex<BTreeMap<SnapshotId, LazySnapshot>>>;
 
 pub(crate) struct DiskStore {
     /// In the order of `TIERS`.
     block_logs: [Arc<BlockLog>; 2],
     snapshot_directory: PathBuf,
     genesis_snapshot_path: PathBuf,
-    snapshots: Mutex<BTreeMap<SnapshotId, LazySnapshot>>,
+    snapshots: SnapshotMap,
 }
 
 fn parse_snapshot_name(name: &str) -> Option<SnapshotId> {
@@ -62,7 +63,7 @@ impl DiskStore {
             block_logs: [Arc::new(settlement?), Arc::new(order_log?)],
             snapshot_directory,
             genesis_snapshot_path: genesis_snapshot_path.to_owned(),
-            snapshots: Mutex::new(snapshots),
+            snapshots: Arc::new(Mutex::new(snapshots)),
         })
     }
 
@@ -127,11 +128,15 @@ impl Store for DiskStore {
         id: SnapshotId,
         chunks: &mut dyn Iterator<Item = Vec<u8>>,
     ) -> Vec<Digest> {
+        let mut writer = self.create_snapshot_writer(id);
+        chunks.for_each(|chunk| writer.append_chunk(chunk));
+        writer.finish_snapshot(self)
+    }
+
+    fn create_snapshot_writer(&self, id: SnapshotId) -> Box<dyn SnapshotWriter> {
         assert_ne!(id, SnapshotId::GENESIS, "the genesis snapshot is read-only");
-        let manifest = exit_on_error(write_snapshot_file(&self.get_snapshot_path(id), chunks));
-        // Closing a deleted file frees its blocks, which must happen outside the lock.
-        let _replaced = self.snapshots.lock().insert(id, LazySnapshot::default());
-        manifest
+        let file = exit_on_error(SnapshotFileWriter::create(&self.get_snapshot_path(id)));
+        Box::new(DiskSnapshotWriter { id, file, snapshots: self.snapshots.clone() })
     }
 
     fn delete_snapshot(&self, id: SnapshotId) {
@@ -140,5 +145,24 @@ impl Store for DiskStore {
             exit_on_error(remove_path(&self.get_snapshot_path(id)));
             exit_on_error(sync_directory(&self.snapshot_directory));
         }
+    }
+}
+
+struct DiskSnapshotWriter {
+    id: SnapshotId,
+    file: SnapshotFileWriter,
+    snapshots: SnapshotMap,
+}
+
+impl SnapshotWriter for DiskSnapshotWriter {
+    fn append_chunk(&mut self, chunk: Vec<u8>) {
+        exit_on_error(self.file.append_chunk(&chunk));
+    }
+
+    fn finish_snapshot(self: Box<Self>, _: &dyn Store) -> Vec<Digest> {
+        let manifest = exit_on_error(self.file.finish_file());
+        // Closing a deleted file frees its blocks, which must happen outside the lock.
+        let _replaced = self.snapshots.lock().insert(self.id, LazySnapshot::default());
+        manifest
     }
 }

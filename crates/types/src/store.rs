@@ -46,6 +46,35 @@ pub trait Store: Send + Sync {
         chunks: &mut dyn Iterator<Item = Vec<u8>>,
     ) -> Vec<Digest>;
 
+    /// Starts a `write_snapshot` whose chunks arrive over time. It may block. The default collects
+    /// them in memory.
+    fn create_snapshot_writer(&self, id: SnapshotId) -> Box<dyn SnapshotWriter> {
+        Box::new(CollectingWriter { id, chunks: Vec::new() })
+    }
+
     /// It may block.
     fn delete_snapshot(&self, id: SnapshotId);
+}
+
+/// An unfinished snapshot, which is discarded if it is dropped. Its methods block.
+pub trait SnapshotWriter: Send {
+    fn append_chunk(&mut self, chunk: Vec<u8>);
+
+    /// Completes the snapshot in `store`, which created this writer, and returns the manifest.
+    fn finish_snapshot(self: Box<Self>, store: &dyn Store) -> Vec<Digest>;
+}
+
+struct CollectingWriter {
+    id: SnapshotId,
+    chunks: Vec<Vec<u8>>,
+}
+
+impl SnapshotWriter for CollectingWriter {
+    fn append_chunk(&mut self, chunk: Vec<u8>) {
+        self.chunks.push(chunk);
+    }
+
+    fn finish_snapshot(self: Box<Self>, store: &dyn Store) -> Vec<Digest> {
+        store.write_snapshot(self.id, &mut self.chunks.into_iter())
+    }
 }

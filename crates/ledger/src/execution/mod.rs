@@ -96,10 +96,14 @@ impl Ledger {
     #[must_use]
     pub fn clone_finalized(&self) -> Self {
         let mut ledger = self.clone();
-        while !ledger.undo_frames.is_empty() {
-            ledger.revert_block();
-        }
+        ledger.revert_speculative_blocks();
         ledger
+    }
+
+    pub(crate) fn revert_speculative_blocks(&mut self) {
+        while !self.undo_frames.is_empty() {
+            self.revert_block();
+        }
     }
 
     fn push_block(

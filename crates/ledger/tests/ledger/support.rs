@@ -139,7 +139,7 @@ pub fn list_statuses(chain: &TestChain) -> Vec<EpochStatus> {
 }
 
 pub fn encode_state(ledger: &Ledger) -> Vec<Vec<u8>> {
-    ledger.clone_finalized().into_chunks().collect()
+    ledger.clone().into_chunks().collect()
 }
 
 /// Asserts an `InvalidArgument` or an `EpochConflict` whose reason contains `expected_text`.

@@ -1,24 +1,26 @@
 //! The order books of all markets, with price-time priority and no knowledge of funds.
 //!
-//! A book is never crossed. Only `orders` is part of a snapshot; every index is derived from it.
-//! No result depends on a slot number, so a restored node may assign slots differently.
+//! A book is never crossed. Only `slots` is part of a snapshot; every index is derived from it.
 
 mod account_index;
 mod levels;
 mod matching;
 mod order;
 mod prefetch;
+mod slots;
 
 use std::collections::BTreeMap;
 
 use account_index::AccountIndex;
 use bexley_types::{
-    AccountId, ClientOrderId, MarketId, NewOrder, PagedVector, Side, Timestamp,
+    AccountId, ClientOrderId, MarketId, NewOrder, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
 use levels::PriceLevels;
 pub use order::{BookListener, Order};
 pub(crate) use prefetch::OrderHint;
+use slots::OrderSlots;
+pub(crate) use slots::{SlotCursor, SlotEntry};
 
 use crate::collections::ShardedTable;
 
@@ -28,20 +30,15 @@ pub type OrderSlot = u32;
 /// Ends a linked list.
 const NO_SLOT: OrderSlot = OrderSlot::MAX;
 
-/// A 10 KiB page keeps a copy-on-write fault short, and 2 million orders at 16,000 pages.
-type OrderPages = PagedVector<Option<Order>, 128>;
-
 #[derive(Clone, Default)]
 pub struct OrderBooks {
-    orders: OrderPages,
-    vacant_slots: Vec<OrderSlot>,
+    pub(crate) slots: OrderSlots,
     /// By account and client order ID.
     slots_by_id: ShardedTable<OrderSlot, 256>,
     levels: PriceLevels,
     accounts: AccountIndex,
     /// Good-till-time orders by `(expires_at, priority)`.
     expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
-    next_priority: u64,
 }
 
 impl OrderBooks {
@@ -52,7 +49,7 @@ impl OrderBooks {
     }
 
     pub fn get_order(&self, slot: OrderSlot) -> &Order {
-        self.orders[slot as usize].as_ref().expect("the slot holds a resting order")
+        self.slots.get_order(slot)
     }
 
     pub fn find_slot(&self, account: AccountId, id: ClientOrderId) -> Option<OrderSlot> {
@@ -121,27 +118,21 @@ impl OrderBooks {
         self.expiries.first_key_value().map(|((expires_at, _), slot)| (*expires_at, *slot))
     }
 
-    /// Returns a job that lists the orders that rest now, by ascending priority.
-    pub(crate) fn capture_orders(&self) -> impl FnOnce() -> Vec<Order> + use<> {
-        let pages = self.orders.clone();
-        move || {
-            let mut orders = Vec::with_capacity(pages.len());
-            pages.into_pages().for_each(|(page, _)| orders.extend(page.iter().flatten()));
-            orders.sort_unstable_by_key(|order: &Order| order.priority);
-            orders
-        }
-    }
-
     /// Appends `order` to its price level without matching it. It must not cross the book, and its
     /// key must not be in use.
     pub(crate) fn insert_order(&mut self, mut order: Order, listener: &mut impl BookListener) {
-        order.priority = self.next_priority;
-        self.next_priority += 1;
-        let slot = self.vacant_slots.pop().unwrap_or_else(|| {
-            self.orders.push(None);
-            OrderSlot::try_from(self.orders.len() - 1).expect("fewer than 2^32 orders rest")
-        });
-        self.orders[slot as usize] = Some(order);
+        let slot = self.slots.insert_order(&mut order);
+        self.index_order(slot, order, listener);
+    }
+
+    /// `order` is in `slot`, and has a later priority than every indexed order.
+    #[inline]
+    pub(crate) fn index_order(
+        &mut self,
+        slot: OrderSlot,
+        order: Order,
+        listener: &mut impl BookListener,
+    ) {
         self.slots_by_id.insert_value(self.slots_by_id.hash_key(order.get_key()), slot, |_| true);
         self.accounts.insert_slot(slot, order.account, order.terms.market);
         if let Some(expires_at) = order.get_expiry() {
@@ -152,8 +143,7 @@ impl OrderBooks {
     }
 
     fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
-        let order = self.orders[slot as usize].take().expect("the slot holds a resting order");
-        self.vacant_slots.push(slot);
+        let order = self.slots.remove_order(slot);
         let hash = self.slots_by_id.hash_key(order.get_key());
         self.slots_by_id.remove_value(hash, |indexed| *indexed == slot);
         self.accounts.remove_slot(slot, order.account, order.terms.market);
@@ -168,8 +158,7 @@ impl OrderBooks {
 
     /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority.
     fn reduce_order(&mut self, slot: OrderSlot, order: Order, listener: &mut impl BookListener) {
-        let previous = self.orders[slot as usize].replace(order);
-        let previous_lots = previous.expect("the slot holds a resting order").remaining_lots;
+        let previous_lots = self.slots.replace_order(slot, order).remaining_lots;
         let level = self.levels.subtract_lots(slot, previous_lots - order.remaining_lots);
         listener.record_resting_change(&order, previous_lots, level);
         listener.record_status(&order, OrderStatus::Resting);

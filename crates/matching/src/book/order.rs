@@ -14,8 +14,7 @@ pub struct Order {
     pub remaining_lots: u64,
     /// The latest `expires_at` of the requests that placed or amended the order.
     pub request_expires_at: Timestamp,
-    /// Lower values match first. A snapshot stores only the relative order.
-    #[borsh(skip)]
+    /// Lower values match first.
     pub(super) priority: u64,
 }
 

@@ -55,7 +55,7 @@ impl OrderBooks {
     }
 
     pub(crate) fn prefetch_slot(&self, slot: OrderSlot) {
-        self.orders.prefetch_element(slot as usize);
+        self.slots.prefetch_order(slot);
         self.levels.prefetch_link(slot);
         self.accounts.prefetch_link(slot);
     }

@@ -152,6 +152,13 @@ impl RetentionLog {
         }
     }
 
+    /// Returns about the total length that `capture_records` encodes.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let full = &self.segments.full;
+        let value_bytes = full.back().map_or(0, |segment| segment.values.len());
+        (full.len() * (RECORDS_PER_SEGMENT * size_of::<Record>() + value_bytes)) as u64
+    }
+
     /// Returns an encoder that appends the next record that is visible at `now` to its argument,
     /// or returns `false` after the last one.
     pub fn capture_records(&self, now: Timestamp) -> impl FnMut(&mut Vec<u8>) -> bool + use<> {

@@ -18,7 +18,7 @@ use super::{
     timers::AccountTimers,
 };
 use crate::{
-    book::{Order, OrderHint},
+    book::{OrderHint, OrderSlot, SlotEntry},
     collections::Record,
 };
 
@@ -58,6 +58,9 @@ impl EngineRestorer {
         if kind < last_kind {
             return Err(create_order_error().into());
         }
+        if last_kind <= ChunkKind::Orders && kind > ChunkKind::Orders {
+            self.engine.as_mut().ok_or_else(create_order_error)?.index_restored_orders()?;
+        }
         match kind {
             ChunkKind::Ledger => {
                 self.ledger.as_mut().ok_or_else(create_order_error)?.add_chunk(body)?
@@ -88,6 +91,7 @@ fn decode_items<'a, T>(
 
 impl MatchingEngine {
     fn restore_summary(&mut self, summary: Summary) -> io::Result<()> {
+        self.books.slots.cursor = summary.slot_cursor;
         let clearing = &mut self.clearing;
         clearing.template.book_generation = summary.book_generation;
         clearing.batcher.cursor = summary.batch_cursor;
@@ -109,8 +113,8 @@ impl MatchingEngine {
                 (decode_items(body, BorshDeserialize::deserialize)?.into_iter())
                     .try_for_each(|(account, timers)| self.restore_timers(account, timers))?
             }
-            ChunkKind::Orders => (decode_items(body, Order::deserialize)?.chunks(16))
-                .try_for_each(|orders| self.restore_orders(orders))?,
+            ChunkKind::Orders => (decode_items(body, SlotEntry::deserialize)?.into_iter())
+                .for_each(|entry| self.books.slots.restore_entry(entry)),
             ChunkKind::UnresolvedBatches => (decode_items(body, ReceiptBatch::deserialize)?
                 .into_iter())
             .try_for_each(|batch| self.restore_batch(batch))?,
@@ -134,14 +138,22 @@ impl MatchingEngine {
         Ok(())
     }
 
-    fn restore_orders(&mut self, orders: &[Order]) -> io::Result<()> {
-        for order in orders {
+    fn index_restored_orders(&mut self) -> io::Result<()> {
+        let slots = (self.books.slots.list_restored_slots())
+            .ok_or_else(|| create_error("the vacant slots or the priorities are inconsistent"))?;
+        slots.chunks(16).try_for_each(|group| self.index_orders(group))
+    }
+
+    fn index_orders(&mut self, slots: &[OrderSlot]) -> io::Result<()> {
+        slots.iter().for_each(|slot| self.books.prefetch_slot(*slot));
+        for order in slots.iter().map(|slot| self.books.get_order(*slot)) {
             let action = Action::Place(order.terms);
             OrderHint::from_action(order.account, &action)
                 .inspect(|hint| self.prefetch_indexes(*hint, &action));
             self.clearing.timers.prefetch_account(order.account);
         }
-        for order in orders {
+        for slot in slots {
+            let order = *self.books.get_order(*slot);
             let market = self.find_market(order.terms.market).map_err(create_error)?;
             check_market_limits(market, order.terms.price_ticks, order.remaining_lots)
                 .map_err(create_error)?;
@@ -153,7 +165,7 @@ impl MatchingEngine {
             {
                 return Err(create_error(format!("order {id} of account {account} is invalid")));
             }
-            self.books.insert_order(*order, &mut self.clearing);
+            self.books.index_order(*slot, order, &mut self.clearing);
         }
         Ok(())
     }

@@ -1,15 +1,16 @@
-//! Encodes the matching state as canonical chunks: equal logical states give equal bytes.
+//! Encodes the matching state as canonical chunks: equal histories give equal bytes.
 //!
 //! A chunk is a sequence of items followed by one `ChunkKind` byte, and kinds appear in ascending
-//! order. Slots, indexes, reservations and expired records are not stored.
+//! order. Indexes, reservations and expired records are not stored.
 
 use bexley_types::{BlockHeight, BookGeneration, Receipt, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{MatchingEngine, batcher::BatchCursor};
+use crate::book::SlotCursor;
 
 /// A chunk ends with the first item that reaches this length.
-const CHUNK_TARGET_BYTES: usize = 512 << 10;
+const CHUNK_TARGET_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshDeserialize)]
 pub enum ChunkKind {
@@ -17,7 +18,7 @@ pub enum ChunkKind {
     /// Exactly one chunk, with one `Summary`.
     Summary,
     Timers,
-    /// By ascending priority.
+    /// Every slot, vacant ones included, in ascending order.
     Orders,
     UnresolvedBatches,
     RetainedResults,
@@ -32,11 +33,20 @@ pub struct Summary {
     pub log_time: Timestamp,
     pub book_generation: BookGeneration,
     pub batch_cursor: BatchCursor,
+    pub slot_cursor: SlotCursor,
     pub open_receipts: Vec<Vec<u8>>,
 }
 
 impl MatchingEngine {
-    /// Shares the state's pages and segments with the returned iterator, which does the encoding.
+    /// Returns about the total length of `capture_snapshot`, without timers and batches.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        self.clearing.ledger.estimate_snapshot_bytes()
+            + self.books.slots.estimate_snapshot_bytes()
+            + self.retained_results.estimate_snapshot_bytes()
+            + self.clearing.closed_orders.estimate_snapshot_bytes()
+    }
+
+    /// Shares the state's segments with the returned iterator, which does the encoding.
     pub fn capture_snapshot(&self) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
         let clearing = &self.clearing;
         let log_time = clearing.get_log_time();
@@ -45,27 +55,24 @@ impl MatchingEngine {
             log_time,
             book_generation: clearing.template.book_generation,
             batch_cursor: clearing.batcher.cursor.clone(),
+            slot_cursor: self.books.slots.cursor,
             open_receipts: clearing.batcher.open_receipts.iter().map(Receipt::encode).collect(),
         };
         let ledger = clearing.ledger.clone();
         let timers = clearing.timers.capture_accounts();
-        let list_orders = self.books.capture_orders();
+        let orders = self.books.slots.capture_entries();
         let batches = self.get_unresolved_batches().clone();
         let retained_results = self.retained_results.capture_records(log_time);
         let closed_orders = clearing.closed_orders.capture_records(log_time);
-        let encode_chunks = move || {
-            // The order pages are written most often, so they are released first.
-            let orders = list_orders();
-            (ledger.into_chunks().map(|chunk| finish_chunk(ChunkKind::Ledger, chunk)))
-                .chain(encode_items(ChunkKind::Summary, [summary]))
-                .chain(encode_items(ChunkKind::Timers, timers))
-                .chain(encode_items(ChunkKind::Orders, orders))
-                .chain(encode_items(ChunkKind::UnresolvedBatches, batches))
-                .chain(fill_chunks(ChunkKind::RetainedResults, retained_results))
-                .chain(fill_chunks(ChunkKind::ClosedOrders, closed_orders))
-                .chain([finish_chunk(ChunkKind::End, Vec::new())])
-        };
-        Box::new(std::iter::once_with(encode_chunks).flatten())
+        let chunks = (ledger.into_chunks().map(|chunk| finish_chunk(ChunkKind::Ledger, chunk)))
+            .chain(encode_items(ChunkKind::Summary, [summary]))
+            .chain(encode_items(ChunkKind::Timers, timers))
+            .chain(encode_items(ChunkKind::Orders, orders))
+            .chain(encode_items(ChunkKind::UnresolvedBatches, batches))
+            .chain(fill_chunks(ChunkKind::RetainedResults, retained_results))
+            .chain(fill_chunks(ChunkKind::ClosedOrders, closed_orders))
+            .chain([finish_chunk(ChunkKind::End, Vec::new())]);
+        Box::new(chunks)
     }
 }
 
@@ -79,9 +86,12 @@ fn fill_chunks(
     kind: ChunkKind,
     mut append_item: impl FnMut(&mut Vec<u8>) -> bool,
 ) -> impl Iterator<Item = Vec<u8>> {
+    let mut capacity = 0;
     std::iter::from_fn(move || {
-        let mut chunk = Vec::new();
+        let mut chunk = Vec::with_capacity(std::mem::take(&mut capacity));
         while chunk.len() < CHUNK_TARGET_BYTES && append_item(&mut chunk) {}
+        // Only a full chunk has a successor.
+        capacity = if chunk.len() < CHUNK_TARGET_BYTES { 0 } else { CHUNK_TARGET_BYTES + 4_096 };
         (!chunk.is_empty()).then(|| finish_chunk(kind, chunk))
     })
 }

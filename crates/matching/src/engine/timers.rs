@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use bexley_types::{AccountId, LedgerTime, PagedVector, Timestamp, prefetch_address};
+use bexley_types::{AccountId, LedgerTime, OverlayVector, Timestamp, prefetch_address};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +22,7 @@ type LockEntry = (LedgerTime, AccountId);
 
 #[derive(Clone, Default)]
 pub struct Timers {
-    accounts: PagedVector<AccountTimers, GROUP_LENGTH>,
+    accounts: OverlayVector<AccountTimers, 16_256>,
     /// The lowest entry of each group, so that an account's first order rarely writes to the tree.
     group_minimums: Vec<Option<LockEntry>>,
     /// The entries of `group_minimums`.
@@ -91,8 +91,7 @@ impl Timers {
 
     /// Yields the accounts that have a timer now, in ascending order.
     pub fn capture_accounts(&self) -> impl Iterator<Item = (AccountId, AccountTimers)> + use<> {
-        let pages = self.accounts.clone().into_pages();
-        let timers = pages.flat_map(|(page, length)| (0..length).map(move |index| page[index]));
+        let timers = self.accounts.clone().into_elements();
         (0..=u32::MAX).map(AccountId).zip(timers).filter(|entry| entry.1 != Default::default())
     }
 }

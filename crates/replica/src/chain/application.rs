@@ -9,7 +9,11 @@ use bexley_types::{
 
 use crate::{ChainMessage, ChainRecord, PeerMessage, Record, context::Context};
 
-pub(crate) type SnapshotChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+pub(crate) struct CapturedState {
+    pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    /// About the total length of `chunks`. It only paces the scan.
+    pub estimated_bytes: u64,
+}
 
 /// A block with all its payloads.
 #[derive(Clone)]
@@ -117,7 +121,7 @@ pub(crate) trait Application: Sized + 'static {
     ) -> Result<(), String>;
 
     /// Captures the committed state without copying it.
-    fn capture_snapshot(&self) -> SnapshotChunks;
+    fn capture_snapshot(&self) -> CapturedState;
 
     fn restore_state(
         genesis: Arc<GenesisHeader>,

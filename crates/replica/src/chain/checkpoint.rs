@@ -1,6 +1,6 @@
 //! Checkpoints: when they start and are published, and the snapshots behind them.
 //!
-//! A block starts a checkpoint of the state after it. Each node writes that state in the
+//! A block starts a checkpoint of the state after it. Each node scans that state in the
 //! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
 //! voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
@@ -10,11 +10,14 @@ use bexley_crypto::SharedCrypto;
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, ChainParameters, Checkpoint, CheckpointState, Digest,
     GenesisHeader, SnapshotId, Store, Tier, Timestamp, decode_value, encode_value,
-    merkle::{MerkleTree, hash_leaf},
+    merkle::MerkleTree,
 };
 use rand::Rng;
 
-use super::{Application, Chain, ChainCompletion, Completion, SnapshotChunks, get_book_generation};
+use super::{
+    Application, CapturedState, Chain, ChainCompletion, Completion, get_book_generation,
+    snapshot_scan::{ScanSchedule, SliceResult, SnapshotScan},
+};
 use crate::{
     JobPriority, Output,
     context::{Context, Environment},
@@ -67,9 +70,12 @@ pub(crate) fn apply_checkpoint_suspension(
     }
 }
 
-pub(super) struct SnapshotWritten {
-    checkpoint: Checkpoint,
-    is_stored: bool,
+struct ActiveScan {
+    height: BlockHeight,
+    schedule: ScanSchedule,
+    /// `None` while a job holds it.
+    scan: Option<SnapshotScan>,
+    is_cancelled: bool,
 }
 
 /// If 1,000 validators all wrote each snapshot, the writes would delay their vote syncs for
@@ -88,9 +94,9 @@ pub(super) struct Checkpoints {
     /// Starts at a random value, so that members store different checkpoints.
     checkpoint_count: usize,
     pub captured_height: Option<BlockHeight>,
-    is_writing: bool,
+    active: Option<ActiveScan>,
     /// Only the newest waits, so a long replay holds at most two captured states.
-    queued: Option<(BlockHeight, SnapshotChunks)>,
+    queued: Option<(BlockHeader, CapturedState)>,
 }
 
 impl Checkpoints {
@@ -107,9 +113,16 @@ impl Checkpoints {
             stride: 1,
             checkpoint_count,
             captured_height: None,
-            is_writing: false,
+            active: None,
             queued: None,
         }
+    }
+
+    /// Discards the captured states. A job in progress is the last of its scan.
+    pub fn cancel_scans(&mut self) {
+        self.queued = None;
+        self.active.take_if(|active| active.scan.is_some());
+        self.active.iter_mut().for_each(|active| active.is_cancelled = true);
     }
 
     pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
@@ -132,49 +145,65 @@ impl<A: Application> Chain<A> {
         {
             return;
         }
-        let chunks =
-            std::iter::once(encode_value(header)).chain(self.application.capture_snapshot());
+        let mut state = self.application.capture_snapshot();
+        state.chunks = Box::new(std::iter::once(encode_value(header)).chain(state.chunks));
         self.checkpoints.captured_height = Some(height);
-        self.checkpoints.queued = Some((height, Box::new(chunks)));
+        self.checkpoints.queued = Some((header.clone(), state));
+        self.checkpoints.active.iter_mut().for_each(|active| active.schedule.stop_pacing());
         context.outputs.push(Output::SyncBlocks);
-        self.write_queued_snapshot(context);
+        self.poll_snapshot_scan(context);
     }
 
-    fn write_queued_snapshot(&mut self, context: &mut Context<'_>) {
-        let is_writing = self.checkpoints.is_writing;
-        let Some((height, mut chunks)) = self.checkpoints.queued.take_if(|_| !is_writing) else {
-            return;
-        };
-        self.checkpoints.is_writing = true;
-        self.checkpoints.checkpoint_count += 1;
-        let is_stored = self.checkpoints.checkpoint_count.is_multiple_of(self.checkpoints.stride);
-        context.run_job(JobPriority::Background, move |store| {
-            let manifest = match is_stored {
-                true => store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks),
-                false => chunks.map(|chunk| hash_leaf(&chunk)).collect(),
-            };
-            let checkpoint = Checkpoint { height, root: MerkleTree::new(manifest).get_root() };
-            ChainCompletion::<A>(Completion::SnapshotWritten(SnapshotWritten {
-                checkpoint,
-                is_stored,
-            }))
-        });
+    fn start_queued_scan(&mut self, context: &Context<'_>) -> Option<ActiveScan> {
+        let checkpoints = &mut self.checkpoints;
+        let (BlockHeader { height, timestamp, .. }, state) = checkpoints.queued.take()?;
+        checkpoints.checkpoint_count += 1;
+        let is_stored = checkpoints.checkpoint_count.is_multiple_of(checkpoints.stride);
+        let delay_us = context.environment.genesis.parameters.checkpoint_delay_us;
+        let schedule = ScanSchedule::new(
+            context.now,
+            (context.wall_time.get_us_since(timestamp), delay_us),
+            state.estimated_bytes,
+            self.config.snapshot_slice_bytes,
+        );
+        let scan = SnapshotScan::new(SnapshotId { tier: A::TIER, height }, state, is_stored);
+        Some(ActiveScan { height, schedule, scan: Some(scan), is_cancelled: false })
     }
 
-    pub(super) fn handle_written_snapshot(
-        &mut self,
-        context: &mut Context<'_>,
-        SnapshotWritten { checkpoint, is_stored }: SnapshotWritten,
-    ) {
-        tracing::debug!(tier = ?A::TIER, height = %checkpoint.height, "wrote a snapshot");
-        self.checkpoints.is_writing = false;
-        if is_stored {
-            self.checkpoints.roots.insert(checkpoint.height, checkpoint.root);
-        } else {
-            self.checkpoints.unstored = Some(checkpoint);
+    pub(super) fn poll_snapshot_scan(&mut self, context: &mut Context<'_>) {
+        if self.checkpoints.active.is_none() {
+            self.checkpoints.active = self.start_queued_scan(context);
         }
-        self.check_published_checkpoint();
-        self.write_queued_snapshot(context);
+        if let Some(ActiveScan { schedule, scan, .. }) = &mut self.checkpoints.active
+            && let Some(scanned_bytes) = scan.as_ref().map(|scan| scan.scanned_bytes)
+            && let Some(end_bytes) = schedule.poll_slice(context, scanned_bytes)
+            && let Some(scan) = scan.take()
+        {
+            context.run_job(JobPriority::Background, move |store| {
+                ChainCompletion::<A>(Completion::SliceScanned(scan.run_slice(store, end_bytes)))
+            });
+        }
+    }
+
+    pub(super) fn handle_scanned_slice(&mut self, context: &mut Context<'_>, result: SliceResult) {
+        let active = self.checkpoints.active.take().expect("a scan stays active during its job");
+        match result {
+            SliceResult::Unfinished(_) if active.is_cancelled => {}
+            SliceResult::Unfinished(scan) => {
+                self.checkpoints.active = Some(ActiveScan { scan: Some(scan), ..active });
+            }
+            SliceResult::Finished { root, is_stored } => {
+                let height = active.height;
+                tracing::debug!(tier = ?A::TIER, %height, is_stored, "scanned a snapshot");
+                if is_stored {
+                    self.checkpoints.roots.insert(height, root);
+                } else {
+                    self.checkpoints.unstored = Some(Checkpoint { height, root });
+                }
+                self.check_published_checkpoint();
+            }
+        }
+        self.poll_snapshot_scan(context);
     }
 
     pub(super) fn check_published_checkpoint(&mut self) {

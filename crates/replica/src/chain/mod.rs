@@ -14,6 +14,7 @@ mod pool;
 mod proposal;
 mod pruning;
 mod serving;
+mod snapshot_scan;
 mod state_sync;
 #[cfg(test)]
 mod tests;
@@ -34,11 +35,12 @@ pub(crate) use checkpoint::{
 
 use self::{
     catch_up::{CatchUp, VerifiedBlocks},
-    checkpoint::{Checkpoints, SnapshotWritten},
+    checkpoint::Checkpoints,
     fetch::Fetcher,
     pool::BlockPool,
     pruning::{HistoryChecked, Pruner},
     serving::Server,
+    snapshot_scan::SliceResult,
     state_sync::StateSync,
     voter::Voting,
 };
@@ -55,7 +57,7 @@ pub(crate) struct ChainCompletion<A: Application>(Completion<A>);
 enum Completion<A: Application> {
     BlocksVerified(VerifiedBlocks<A::Payload>),
     ResponseRead { peer: NodeKey, response: ChainMessage<A::Payload> },
-    SnapshotWritten(SnapshotWritten),
+    SliceScanned(SliceResult),
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
     HistoryChecked(HistoryChecked),
@@ -265,7 +267,7 @@ impl<A: Application> Chain<A> {
             Completion::ResponseRead { peer, response } => {
                 self.send_read_response(context, peer, response);
             }
-            Completion::SnapshotWritten(written) => self.handle_written_snapshot(context, written),
+            Completion::SliceScanned(result) => self.handle_scanned_slice(context, result),
             Completion::SnapshotRestored(restored) => self.handle_restored_snapshot(restored),
             Completion::CertificateVerified { certificate, is_valid } => {
                 let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };
@@ -301,6 +303,7 @@ impl<A: Application> Chain<A> {
             self.poll_catch_up(context);
         }
         self.poll_subscription(context);
+        self.poll_snapshot_scan(context);
         self.poll_state_sync(context);
         self.poll_pruning(context);
     }

@@ -157,7 +157,8 @@ impl<A: Application> Chain<A> {
         let (height, chunks) = (sync.checkpoint.height, std::mem::take(&mut sync.chunks));
         let genesis = context.environment.genesis.clone();
         let crypto = context.environment.crypto.clone();
-        // Snapshot writes share one queue, so an older write of this height cannot follow.
+        self.checkpoints.cancel_scans();
+        // Background jobs share one queue, so an older write of this height cannot follow.
         context.run_job(JobPriority::Background, move |store| {
             store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks.into_values());
             let restored = restore_snapshot::<A>(store, genesis, crypto, height);

@@ -21,8 +21,8 @@ use super::{
 use crate::{
     ChainMessage, ChainRecord, Event, Output, PeerMessage, Record,
     chain::{
-        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks,
-        Verdict, start_execution,
+        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
+        start_execution,
     },
     context::Context,
 };
@@ -405,8 +405,12 @@ impl Application for OrderLogApplication {
         Ok(())
     }
 
-    fn capture_snapshot(&self) -> SnapshotChunks {
-        self.engine.as_ref().expect("the chain waits for the execution job").capture_snapshot()
+    fn capture_snapshot(&self) -> CapturedState {
+        let engine = self.engine.as_ref().expect("the chain waits for the execution job");
+        CapturedState {
+            chunks: engine.capture_snapshot(),
+            estimated_bytes: engine.estimate_snapshot_bytes(),
+        }
     }
 
     fn restore_state(

@@ -14,8 +14,8 @@ use super::{batch_pool::BatchPool, executor::Executor, transaction_pool::Transac
 use crate::{
     ChainMessage, ChainRecord, Event, Output, PeerMessage, Record, StartError,
     chain::{
-        Application, Branch, ChainMetricNames, CommitSource, CompleteBlock, SnapshotChunks,
-        Verdict, start_execution,
+        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
+        start_execution,
     },
     context::Context,
 };
@@ -280,9 +280,10 @@ impl Application for SettlementApplication {
         Ok(())
     }
 
-    fn capture_snapshot(&self) -> SnapshotChunks {
+    fn capture_snapshot(&self) -> CapturedState {
         let executor = self.executor.as_ref().expect("the chain waits for the execution job");
-        Box::new(executor.ledger.clone_finalized().into_chunks())
+        let chunks = Box::new(executor.ledger.clone().into_chunks());
+        CapturedState { chunks, estimated_bytes: executor.ledger.estimate_snapshot_bytes() }
     }
 
     fn restore_state(

@@ -13,9 +13,13 @@ use std::{
 use super::{
     AllocatorCommand, SYNCED_POSITION_FILE, VoteQueue,
     queue::CommitGroup,
-    segment::{MIN_SEGMENT_BYTES, PAGE_BYTES, VoteSegment},
+    segment::{MIN_SEGMENT_BYTES, VoteSegment},
 };
-use crate::{error::Result, files::DiskFile, record::encode_value_file};
+use crate::{
+    error::Result,
+    files::{DiskFile, PAGE_BYTES},
+    record::encode_value_file,
+};
 
 /// Half a second of a matcher's highest rate.
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;

@@ -9,12 +9,12 @@ use std::path::Path;
 
 use super::{
     FIRST_SEGMENT_FILE, SYNCED_POSITION_FILE,
-    segment::{MIN_SEGMENT_BYTES, PAGE_BYTES, VoteSegment, get_segment_path, parse_segment_name},
+    segment::{MIN_SEGMENT_BYTES, VoteSegment, get_segment_path, parse_segment_name},
 };
 use crate::{
     StorageError,
     error::{Result, allow_data_loss},
-    files::{DiskFile, list_file_names, remove_path, sync_directory},
+    files::{DiskFile, PAGE_BYTES, list_file_names, remove_path, sync_directory},
     record::{RecordEncoder, RecordKind, read_value, read_value_file, scan_records},
 };
 

@@ -9,12 +9,10 @@ use bexley_types::encode_value;
 
 use crate::{
     error::Result,
-    files::{DiskFile, rename_path},
+    files::{DiskFile, PAGE_BYTES, align_buffer, rename_path},
     record::{HEADER_BYTES, RecordEncoder, RecordKind, get_record_bytes},
 };
 
-/// The alignment of `O_DIRECT` writes, and the most that a power loss can tear around a write.
-pub(super) const PAGE_BYTES: usize = 4 << 10;
 /// 64 syncs of one page each. It is all that an idle node allocates.
 pub(super) const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 /// Short enough that a concurrent sync does not wait long behind it.
@@ -26,14 +24,6 @@ pub(super) fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
 
 pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_suffix(".votes")?.parse().ok()
-}
-
-/// Clears `buffer`, and returns the index of a page-aligned address with room for `byte_count`.
-fn align_buffer(buffer: &mut Vec<u8>, byte_count: usize) -> usize {
-    buffer.clear();
-    buffer.reserve(byte_count + PAGE_BYTES);
-    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES, 0);
-    buffer.len()
 }
 
 pub(super) struct VoteSegment {

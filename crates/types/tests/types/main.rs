@@ -1,7 +1,7 @@
 mod amounts;
 mod decoders;
 mod merkle;
-mod paged_vector;
+mod overlay_vector;
 mod receipts;
 mod samples;
 mod wire_fixtures;

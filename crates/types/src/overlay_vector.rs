@@ -4,12 +4,12 @@
 //! clone has released the segment moves the overlay back. Under Zipf traffic a snapshot then
 //! duplicates the accounts that trade, not every page with one such account.
 
-use bexley_types::prefetch_address;
+use std::ops::{Index, IndexMut};
+
 // Unlike the standard `Arc`, it has no weak count, so a uniqueness check is a plain load.
 use triomphe::Arc;
 
-/// With 64-byte elements, just under 1 MiB, which leaves room for the allocator's header.
-const SEGMENT_LENGTH: usize = 16_256;
+use crate::prefetch_address;
 
 /// An overlay grows by small blocks, whose memory any other allocation can reuse afterwards.
 const BLOCK_LENGTH: usize = 64;
@@ -83,13 +83,25 @@ impl<T: Clone> Segment<T> {
     }
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct OverlayVector<T> {
+/// Cloning copies one pointer per segment.
+#[derive(Clone)]
+pub struct OverlayVector<T, const SEGMENT_LENGTH: usize> {
     segments: Vec<Segment<T>>,
     length: usize,
 }
 
-impl<T: Clone> OverlayVector<T> {
+impl<T, const SEGMENT_LENGTH: usize> Default for OverlayVector<T, SEGMENT_LENGTH> {
+    fn default() -> Self {
+        const { assert!(SEGMENT_LENGTH + BLOCK_LENGTH < NO_INDEX as usize) };
+        Self { segments: Vec::new(), length: 0 }
+    }
+}
+
+impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }
@@ -101,17 +113,6 @@ impl<T: Clone> OverlayVector<T> {
         (segment.overlay.as_ref())
             .and_then(|overlay| overlay.get(offset))
             .or_else(|| segment.base.get(offset))
-    }
-
-    /// `index` is below the length.
-    #[inline]
-    pub fn get_mut(&mut self, index: usize) -> &mut T {
-        let (segment, offset) =
-            (&mut self.segments[index / SEGMENT_LENGTH], index % SEGMENT_LENGTH);
-        if segment.overlay.is_none() && segment.base.is_unique() {
-            return &mut Arc::get_mut(&mut segment.base).expect("it is unique")[offset];
-        }
-        segment.get_shared_mut(offset)
     }
 
     pub fn push(&mut self, element: T) {
@@ -138,14 +139,49 @@ impl<T: Clone> OverlayVector<T> {
         }
     }
 
+    /// Yields copies of the elements, and ends the sharing of each segment after its last.
+    pub fn into_elements(mut self) -> impl Iterator<Item = T> {
+        (0..self.length).map(move |index| {
+            if index.is_multiple_of(SEGMENT_LENGTH) {
+                self.release_previous_segment(index);
+            }
+            self[index].clone()
+        })
+    }
+
     /// Starts loading an element. It accepts any index and never stalls.
     #[inline]
     pub fn prefetch_element(&self, index: usize) {
         if let Some(segment) = self.segments.get(index / SEGMENT_LENGTH) {
-            prefetch_address(segment.base.as_slice().as_ptr().wrapping_add(index % SEGMENT_LENGTH));
+            let element = segment.base.as_slice().as_ptr().wrapping_add(index % SEGMENT_LENGTH);
+            prefetch_address(element);
+            if size_of::<T>() > align_of::<T>() {
+                prefetch_address(element.wrapping_add(1).wrapping_byte_sub(1));
+            }
             if let Some(overlay) = &segment.overlay {
                 prefetch_address(overlay.indexes.as_ptr().wrapping_add(index % SEGMENT_LENGTH));
             }
         }
+    }
+}
+
+impl<T: Clone, const SEGMENT_LENGTH: usize> Index<usize> for OverlayVector<T, SEGMENT_LENGTH> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, index: usize) -> &T {
+        self.get(index).expect("index is below the length")
+    }
+}
+
+impl<T: Clone, const SEGMENT_LENGTH: usize> IndexMut<usize> for OverlayVector<T, SEGMENT_LENGTH> {
+    #[inline]
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        let (segment, offset) =
+            (&mut self.segments[index / SEGMENT_LENGTH], index % SEGMENT_LENGTH);
+        if segment.overlay.is_none() && segment.base.is_unique() {
+            return &mut Arc::get_mut(&mut segment.base).expect("it is unique")[offset];
+        }
+        segment.get_shared_mut(offset)
     }
 }

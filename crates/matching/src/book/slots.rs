@@ -1,0 +1,126 @@
+//! The storage of resting orders.
+//!
+//! Slot numbers and the list of vacant slots are replicated state. A snapshot can thus encode the
+//! slots in storage order, with no copy and no sort; the restorer sorts instead.
+
+use bexley_types::OverlayVector;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{NO_SLOT, Order, OrderSlot};
+
+/// The encoded length of a good-till-cancel order's entry, about.
+const RESTING_ENTRY_BYTES: u64 = 64;
+const VACANT_ENTRY_BYTES: u64 = 5;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum SlotEntry {
+    Vacant { next_vacant_slot: OrderSlot },
+    Resting(Order),
+}
+
+impl SlotEntry {
+    fn get_order(&self) -> &Order {
+        match self {
+            Self::Resting(order) => order,
+            Self::Vacant { .. } => unreachable!("the slot holds a resting order"),
+        }
+    }
+}
+
+/// What the next order gets.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct SlotCursor {
+    first_vacant_slot: OrderSlot,
+    next_priority: u64,
+}
+
+impl Default for SlotCursor {
+    fn default() -> Self {
+        Self { first_vacant_slot: NO_SLOT, next_priority: 0 }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct OrderSlots {
+    entries: OverlayVector<SlotEntry, 4_096>,
+    pub cursor: SlotCursor,
+    order_count: u64,
+}
+
+impl OrderSlots {
+    #[inline]
+    pub fn get_order(&self, slot: OrderSlot) -> &Order {
+        self.entries[slot as usize].get_order()
+    }
+
+    #[inline]
+    pub fn prefetch_order(&self, slot: OrderSlot) {
+        self.entries.prefetch_element(slot as usize);
+    }
+
+    /// Gives `order` the next priority, and stores it in the most recently vacated slot.
+    pub fn insert_order(&mut self, order: &mut Order) -> OrderSlot {
+        order.priority = self.cursor.next_priority;
+        self.cursor.next_priority += 1;
+        self.order_count += 1;
+        let (slot, entry) = (self.cursor.first_vacant_slot, SlotEntry::Resting(*order));
+        if slot == NO_SLOT {
+            self.entries.push(entry);
+            return OrderSlot::try_from(self.entries.len() - 1).expect("under 2^32 orders rest");
+        }
+        match std::mem::replace(&mut self.entries[slot as usize], entry) {
+            SlotEntry::Vacant { next_vacant_slot } => {
+                self.cursor.first_vacant_slot = next_vacant_slot
+            }
+            SlotEntry::Resting(_) => unreachable!("slot {slot} is listed as vacant"),
+        }
+        slot
+    }
+
+    pub fn remove_order(&mut self, slot: OrderSlot) -> Order {
+        let next_vacant_slot = std::mem::replace(&mut self.cursor.first_vacant_slot, slot);
+        self.order_count -= 1;
+        let entry = SlotEntry::Vacant { next_vacant_slot };
+        *std::mem::replace(&mut self.entries[slot as usize], entry).get_order()
+    }
+
+    /// Returns the previous order in `slot`.
+    pub fn replace_order(&mut self, slot: OrderSlot, order: Order) -> Order {
+        *std::mem::replace(&mut self.entries[slot as usize], SlotEntry::Resting(order)).get_order()
+    }
+
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let vacant_count = self.entries.len() as u64 - self.order_count;
+        self.order_count * RESTING_ENTRY_BYTES + vacant_count * VACANT_ENTRY_BYTES
+    }
+
+    pub fn capture_entries(&self) -> impl Iterator<Item = SlotEntry> + use<> {
+        self.entries.clone().into_elements()
+    }
+
+    /// Appends the output of `capture_entries`. `list_restored_slots` follows the last.
+    pub fn restore_entry(&mut self, entry: SlotEntry) {
+        self.order_count += u64::from(matches!(entry, SlotEntry::Resting(_)));
+        self.entries.push(entry);
+    }
+
+    /// Returns the occupied slots by ascending priority, or `None` if they contradict `cursor`.
+    pub fn list_restored_slots(&self) -> Option<Vec<OrderSlot>> {
+        let mut vacant_slot = self.cursor.first_vacant_slot;
+        let mut keys = Vec::with_capacity(self.order_count as usize);
+        for slot in 0..OrderSlot::try_from(self.entries.len()).ok()? {
+            match &self.entries[slot as usize] {
+                SlotEntry::Resting(order) => keys.push((order.priority, slot)),
+                // One step per vacant slot ends the list only if it holds each of them once.
+                SlotEntry::Vacant { .. } => match self.entries.get(vacant_slot as usize)? {
+                    SlotEntry::Vacant { next_vacant_slot } => vacant_slot = *next_vacant_slot,
+                    SlotEntry::Resting(_) => return None,
+                },
+            }
+        }
+        keys.sort_unstable();
+        let priorities = keys.iter().map(|key| key.0).chain([self.cursor.next_priority, 1 << 63]);
+        (vacant_slot == NO_SLOT && priorities.is_sorted_by(|left, right| left < right))
+            .then(|| keys.iter().map(|key| key.1).collect())
+    }
+}
