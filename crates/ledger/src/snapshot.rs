@@ -78,6 +78,12 @@ impl Ledger {
         std::iter::once_with(create_chunks).flatten()
     }
 
+    /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,
+    /// and no block may be executed, reverted or finalized.
+    pub fn discard_accounts(&mut self) {
+        self.accounts = AccountStore::new();
+    }
+
     fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
         let first_accounts = (0..self.globals.account_count).step_by(ACCOUNTS_PER_CHUNK as usize);
         let mut accounts = self.accounts;

@@ -123,6 +123,12 @@ pub(crate) trait Application: Sized + 'static {
     /// Captures the committed state without copying it.
     fn capture_snapshot(&self) -> CapturedState;
 
+    /// Frees most of the state, which only `install_state` makes usable again. Returns `false` if it
+    /// keeps the state instead.
+    fn discard_state(&mut self) -> bool {
+        false
+    }
+
     fn restore_state(
         genesis: Arc<GenesisHeader>,
         crypto: SharedCrypto,

@@ -99,7 +99,7 @@ pub(crate) struct Chain<A: Application> {
     /// The blocks above `committed` that are known to be final.
     proofs: BTreeMap<BlockHeight, (Digest, FinalityProof)>,
     has_caught_up: bool,
-    /// The local state contradicts a finalized header, and must be replaced by a snapshot.
+    /// The local state contradicts a finalized header or was discarded, and must be replaced by a snapshot.
     is_diverged: bool,
     pool: BlockPool<A::Payload>,
     voting: Voting,

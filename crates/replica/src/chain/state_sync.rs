@@ -37,6 +37,7 @@ pub(super) struct StateSync<State> {
     /// The chunks that are neither received nor requested.
     unrequested: Vec<Range<u32>>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
+    has_discarded_state: bool,
     pub is_restoring: bool,
     /// Waits for the application's execution job to end.
     restored: Option<(BlockHeader, State)>,
@@ -68,6 +69,7 @@ impl<A: Application> Chain<A> {
                 chunks: BTreeMap::new(),
                 unrequested: Vec::new(),
                 requests: BTreeMap::new(),
+                has_discarded_state: false,
                 is_restoring: false,
                 restored: None,
             });
@@ -80,6 +82,14 @@ impl<A: Application> Chain<A> {
         }
         let mut peers = [self.sync_peers.clone(), self.list_archive_keys()].concat();
         let Some(sync) = &mut self.state_sync else { return };
+        // The chunks, and then the new state, reuse the memory of the old one.
+        if !sync.manifest.is_empty()
+            && !sync.has_discarded_state
+            && self.application.discard_state()
+        {
+            (sync.has_discarded_state, self.is_diverged) = (true, true);
+            self.checkpoints.cancel_scans();
+        }
         if !sync.manifest.is_empty() && sync.chunks.len() == sync.manifest.len() {
             return self.restore_downloaded_snapshot(context);
         }

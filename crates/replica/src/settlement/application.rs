@@ -286,6 +286,12 @@ impl Application for SettlementApplication {
         CapturedState { chunks, estimated_bytes: executor.ledger.estimate_snapshot_bytes() }
     }
 
+    /// Only a validator has a memory limit, and a matcher must see each start of a book generation.
+    fn discard_state(&mut self) -> bool {
+        let executor = self.executor.as_mut().filter(|_| !self.feeds_order_log);
+        executor.map(|executor| executor.ledger.discard_accounts()).is_some()
+    }
+
     fn restore_state(
         genesis: Arc<GenesisHeader>,
         crypto: SharedCrypto,
