@@ -13,6 +13,9 @@ pub struct ClientOptions {
     pub requires_ack_quorum: bool,
     /// Further requests are refused with `QueueFull`.
     pub max_pending_request_count: usize,
+    /// Orders queue in the client while their matcher is at its limit. If that lasts longer than
+    /// this, the overload is sustained, and orders that have waited 100 ms are refused.
+    pub max_burst_duration: Duration,
     /// A node that sends nothing for this long after a status probe is treated as down.
     pub silence_timeout: Duration,
     /// A live node gets this long to answer a call or to send the next block. It doubles with
@@ -34,6 +37,7 @@ impl Default for ClientOptions {
             requires_ack_quorum: false,
             // About 4 s of the 60,000/s peak.
             max_pending_request_count: 1 << 18,
+            max_burst_duration: Duration::from_secs(4),
             silence_timeout: Duration::from_millis(500),
             attempt_timeout: Duration::from_secs(2),
             operation_timeout: Duration::from_secs(30),

@@ -2,6 +2,7 @@
 //!
 //! Whenever a link changes state, all unsent requests are sent in submission order before any new
 //! one. So each matcher receives an account's requests in order, and failover keeps that order.
+//! Only a cancel overtakes the orders in a backlog.
 
 use std::{
     collections::BTreeMap,
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     RequestOutcome, Submission,
+    backlog::Backlog,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::PendingRequest,
     router::Router,
@@ -61,6 +63,8 @@ pub struct Dispatcher<'a> {
     /// By `call_id`, which is the submission order.
     requests: BTreeMap<u64, PendingRequest>,
     last_call_id: u64,
+    /// One per link. These orders are newer than their accounts' orders in `requests`.
+    backlogs: Vec<Backlog>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -71,22 +75,65 @@ impl<'a> Dispatcher<'a> {
     ) -> Self {
         let router = Router::new(directory, &events, Instant::now());
         let (requests, last_call_id) = (BTreeMap::new(), PROBE_CALL_ID);
-        Self { router, events, free_slot_count, requests, last_call_id }
+        let backlogs = router.links.iter().map(|_| Backlog::default()).collect();
+        Self { router, events, free_slot_count, requests, last_call_id, backlogs }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.requests.is_empty()
+        self.requests.is_empty() && self.backlogs.iter().all(|backlog| backlog.requests.is_empty())
     }
 
     pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
         let wall_time = get_wall_time();
         for submission in submissions {
-            let mut pending = PendingRequest::new(submission, wall_time, now);
-            self.last_call_id += 1;
+            let pending = PendingRequest::new(submission, wall_time, now);
             self.router.retain_route(&pending);
-            self.router.send_attempts(self.last_call_id, &mut pending, now);
-            self.requests.insert(self.last_call_id, pending);
+            self.route_request(pending, now);
         }
+    }
+
+    /// Sends a request that has had no attempt, or appends it to its link's backlog.
+    fn route_request(&mut self, mut pending: PendingRequest, now: Instant) {
+        let signed = &pending.request;
+        if !signed.request.is_cancel_only()
+            && let Some(index) = self.router.select_link(signed.request.account)
+            && let Backlog { requests, .. } = &mut self.backlogs[index]
+            && !(requests.is_empty() && self.router.links[index].has_room_for(signed))
+        {
+            pending.wait_for_window();
+            return requests.push_back(pending);
+        }
+        self.start_request(pending, now);
+    }
+
+    fn start_request(&mut self, mut pending: PendingRequest, now: Instant) {
+        self.last_call_id += 1;
+        self.router.send_attempts(self.last_call_id, &mut pending, now);
+        self.requests.insert(self.last_call_id, pending);
+    }
+
+    /// Refuses the overdue orders, and sends those for which a window has room.
+    fn drain_backlogs(&mut self, now: Instant) {
+        let max_burst = self.router.directory.options.max_burst_duration;
+        for index in 0..self.backlogs.len() {
+            while let Some(pending) = self.backlogs[index].pop_overdue(max_burst, now) {
+                let error = pending.create_expiry_error();
+                self.report_outcome(pending, Err(error));
+            }
+            while let Some(pending) = (self.backlogs[index].requests)
+                .pop_front_if(|oldest| self.router.links[index].has_room_for(&oldest.request))
+            {
+                self.start_request(pending, now);
+            }
+        }
+    }
+
+    /// Empties every backlog, and returns the requests in submission order.
+    fn take_backlogs(&mut self) -> Vec<PendingRequest> {
+        let backlogs = self.backlogs.iter_mut();
+        let mut unsent: Vec<_> = backlogs.flat_map(|backlog| backlog.requests.drain(..)).collect();
+        unsent.sort_by_key(|pending| pending.submitted_at);
+        unsent
     }
 
     /// Moves every request to the directory's new matcher set.
@@ -99,7 +146,11 @@ impl<'a> Dispatcher<'a> {
             router.retain_route(pending);
         }
         self.router = router;
+        let unsent = self.take_backlogs();
+        self.backlogs.resize_with(self.router.links.len(), Backlog::default);
+        unsent.iter().for_each(|pending| self.router.retain_route(pending));
         self.resend_requests(now);
+        unsent.into_iter().for_each(|pending| self.route_request(pending, now));
     }
 
     pub fn handle_tick(&mut self, now: Instant) {
@@ -120,6 +171,7 @@ impl<'a> Dispatcher<'a> {
             self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()));
         }
         self.resend_requests(now);
+        self.drain_backlogs(now);
         if is_busy && !self.router.links.iter().any(|link| link.is_usable) {
             directory.refresh_signal.notify_one();
         }
@@ -136,6 +188,7 @@ impl<'a> Dispatcher<'a> {
         if has_link_change {
             self.resend_requests(now);
         }
+        self.drain_backlogs(now);
     }
 
     /// Returns whether the link became usable or unusable.
@@ -184,8 +237,20 @@ impl<'a> Dispatcher<'a> {
                 }
             }
             Answer::RequestRefused(reason) => {
-                pending.last_refusal = Some(reason);
+                let is_overloaded = reason == RefusalReason::Request(RequestError::Overloaded);
+                pending.last_refusal = Some(reason.clone());
                 pending.delay_retry(now);
+                if is_overloaded {
+                    self.router.links[index].record_overload();
+                    let max_burst = self.router.directory.options.max_burst_duration;
+                    if pending.delay_count as usize >= self.router.thresholds.rejection_count
+                        && now - pending.submitted_at >= max_burst
+                        && !pending.may_have_executed()
+                        && pending.results.is_empty()
+                    {
+                        self.complete_request(call_id, Err(SubmitError::Refused(reason)));
+                    }
+                }
             }
             Answer::LinkRefused(reason) => {
                 if reason == RefusalReason::Request(RequestError::NotActiveMatcher) {
@@ -203,10 +268,22 @@ impl<'a> Dispatcher<'a> {
             self.router.abandon_attempts(pending);
             self.router.send_attempts(*call_id, pending, now);
         }
+        let mut is_misrouted = false;
+        for (link, backlog) in self.router.links.iter_mut().zip(&self.backlogs) {
+            is_misrouted |=
+                std::mem::take(&mut link.has_new_failure) && !backlog.requests.is_empty();
+        }
+        if is_misrouted {
+            self.take_backlogs().into_iter().for_each(|pending| self.route_request(pending, now));
+        }
     }
 
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
+        self.report_outcome(pending, outcome);
+    }
+
+    fn report_outcome(&mut self, pending: PendingRequest, outcome: RequestOutcome) {
         let directory = self.router.directory;
         match &outcome {
             Ok(ack) if directory.options.requires_ack_quorum => {

@@ -4,7 +4,8 @@
 //! failure it is usable again once its penalty has passed and a status probe says so.
 //!
 //! A window bounds the unanswered requests, so that a backlog cannot bury the probes, and a
-//! failover resends one window and not the whole backlog.
+//! failover resends one window and not the whole backlog. The matcher's limit is shared with its
+//! other clients, so each `Overloaded` shrinks the window for orders, and acks restore it.
 
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The windows equal a matcher's own limits, beyond which it would answer `Overloaded`.
 const WINDOW_REQUEST_COUNT: usize = 4_096;
 const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
+const MIN_WINDOW_REQUEST_COUNT: usize = 16;
+/// An overloaded matcher refuses about one request for this many acks.
+const ACKS_PER_WINDOW_INCREMENT: usize = 32;
 const MIN_PENALTY: Duration = Duration::from_millis(20);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 
@@ -50,8 +54,13 @@ pub struct Link {
     channel: Option<FrameChannel>,
     /// On this connection, with abandoned attempts.
     unanswered_count: usize,
-    /// Falls only in `reopen_window`, so that a new request cannot overtake one that waits.
+    /// While `has_blocked_request`, it does not fall, so that a new request cannot overtake that one.
     used_window_count: usize,
+    pub has_blocked_request: bool,
+    /// The window for orders, times `ACKS_PER_WINDOW_INCREMENT`.
+    scaled_window: usize,
+    /// Set by each suspension, until the dispatcher has moved the link's backlog.
+    pub has_new_failure: bool,
     last_frame_at: Instant,
     /// Set until any frame arrives.
     probed_at: Option<Instant>,
@@ -70,6 +79,9 @@ impl Link {
             channel: None,
             unanswered_count: 0,
             used_window_count: 0,
+            has_blocked_request: false,
+            scaled_window: WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT,
+            has_new_failure: false,
             last_frame_at: now,
             probed_at: None,
             failure_count: 0,
@@ -86,14 +98,14 @@ impl Link {
     }
 
     pub fn has_room_for(&self, signed: &SignedRequest) -> bool {
-        self.used_window_count < WINDOW_REQUEST_COUNT
+        self.used_window_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT
             || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
                 && signed.request.is_cancel_only())
     }
 
     /// The caller then offers every waiting request, oldest first.
     pub fn reopen_window(&mut self) {
-        self.used_window_count = self.unanswered_count;
+        (self.used_window_count, self.has_blocked_request) = (self.unanswered_count, false);
     }
 
     pub fn send_request(&mut self, call_id: u64, signed: SignedRequest) {
@@ -105,23 +117,33 @@ impl Link {
     pub fn record_frame(&mut self, call_id: u64, now: Instant) {
         self.unanswered_count =
             self.unanswered_count.saturating_sub((call_id != PROBE_CALL_ID).into());
+        if !self.has_blocked_request {
+            self.reopen_window();
+        }
         (self.last_frame_at, self.probed_at) = (now, None);
     }
 
     pub fn record_ack(&mut self) {
         self.failure_count = 0;
+        self.scaled_window =
+            (self.scaled_window + 1).min(WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT);
+    }
+
+    pub fn record_overload(&mut self) {
+        let window = self.unanswered_count.max(MIN_WINDOW_REQUEST_COUNT);
+        self.scaled_window = self.scaled_window.min(window * ACKS_PER_WINDOW_INCREMENT);
     }
 
     /// A full window would make requests wait without an attempt that could time out.
     pub fn try_restore(&mut self, now: Instant) {
         self.is_usable |= self.channel.is_some()
             && now >= self.penalty_ends_at
-            && self.unanswered_count < WINDOW_REQUEST_COUNT;
+            && self.unanswered_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT;
     }
 
     /// Keeps the connection, on which a late ack may still arrive.
     pub fn suspend(&mut self, now: Instant) {
-        self.is_usable = false;
+        (self.is_usable, self.has_new_failure) = (false, true);
         self.penalty_ends_at = now + compute_backoff(MIN_PENALTY, self.failure_count, MAX_PENALTY);
         self.failure_count = self.failure_count.saturating_add(1);
     }

@@ -1,6 +1,7 @@
 //! Submits signed requests. One task owns every pending request and one timer, so a request costs
 //! no task and no timer.
 
+mod backlog;
 mod dispatcher;
 mod link;
 mod pending;

@@ -36,6 +36,7 @@ pub struct Attempt {
 pub struct PendingRequest {
     pub request: SignedRequest,
     pub on_outcome: OutcomeCallback,
+    pub submitted_at: Instant,
     pub deadline: Instant,
     pub retry_at: Instant,
     /// The attempts that await an answer.
@@ -65,6 +66,7 @@ impl PendingRequest {
         Self {
             request,
             on_outcome,
+            submitted_at: now,
             deadline: now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE,
             retry_at: now,
             attempts: Vec::new(),
@@ -164,7 +166,7 @@ impl PendingRequest {
         }))
     }
 
-    fn may_have_executed(&self) -> bool {
+    pub fn may_have_executed(&self) -> bool {
         self.unanswered_count > 0 || self.results.iter().any(|(_, result)| result.is_ok())
     }
 

@@ -76,7 +76,7 @@ impl<'a> Router<'a> {
     }
 
     /// Returns the account's link. A failed link's accounts spread over all usable ones.
-    fn select_link(&mut self, account: AccountId) -> Option<usize> {
+    pub fn select_link(&mut self, account: AccountId) -> Option<usize> {
         let (links, number) = (&self.links, account.0 as usize);
         let route = self.routes.get_mut(&account).expect("a pending request retains its route");
         let is_usable = |index: &usize| links[*index].is_usable;
@@ -111,6 +111,7 @@ impl<'a> Router<'a> {
             }
             if !link.has_room_for(&pending.request) {
                 // Another link would reorder the account's requests.
+                link.has_blocked_request = true;
                 return pending.wait_for_window();
             }
             link.send_request(call_id, pending.request.clone());
