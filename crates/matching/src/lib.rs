@@ -7,4 +7,6 @@ pub mod book;
 mod collections;
 mod engine;
 
-pub use engine::{BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, RestoreError};
+pub use engine::{
+    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, RestoreError,
+};

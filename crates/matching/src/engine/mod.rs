@@ -25,6 +25,7 @@ use bexley_types::{
 pub use clearing::BookEvent;
 use clearing::Clearing;
 use funds::{BalanceKey, collect_receipt_debits};
+pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 
 use crate::{book::OrderBooks, collections::RetentionLog};

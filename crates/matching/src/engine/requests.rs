@@ -5,10 +5,10 @@
 
 use std::cmp::Ordering;
 
-use bexley_ledger::KeyRole;
+use bexley_ledger::{KeyRole, Ledger};
 use bexley_types::{
-    Action, ActionError, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request, RequestAck,
-    RequestError, RequestResult, SignedRequest, Timestamp,
+    Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
+    RequestAck, RequestError, RequestResult, SignedRequest, Timestamp,
 };
 
 use super::MatchingEngine;
@@ -21,7 +21,36 @@ enum Admission {
     New { key_role: KeyRole, is_backlogged: bool },
 }
 
+/// What [`MatchingEngine::check_request`] needs to pass an ordinary request, apart from a ledger.
+#[derive(Clone, Copy)]
+pub struct AdmissionRule {
+    book_generation: BookGeneration,
+    log_time: Timestamp,
+    /// `None` if settlement is backlogged at any time.
+    backlogged_after: Option<Timestamp>,
+}
+
+impl AdmissionRule {
+    /// `true` implies that `check_request` passes, if the engine's ledger has the same keys.
+    pub fn admits_request(&self, ledger: &Ledger, request: &Request, now: Timestamp) -> bool {
+        let now = now.max(self.log_time);
+        request.book_generation == self.book_generation
+            && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
+            && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
+            && (Some(now) <= self.backlogged_after || request.is_cancel_only())
+            && ledger.authorize_key(request.account, &request.public_key, self.log_time).is_some()
+    }
+}
+
 impl MatchingEngine {
+    pub fn get_admission_rule(&self) -> AdmissionRule {
+        AdmissionRule {
+            book_generation: self.clearing.template.book_generation,
+            log_time: self.clearing.get_log_time(),
+            backlogged_after: self.get_backlog_time(),
+        }
+    }
+
     /// The ingress check. It verifies no signature and changes nothing. A retry with a retained
     /// result passes. Only log time expires a request, a result or a key, because a block with an
     /// earlier timestamp than `now` may still become final.
@@ -83,7 +112,7 @@ impl MatchingEngine {
             return Err(RequestError::ExpiryTooFar { log_time: now });
         }
         let key_role = key_role.ok_or(RequestError::UnauthorizedKey { account })?;
-        let is_backlogged = self.is_backlogged(now);
+        let is_backlogged = Some(now) > self.get_backlog_time();
         if is_backlogged && !request.actions.iter().any(Action::is_cancel) {
             return Err(RequestError::SettlementBacklog);
         }
@@ -106,16 +135,18 @@ impl MatchingEngine {
         }
     }
 
-    fn is_backlogged(&self, now: Timestamp) -> bool {
+    /// Returns the time after which settlement counts as backlogged, or `None` if it already does.
+    fn get_backlog_time(&self) -> Option<Timestamp> {
         let (batcher, ledger) = (&self.clearing.batcher, &self.clearing.ledger);
         let parameters = ledger.get_parameters();
         let half_ttl_us = parameters.receipt_ttl_us / 2;
         let oldest_batch = batcher.get_unresolved_batches().front();
-        batcher.count_unresolved_receipts() > parameters.max_unresolved_receipts
-            || now.get_us_since(ledger.get_timestamp()) > half_ttl_us
+        let is_backlogged = batcher.count_unresolved_receipts()
+            > parameters.max_unresolved_receipts
             || oldest_batch.is_some_and(|batch| {
                 batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
-            })
+            });
+        (!is_backlogged).then(|| ledger.get_timestamp().add_us(half_ttl_us))
     }
 }
 

@@ -68,15 +68,14 @@ enum Completion<A: Application> {
 /// Voting pauses while more final blocks than this wait for execution.
 const MAX_EXECUTION_BACKLOG: usize = 3;
 
-/// Runs `job` on the execution thread. Its result goes to `A::finish_execution`.
+/// The result of `job` goes to `A::finish_execution`.
 pub(crate) fn start_execution<A: Application>(
     context: &mut Context<'_>,
+    priority: crate::JobPriority,
     job: impl FnOnce() -> A::Execution + Send + 'static,
 ) {
     tracing::trace!(tier = ?A::TIER, "execute");
-    context.run_job(crate::JobPriority::Execution, |_| {
-        ChainCompletion::<A>(Completion::Executed(job()))
-    });
+    context.run_job(priority, |_| ChainCompletion::<A>(Completion::Executed(job())));
 }
 
 pub(crate) struct Chain<A: Application> {
@@ -167,6 +166,10 @@ impl<A: Application> Chain<A> {
     /// Returns the number of blocks that are known to be final and are not committed.
     pub fn count_uncommitted_blocks(&self) -> u64 {
         self.proofs.last_key_value().map_or(0, |(height, _)| height.0 - self.get_height().0)
+    }
+
+    pub fn is_voting_paused(&self) -> bool {
+        self.application.is_executing() && self.proofs.len() > MAX_EXECUTION_BACKLOG
     }
 
     pub fn get_tip(&self) -> Option<&ProvenBlock> {

@@ -77,6 +77,10 @@ impl<A: Application> Chain<A> {
         voter.get_node_key(voter.consensus.get_leader())
     }
 
+    pub fn has_unsynced_vote(&self) -> bool {
+        self.voting.voter.as_ref().is_some_and(|voter| !voter.unsynced_record_ends.is_empty())
+    }
+
     pub fn is_leader(&self) -> bool {
         let voter = self.voting.voter.as_ref();
         voter.is_some_and(|voter| voter.consensus.get_leader() == voter.member_index)

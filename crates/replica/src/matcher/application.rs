@@ -6,7 +6,7 @@ use std::{
 };
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_matching::{EngineRestorer, LogBlockResult, MatchingEngine};
+use bexley_matching::{AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine};
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader,
     LogPayload, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload,
@@ -19,7 +19,7 @@ use super::{
     request_pool::{CheckState, RequestPool},
 };
 use crate::{
-    ChainMessage, ChainRecord, Event, Output, PeerMessage, Record,
+    ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record,
     chain::{
         Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
         start_execution,
@@ -71,6 +71,7 @@ pub(super) struct ActiveEpoch {
 pub(super) struct EngineSummary {
     pub position: LogPosition,
     pub unresolved_receipt_count: u64,
+    pub admission_rule: AdmissionRule,
     next_due_time: Option<Timestamp>,
 }
 
@@ -79,6 +80,7 @@ impl EngineSummary {
         Self {
             position: engine.get_position(),
             unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            admission_rule: engine.get_admission_rule(),
             next_due_time: engine.get_next_due_time(),
         }
     }
@@ -365,7 +367,7 @@ impl Application for OrderLogApplication {
             return result.map(drop).map_err(|error| error.to_string());
         }
         let (finalized, started_at) = (finalized.clone(), context.now);
-        start_execution::<Self>(context, move || {
+        start_execution::<Self>(context, JobPriority::Execution, move || {
             let result = engine.execute_block(&finalized.block, &finalized.payloads);
             BlockExecution { engine, block: finalized.block.clone(), started_at, result }
         });

@@ -1,15 +1,21 @@
 //! Takes this matcher's clients' requests to the order log, and their results back.
+//!
+//! A packet costs far more than its bytes, so a batch is formed while a vote is being synced, and
+//! leaves in the same write as that vote.
 
 use std::collections::VecDeque;
 
 use bexley_types::{
-    Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, RequestBatch,
+    Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request, RequestBatch,
     RequestError, RequestResult, SignedRequest,
     client_protocol::{CallError, Response},
 };
 use rand::Rng;
 
-use super::request_pool::{CheckState, RequestPool, find_invalid_signatures};
+use super::{
+    admission::{Admission, WaitingRequest},
+    request_pool::{CheckState, RequestPool, find_invalid_signatures},
+};
 use crate::{Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget, context::Context};
 
 /// The limits on actions between arrival and commit. Cancels get the larger one, and the smaller
@@ -22,17 +28,21 @@ const ACTION_BYTES: usize = 40;
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
-
-struct WaitingRequest {
-    caller: Caller,
-    signed: SignedRequest,
-    received_at: MonotonicTime,
-}
+/// Checking this many signatures takes about as long as the sync that the replica thread awaits.
+const MAX_INLINE_SIGNATURE_COUNT: usize = 64;
+/// The longest wait for a vote to travel with, in block intervals.
+const MAX_BATCH_DELAY_INTERVALS: u64 = 3;
 
 struct PendingBatch {
     batch: RequestBatch,
     callers: Vec<Caller>,
     created_at: MonotonicTime,
+}
+
+impl PendingBatch {
+    fn count_actions(&self) -> usize {
+        self.batch.get_requests().iter().map(|signed| signed.request.actions.len()).sum()
+    }
 }
 
 pub(super) struct RequestsChecked {
@@ -41,11 +51,15 @@ pub(super) struct RequestsChecked {
 }
 
 pub(super) struct Ingress {
-    waiting: VecDeque<WaitingRequest>,
+    /// The requests that await `validate_requests`.
+    arrivals: VecDeque<WaitingRequest>,
+    admission: Admission,
     /// One job at a time keeps the requests in arrival order.
     is_checking: bool,
     next_check_at: MonotonicTime,
     pending: VecDeque<PendingBatch>,
+    /// How many of the newest `pending` batches have not been sent.
+    unsent_count: usize,
     actions_in_flight: usize,
     next_resend_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
@@ -59,17 +73,18 @@ pub(super) fn refuse_request(context: &mut Context<'_>, caller: Caller, error: R
 impl Ingress {
     pub fn new() -> Self {
         Self {
-            waiting: VecDeque::new(),
+            arrivals: VecDeque::new(),
+            admission: Admission::default(),
             is_checking: false,
             next_check_at: MonotonicTime(0),
             pending: VecDeque::new(),
+            unsent_count: 0,
             actions_in_flight: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
         }
     }
 
-    /// `signed` has passed the engine's checks.
     pub fn add_request(
         &mut self,
         now: MonotonicTime,
@@ -86,66 +101,112 @@ impl Ingress {
             return Err(RequestError::Overloaded);
         }
         self.actions_in_flight += signed.request.actions.len();
-        self.waiting.push_back(WaitingRequest { caller, signed, received_at: now });
+        self.arrivals.push_back(WaitingRequest { caller, signed, received_at: now });
         Ok(())
     }
 
-    /// Starts the signature check of the next batch.
-    pub fn start_check(&mut self, context: &mut Context<'_>) {
-        let batch_interval_us = context.environment.config.order_log.min_block_interval_us;
-        if self.waiting.is_empty()
-            || self.is_checking
-            || !context.take_interval(&mut self.next_check_at, batch_interval_us)
+    /// Admits or refuses the new requests in order, until `check_request` cannot decide one.
+    pub fn validate_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        check_request: impl Fn(&Request) -> Option<Result<(), RequestError>>,
+    ) {
+        while let Some(verdict) =
+            self.arrivals.front().and_then(|oldest| check_request(&oldest.signed.request))
+            && let Some(waiting) = self.arrivals.pop_front()
         {
+            match verdict {
+                Ok(()) => self.admission.add_request(waiting),
+                Err(error) => self.refuse_waiting(context, waiting, error),
+            }
+        }
+    }
+
+    fn refuse_waiting(
+        &mut self,
+        context: &mut Context<'_>,
+        waiting: WaitingRequest,
+        error: RequestError,
+    ) {
+        self.actions_in_flight -= waiting.count_actions();
+        refuse_request(context, waiting.caller, error);
+    }
+
+    fn is_batch_due(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) -> bool {
+        let interval_us = context.environment.config.order_log.min_block_interval_us;
+        let overdue_at = self.next_check_at.add_us((MAX_BATCH_DELAY_INTERVALS - 1) * interval_us);
+        !self.admission.released.is_empty()
+            && !self.is_checking
+            && (is_vote_syncing || self.pending.is_empty() || context.is_due(overdue_at))
+            && context.take_interval(&mut self.next_check_at, interval_us)
+    }
+
+    /// Checks the signatures of the next batch, in a job if they are many.
+    pub fn start_check(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) {
+        if !self.is_batch_due(context, is_vote_syncing) {
             return;
         }
         let mut byte_count = REQUEST_BYTES;
-        let request_count = (self.waiting.iter())
+        let request_count = (self.admission.released.iter())
             .take_while(|waiting| {
-                byte_count += REQUEST_BYTES + ACTION_BYTES * waiting.signed.request.actions.len();
+                byte_count += REQUEST_BYTES + ACTION_BYTES * waiting.count_actions();
                 byte_count <= MAX_REQUEST_BATCH_BYTES
             })
             .count();
-        let requests: Vec<_> = self.waiting.drain(..request_count).collect();
+        let requests: Vec<_> = self.admission.released.drain(..request_count).collect();
         let (crypto, chain_id) = (context.environment.crypto.clone(), context.environment.chain_id);
-        self.is_checking = true;
-        context.run_job(JobPriority::Critical, move |_| {
+        let check_signatures = move || {
             let signed_requests = requests.iter().map(|waiting| &waiting.signed);
             let invalid_indexes = find_invalid_signatures(&*crypto, &chain_id, signed_requests);
             RequestsChecked { requests, invalid_indexes }
-        });
+        };
+        if request_count <= MAX_INLINE_SIGNATURE_COUNT {
+            return self.finish_check(context, check_signatures());
+        }
+        self.is_checking = true;
+        context.run_job(JobPriority::Critical, |_| check_signatures());
     }
 
-    /// Sends the valid requests to `matchers` as one batch.
-    pub fn finish_check(
-        &mut self,
-        context: &mut Context<'_>,
-        pool: &mut RequestPool,
-        matchers: &[NodeKey],
-        checked: RequestsChecked,
-    ) {
+    /// Makes one batch of the valid requests.
+    pub fn finish_check(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
         self.is_checking = false;
         let oldest_at = checked.requests.first().map_or(context.now, |first| first.received_at);
         let (mut callers, mut requests) = (Vec::new(), Vec::new());
-        for (index, WaitingRequest { caller, signed, .. }) in
-            checked.requests.into_iter().enumerate()
-        {
+        for (index, waiting) in checked.requests.into_iter().enumerate() {
             if checked.invalid_indexes.binary_search(&index).is_ok() {
-                self.actions_in_flight -= signed.request.actions.len();
-                self.invalid_signatures.charge_sender(context.now, caller.connection_id, 1);
-                refuse_request(context, caller, RequestError::InvalidSignature);
+                self.admission.finish_actions(waiting.count_actions());
+                self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
+                self.refuse_waiting(context, waiting, RequestError::InvalidSignature);
             } else {
-                callers.push(caller);
-                requests.push(signed);
+                callers.push(waiting.caller);
+                requests.push(waiting.signed);
             }
         }
         if requests.is_empty() {
-            return;
+            return context.schedule_poll(context.now);
         }
         context.record_duration("stage_ingress_seconds", context.now.get_us_since(oldest_at));
         let batch = RequestBatch::new(context.environment.rng.random(), requests);
         self.pending.push_back(PendingBatch { batch, callers, created_at: context.now });
-        self.send_batch(context, pool, matchers, self.pending.len() - 1);
+        self.unsent_count += 1;
+    }
+
+    /// Sends the new batches to `matchers`, unless a vote is about to leave.
+    pub fn send_new_batches(
+        &mut self,
+        context: &mut Context<'_>,
+        pool: &mut RequestPool,
+        matchers: &[NodeKey],
+        is_vote_syncing: bool,
+    ) {
+        let indexes = self.pending.len() - self.unsent_count..self.pending.len();
+        let Some(oldest) = self.pending.get(indexes.start) else { return };
+        let interval_us = context.environment.config.order_log.min_block_interval_us;
+        let overdue_at = oldest.created_at.add_us(MAX_BATCH_DELAY_INTERVALS * interval_us);
+        if !is_vote_syncing || context.is_due(overdue_at) {
+            self.unsent_count = 0;
+            indexes.for_each(|index| self.send_batch(context, pool, matchers, index));
+        }
     }
 
     fn send_batch(
@@ -175,7 +236,7 @@ impl Ingress {
         if context.is_due(oldest.created_at.add_us(RESEND_INTERVAL_US))
             && context.take_interval(&mut self.next_resend_at, RESEND_INTERVAL_US)
         {
-            for index in 0..self.pending.len() {
+            for index in 0..self.pending.len() - self.unsent_count {
                 self.send_batch(context, pool, &[leader], index);
             }
         }
@@ -190,11 +251,10 @@ impl Ingress {
     ) {
         let index = self.pending.iter().position(|pending| pending.batch.get_digest() == *digest);
         if let Some(pending) = index.and_then(|index| self.pending.remove(index)) {
-            context.record_duration(
-                "stage_order_log_seconds",
-                context.now.get_us_since(pending.created_at),
-            );
-            self.release_actions(pending.batch.get_requests());
+            let latency_us = context.now.get_us_since(pending.created_at);
+            context.record_duration("stage_order_log_seconds", latency_us);
+            self.admission.record_batch(context.now, latency_us, pending.count_actions());
+            self.release_actions(&pending);
             for (caller, result) in pending.callers.into_iter().zip(results) {
                 context.send_response(caller, Response::Request(result));
             }
@@ -204,22 +264,24 @@ impl Ingress {
     /// Answers every request that has no result yet. One that is in a batch may still execute, so it
     /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
+        let arrivals = std::mem::take(&mut self.arrivals);
+        for waiting in self.admission.take_requests().into_iter().chain(arrivals) {
+            self.refuse_waiting(context, waiting, error);
+        }
+        self.unsent_count = 0;
         for pending in std::mem::take(&mut self.pending) {
-            self.release_actions(pending.batch.get_requests());
+            self.release_actions(&pending);
             let reason = format!("the request may still execute, but: {error}");
             let response = Response::Error(CallError::Unavailable { reason });
             for caller in pending.callers {
                 context.send_response(caller, response.clone());
             }
         }
-        for waiting in std::mem::take(&mut self.waiting) {
-            self.release_actions(std::slice::from_ref(&waiting.signed));
-            refuse_request(context, waiting.caller, error);
-        }
     }
 
-    fn release_actions(&mut self, requests: &[SignedRequest]) {
-        self.actions_in_flight -=
-            requests.iter().map(|signed| signed.request.actions.len()).sum::<usize>();
+    fn release_actions(&mut self, pending: &PendingBatch) {
+        let action_count = pending.count_actions();
+        self.actions_in_flight -= action_count;
+        self.admission.finish_actions(action_count);
     }
 }

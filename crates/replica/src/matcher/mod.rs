@@ -1,5 +1,6 @@
 //! The matcher role: follows the settlement chain, keeps the order log and certifies its batches.
 
+mod admission;
 mod application;
 mod certifier;
 mod dissemination;
@@ -239,19 +240,35 @@ impl Matcher {
         }
     }
 
+    fn send_request_batches(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) {
+        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
+        ingress.send_new_batches(context, requests, &self.last_set_keys, is_vote_syncing);
+    }
+
+    /// Runs first in a poll, when any vote's sync has already started.
+    fn form_request_batch(&mut self, context: &mut Context<'_>) {
+        if self.refusal.is_none() {
+            self.validate_requests(context);
+            let is_vote_syncing = self.order_log.has_unsynced_vote();
+            self.order_log.application.ingress.start_check(context, is_vote_syncing);
+            self.send_request_batches(context, is_vote_syncing);
+        }
+    }
+
     fn poll_ingress(&mut self, context: &mut Context<'_>) {
         self.refusal = self.find_refusal(context);
         let leader = self.order_log.get_leader();
+        let is_lagging = self.order_log.is_voting_paused();
         let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
         match (self.refusal, leader) {
             (Some(refusal), _) => ingress.refuse_all(context, refusal),
-            (None, Some(leader)) => {
-                ingress.start_check(context);
-                ingress.resend_batches(context, requests, leader);
-            }
+            (None, Some(leader)) => ingress.resend_batches(context, requests, leader),
             (None, None) => {}
         }
-        requests.start_checks(context, leader == Some(context.environment.node_key));
+        // A final block executes without a check, so a node that cannot vote saves its CPU.
+        if !is_lagging {
+            requests.start_checks(context, leader == Some(context.environment.node_key));
+        }
     }
 }
 
@@ -300,6 +317,7 @@ impl RoleLogic for Matcher {
 
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
         self.order_log.handle_vote_log_sync(context);
+        self.send_request_batches(context, false);
     }
 
     fn handle_job_result(
@@ -310,9 +328,7 @@ impl RoleLogic for Matcher {
         let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
         (result.downcast().map(|checked| requests.finish_checks(context.now, checked)))
             .or_else(|result| {
-                result.downcast().map(|checked| {
-                    ingress.finish_check(context, requests, &self.last_set_keys, checked)
-                })
+                result.downcast().map(|checked| ingress.finish_check(context, checked))
             })
             .or_else(|result| {
                 result.downcast().map(|formed| self.finish_certification(context, formed))
@@ -330,6 +346,7 @@ impl RoleLogic for Matcher {
             Query::GetLedger { .. } | Query::GetAccount { .. } | Query::GetBalanceProof { .. } => {
                 self.settlement.application.executor.is_some()
             }
+            Query::SubmitRequest(_) => true,
             _ => self.order_log.application.engine.is_some(),
         }
     }
@@ -344,7 +361,8 @@ impl RoleLogic for Matcher {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
-        // This comes first so that the acks of the previous poll leave before the signing.
+        self.form_request_batch(context);
+        // This comes early so that the acks of the previous poll leave before the signing.
         self.collect_closed_batches(context);
         self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
         self.settlement.poll(context);

@@ -6,7 +6,7 @@ use bexley_types::{
     client_protocol::{CallError, Query, Response},
 };
 
-use super::{Matcher, ingress::refuse_request};
+use super::{Matcher, application::OrderLogApplication, ingress::refuse_request};
 use crate::{Caller, chain::Application, context::Context, settlement::answer_ledger_query};
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
@@ -71,10 +71,26 @@ impl Matcher {
         if let Some(refusal) = self.refusal {
             return Err(refusal);
         }
-        let application = &mut self.order_log.application;
-        let engine = application.engine.as_ref().ok_or(RequestError::Overloaded)?;
-        engine.check_request(&signed.request, context.wall_time)?;
-        application.ingress.add_request(context.now, caller, signed)
+        if let Some(executor) = &self.settlement.application.executor {
+            executor.ledger.prefetch_account(signed.request.account);
+        }
+        self.order_log.application.ingress.add_request(context.now, caller, signed)
+    }
+
+    /// Execution checks each request again, so the follower's ledger may admit one while a job
+    /// holds the engine. Only the engine refuses.
+    pub(super) fn validate_requests(&mut self, context: &mut Context<'_>) {
+        let OrderLogApplication { ingress, engine, summary, .. } = &mut self.order_log.application;
+        let (executor, now) = (self.settlement.application.executor.as_deref(), context.wall_time);
+        ingress.validate_requests(context, |request| {
+            let is_admissible = executor.is_some_and(|executor| {
+                summary.admission_rule.admits_request(&executor.ledger, request, now)
+            });
+            match is_admissible {
+                true => Some(Ok(())),
+                false => engine.as_ref().map(|engine| engine.check_request(request, now)),
+            }
+        });
     }
 
     pub(super) fn answer_matcher_query(

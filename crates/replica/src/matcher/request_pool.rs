@@ -19,7 +19,9 @@ const COMMITTED_DIGEST_COUNT: usize = 16_384;
 /// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
 /// signatures, unless a vote needs them.
 const JOB_SIGNATURE_TARGET: usize = 256;
-const MAX_JOB_DELAY_US: u64 = 2 * MILLISECOND_US;
+const MAX_JOB_DELAY_US: u64 = MILLISECOND_US;
+/// A leader proposes only checked batches, so it waits less.
+const MAX_LEADER_JOB_DELAY_US: u64 = 300;
 const MAX_JOB_COUNT: usize = 6;
 const INVALID_BATCHES_PER_SECOND: u64 = 2;
 
@@ -57,7 +59,8 @@ pub(super) struct RequestPool {
     queued_signature_count: usize,
     is_check_urgent: bool,
     job_count: usize,
-    last_job_at: MonotonicTime,
+    /// When `check_queue` last became nonempty.
+    queued_at: MonotonicTime,
     invalid_batches: Budget<NodeKey>,
 }
 
@@ -94,7 +97,7 @@ impl RequestPool {
             queued_signature_count: 0,
             is_check_urgent: false,
             job_count: 0,
-            last_job_at: MonotonicTime(0),
+            queued_at: MonotonicTime(0),
             invalid_batches: Budget::new(INVALID_BATCHES_PER_SECOND),
         }
     }
@@ -144,6 +147,9 @@ impl RequestPool {
         let byte_count = count_decoded_bytes(&batch).max(MIN_ENTRY_BYTES);
         *self.bytes_by_origin.entry(origin).or_default() += byte_count;
         if state == CheckState::Queued {
+            if self.check_queue.is_empty() {
+                self.queued_at = received_at;
+            }
             self.check_queue.push_back(digest);
             self.queued_signature_count += batch.get_requests().len();
         }
@@ -216,18 +222,17 @@ impl RequestPool {
         }
     }
 
-    /// A leader checks without delay, because it proposes only checked batches.
     pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
-        self.is_check_urgent |= is_leader;
+        let max_delay_us = if is_leader { MAX_LEADER_JOB_DELAY_US } else { MAX_JOB_DELAY_US };
         while !self.check_queue.is_empty() && self.job_count < MAX_JOB_COUNT {
             if self.queued_signature_count < JOB_SIGNATURE_TARGET
                 && !self.is_check_urgent
-                && !context.is_due(self.last_job_at.add_us(MAX_JOB_DELAY_US))
+                && !context.is_due(self.queued_at.add_us(max_delay_us))
             {
                 return;
             }
             let batches = self.take_queued_batches();
-            (self.job_count, self.last_job_at) = (self.job_count + 1, context.now);
+            self.job_count += 1;
             let (crypto, chain_id) =
                 (context.environment.crypto.clone(), context.environment.chain_id);
             context.run_job(JobPriority::Critical, move |_| {

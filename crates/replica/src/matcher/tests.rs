@@ -75,6 +75,7 @@ fn an_invalid_batch_does_not_taint_the_others_of_its_job() {
     for batch in [&invalid[0], &valid, &invalid[1]] {
         pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Queued);
     }
+    pool.require_check(START, &valid);
     pool.start_checks(&mut fixture.create_context(), false);
     fixture.run_jobs().into_iter().for_each(|checked| pool.finish_checks(START, checked));
     assert!(invalid.iter().all(|batch| pool.require_check(START, batch) == CheckState::Invalid));
@@ -132,9 +133,8 @@ fn a_request_in_a_batch_is_not_refused() {
     let (caller, signed) =
         (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![CANCEL]));
     ingress.add_request(START, caller, signed).unwrap();
-    ingress.start_check(&mut fixture.create_context());
-    let checked = fixture.run_jobs().remove(0);
-    ingress.finish_check(&mut fixture.create_context(), &mut RequestPool::new(), &[], checked);
+    ingress.validate_requests(&mut fixture.create_context(), |_| Some(Ok(())));
+    ingress.start_check(&mut fixture.create_context(), false);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
     assert!(matches!(
         fixture.outputs.last(),

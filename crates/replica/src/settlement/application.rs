@@ -12,7 +12,7 @@ use bexley_types::{
 
 use super::{batch_pool::BatchPool, executor::Executor, transaction_pool::TransactionPool};
 use crate::{
-    ChainMessage, ChainRecord, Event, Output, PeerMessage, Record, StartError,
+    ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
     chain::{
         Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
         start_execution,
@@ -237,7 +237,7 @@ impl Application for SettlementApplication {
         }
         if let Some(mut executor) = self.executor.take() {
             let blocks = [&branch.ancestors[..], std::slice::from_ref(proposal)].concat();
-            start_execution::<Self>(context, move || {
+            start_execution::<Self>(context, JobPriority::Execution, move || {
                 let result = executor.switch_to_branch(&blocks);
                 (executor, ExecutionResult::Verified { digest, result })
             });
@@ -276,7 +276,10 @@ impl Application for SettlementApplication {
         if is_executed {
             return self.finish_execution(context, commit_block());
         }
-        start_execution::<Self>(context, commit_block);
+        // A matcher's execution thread belongs to the order log, whose acks must not wait for this.
+        let priority =
+            if self.feeds_order_log { JobPriority::Critical } else { JobPriority::Execution };
+        start_execution::<Self>(context, priority, commit_block);
         Ok(())
     }
 
