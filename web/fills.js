@@ -28,5 +28,11 @@ export async function showFills({ stream, table, path, topic, headings, createCe
   if (signal.aborted) return;
   [...page.fills, ...page.certified].forEach(addFill);
   const after = page.fills.at(-1)?.id ?? "start";
-  stream.subscribe(topic, (_, fill) => addFill(fill), { after, signal });
+  const voidEarlierFills = ({ book_generation }) => {
+    for (const fill of fills.values())
+      if (fill.status === "certified" && Number.parseInt(fill.id) < book_generation)
+        addFill({ ...fill, status: "void" });
+  };
+  const handlers = { fill: addFill, generation_started: voidEarlierFills };
+  stream.subscribe(topic, (type, data) => handlers[type]?.(data), { after, signal });
 }

@@ -8,8 +8,11 @@
 mod cluster;
 
 use std::{
+    fs,
     net::Ipv4Addr,
     num::NonZeroU32,
+    os::unix::fs::MetadataExt,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -91,9 +94,26 @@ fn generate_block(
     let last_receipt_sequences =
         fills.iter().map(|fill| (fill.id.market, fill.receipt_sequence)).collect();
     BlockEntries {
-        block: BlockRecord { height, ..BlockRecord::default() },
+        // Block time may not go back from the first block, which is at the present.
+        block: BlockRecord {
+            height,
+            timestamp: log_time.add_us(HISTORY_US),
+            ..BlockRecord::default()
+        },
         fills,
         last_receipt_sequences,
+    }
+}
+
+fn append_block(index: &Index, entries: BlockEntries) -> Result<()> {
+    index.stage_block(entries.into());
+    Ok(index.write_staged_block()?)
+}
+
+fn count_disk_bytes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| count_disk_bytes(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |metadata| metadata.blocks() * 512),
     }
 }
 
@@ -106,15 +126,11 @@ fn fill_index(index: &Index, fill_count: u64) -> Result<Vec<u64>> {
         let log_time = first_time.add_us(HISTORY_US / block_count * block_index);
         let entries = generate_block(index.get_height().next(), log_time, &mut fill_counts);
         let start_time = Instant::now();
-        index.append_block(&entries)?;
+        append_block(index, entries)?;
         write_time += start_time.elapsed();
     }
     let rate = index.get_fill_count() as f64 / write_time.as_secs_f64();
-    println!(
-        "indexed {} fills at {rate:.0}/s, in {} MB",
-        index.get_fill_count(),
-        index.count_disk_bytes()? >> 20
-    );
+    println!("indexed {} fills at {rate:.0}/s", index.get_fill_count());
     Ok(fill_counts)
 }
 
@@ -196,11 +212,8 @@ fn append_at_peak_rate(
 ) -> Result<()> {
     let mut due_time = Instant::now();
     while !is_done.load(Relaxed) {
-        index.append_block(&generate_block(
-            index.get_height().next(),
-            get_wall_time(),
-            &mut fill_counts,
-        ))?;
+        let entries = generate_block(index.get_height().next(), get_wall_time(), &mut fill_counts);
+        append_block(index, entries)?;
         due_time += BLOCK_INTERVAL;
         thread::sleep(due_time.saturating_duration_since(Instant::now()));
     }
@@ -245,6 +258,7 @@ fn main() -> Result<()> {
         thread::sleep(BLOCK_INTERVAL);
     }
     let (fill_counts, is_done) = (fill_index(index, options.fills)?, AtomicBool::new(false));
+    println!("the index has {} MiB", count_disk_bytes(directory.path()) >> 20);
     thread::scope(|scope| {
         let writer = scope.spawn(|| append_at_peak_rate(index, fill_counts.clone(), &is_done));
         let duration = Duration::from_secs(options.seconds);

@@ -21,7 +21,9 @@ pub enum GatewayError {
     Bind { address: SocketAddr, source: io::Error },
     #[error("cannot start the gateway's threads: {0}")]
     Thread(#[from] io::Error),
-    #[error(transparent)]
+    #[error(
+        "the gateway's index failed: {0}; delete its directory to rebuild it from the archives"
+    )]
     Index(#[from] IndexError),
     #[error(transparent)]
     Node(#[from] Arc<NodeError>),
@@ -36,6 +38,8 @@ pub enum ErrorCode {
     MethodNotAllowed,
     BodyTooLarge,
     UnknownCursor,
+    FillVoid,
+    FillPruned,
     RequestRejected,
     TransactionFailed,
     RateLimited,
@@ -52,6 +56,7 @@ impl ErrorCode {
         match self {
             Self::InvalidArgument | Self::UnknownCursor => StatusCode::BAD_REQUEST,
             Self::NotFound => StatusCode::NOT_FOUND,
+            Self::FillVoid | Self::FillPruned => StatusCode::GONE,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RequestRejected | Self::TransactionFailed => StatusCode::UNPROCESSABLE_ENTITY,

@@ -2,6 +2,7 @@
 //!
 //! | Threads | Work |
 //! |---|---|
+//! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
 //! | `gateway` | HTTP, WebSocket and the feeds |
 
@@ -26,7 +27,7 @@ use hyper_util::{
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Runtime},
-    sync::{Semaphore, broadcast, oneshot},
+    sync::{Semaphore, broadcast, mpsc, oneshot},
 };
 use tower_layer::Layer;
 
@@ -41,7 +42,9 @@ use crate::{
 };
 
 /// A new format gets a new name, and is rebuilt from the archives.
-const INDEX_DIRECTORY: &str = "index-v1";
+const INDEX_DIRECTORY: &str = "index-v2";
+/// Three seconds at peak load, which covers a slow sync or a compaction stall.
+const MAX_STAGED_BLOCK_COUNT: usize = 128;
 const MAX_WORKER_COUNT: usize = 8;
 const MAX_READER_THREAD_COUNT: usize = 16;
 const LISTEN_BACKLOG: u32 = 4_096;
@@ -81,7 +84,7 @@ pub fn run_gateway(
 
 /// Dropping it closes its connections and its index, and must happen outside a Tokio runtime.
 pub struct Gateway {
-    _index_thread: IndexThread,
+    _index_threads: IndexThreads,
     runtime: Runtime,
     state: SharedState,
     address: SocketAddr,
@@ -105,9 +108,9 @@ impl Gateway {
         runtime.spawn(clean_rate_limiter(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(listener, router, settings.max_http_connections));
-        let _index_thread = IndexThread::spawn(state.clone(), events, on_failure)?;
+        let _index_threads = IndexThreads::spawn(state.clone(), events, on_failure)?;
         tracing::info!(%address, "the gateway is listening");
-        Ok(Self { _index_thread, runtime, state, address })
+        Ok(Self { _index_threads, runtime, state, address })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -119,9 +122,12 @@ impl Gateway {
     }
 }
 
-struct IndexThread(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
+struct IndexThreads {
+    stop_sender: Option<oneshot::Sender<()>>,
+    threads: Vec<thread::JoinHandle<()>>,
+}
 
-impl IndexThread {
+impl IndexThreads {
     fn spawn(
         state: SharedState,
         events: broadcast::Receiver<Event>,
@@ -129,21 +135,32 @@ impl IndexThread {
     ) -> io::Result<Self> {
         let (runtime, (stop_sender, stop_signal)) =
             (runtime::Handle::current(), oneshot::channel());
-        let task = async move {
+        let (writer, mut staged_blocks) = mpsc::channel(MAX_STAGED_BLOCK_COUNT);
+        let writer_state = state.clone();
+        let write_blocks = move || {
+            std::iter::from_fn(|| staged_blocks.blocking_recv())
+                .try_for_each(|()| writer_state.index.write_staged_block())
+                .unwrap_or_else(on_failure);
+        };
+        let stage_blocks = async move {
             tokio::select! {
-                result = follow_settlement(&state, events) => result.unwrap_or_else(on_failure),
+                () = follow_settlement(&state, events, writer) => {}
                 _ = stop_signal => {}
             }
         };
-        let builder = thread::Builder::new().name("gateway-index".into());
-        Ok(Self(Some((stop_sender, builder.spawn(move || runtime.block_on(task))?))))
+        let create_builder = |name: &str| thread::Builder::new().name(name.into());
+        let threads = vec![
+            create_builder("gateway-index").spawn(write_blocks)?,
+            create_builder("gateway-stage").spawn(move || runtime.block_on(stage_blocks))?,
+        ];
+        Ok(Self { stop_sender: Some(stop_sender), threads })
     }
 }
 
-impl Drop for IndexThread {
+impl Drop for IndexThreads {
     fn drop(&mut self) {
-        if let Some((stop_sender, thread)) = self.0.take() {
-            drop(stop_sender);
+        self.stop_sender = None;
+        for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }
@@ -168,7 +185,7 @@ fn create_state(
     Ok(Arc::new(GatewayState {
         chain_id: backend.get_genesis().compute_chain_id(),
         backend,
-        index: Index::open(index_directory)?,
+        index: Index::open(index_directory, settings.fill_retention_hours)?,
         feeds: Feeds::default(),
         rate_limiter: RateLimiter::keyed(Quota::per_second(settings.max_weight_per_second)),
         websocket_permits: Arc::new(Semaphore::new(settings.max_websocket_connections as usize)),

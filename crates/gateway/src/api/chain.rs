@@ -33,6 +33,7 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         book_generation: status.book_generation.0,
         height: Uint64(status.settlement.height.0),
         indexed_height: Uint64(state.index.get_height().0),
+        first_fill_height: Uint64(state.index.get_first_fill_height().0),
         log_height: Uint64(status.log_position.map_or(0, |position| position.log_height.0)),
         log_settlement_height: Uint64(
             status.log_position.map_or(0, |position| position.settlement_height.0),

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
-    index::{FillRecord, FillScope, PageRange},
+    index::{FillLookup, FillRecord, FillScope, PageRange},
     model::{Fill, FillId, FillPage},
     state::SharedState,
 };
@@ -47,11 +47,32 @@ pub async fn resolve_fill_cursor(
     if matches!(scope, FillScope::Market(market) if market != id.market) {
         return Err(ApiError::for_argument(format!("cursor {cursor} is of another market")));
     }
-    let record = state.read_index(move |index| index.find_fill(id)).await?;
-    record.map(Some).ok_or_else(|| {
-        let message = format!("cursor {cursor} is not a fill that is final on this gateway");
-        ApiError::new(ErrorCode::UnknownCursor, message)
-    })
+    match state.read_index(move |index| index.find_fill(id)).await? {
+        FillLookup::Final(record) => Ok(Some(record)),
+        FillLookup::Pruned => Err(describe_pruned_fill(FillId(id))),
+        FillLookup::Void | FillLookup::Unknown => {
+            let message = format!("cursor {cursor} is not a fill that is final on this gateway");
+            Err(ApiError::new(ErrorCode::UnknownCursor, message))
+        }
+    }
+}
+
+/// Returns `None` if the fill may still become final.
+pub async fn find_final_fill(state: &SharedState, id: FillId) -> ApiResult<Option<FillRecord>> {
+    match state.read_index(move |index| index.find_fill(id.0)).await? {
+        FillLookup::Final(record) => Ok(Some(record)),
+        FillLookup::Pruned => Err(describe_pruned_fill(id)),
+        FillLookup::Void => {
+            let message = format!("the book generation of fill {id} ended before it was final");
+            Err(ApiError::new(ErrorCode::FillVoid, message))
+        }
+        FillLookup::Unknown => Ok(None),
+    }
+}
+
+fn describe_pruned_fill(id: FillId) -> ApiError {
+    let message = format!("fill {id} is final, and older than this gateway's fill_retention_hours");
+    ApiError::new(ErrorCode::FillPruned, message)
 }
 
 async fn read_page(
@@ -134,6 +155,6 @@ pub async fn get_fill(
     Path(id): Path<FillId>,
 ) -> JsonResult<Fill> {
     let certified = state.feeds.fills.list_certified(1, |record| record.id == id.0).pop();
-    let record = state.read_index(move |index| index.find_fill(id.0)).await?.or(certified);
+    let record = find_final_fill(&state, id).await?.or(certified);
     Ok(Json((&record.ok_or_else(|| ApiError::for_missing(format!("fill {id}")))?).into()))
 }

@@ -9,7 +9,7 @@ use bexley_types::{
     Payload, ProvenReceipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
 };
 
-use super::JsonResult;
+use super::{JsonResult, fills::find_final_fill};
 use crate::{
     error::{ApiError, ApiResult},
     index::{BlockEntries, FillState, has_consumed_id},
@@ -131,7 +131,7 @@ pub async fn get_fill_proof(
     State(state): State<SharedState>,
     Path(id): Path<FillId>,
 ) -> JsonResult<Encoded> {
-    let record = state.read_index(move |index| index.find_fill(id.0)).await?;
+    let record = find_final_fill(&state, id).await?;
     let Some((FillState::Final { height, .. }, sequence)) =
         record.map(|record| (record.state, record.receipt_sequence))
     else {

@@ -159,7 +159,8 @@ impl Connection {
             let after = page.next_cursor;
             self.replays.push_back(Replay { topic, after, needs_confirmation: false });
         } else {
-            let position = page.items.last().map_or(page.start_position, |item| item.position);
+            let last_item = page.items.iter().rfind(|item| item.has_cursor);
+            let position = last_item.map_or(page.start_position, |item| item.position);
             self.positions.insert(topic, Some(position));
         }
         let confirmation =

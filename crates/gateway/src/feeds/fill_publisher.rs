@@ -1,7 +1,8 @@
 //! Publishes certified fills, and the fills and summaries of indexed blocks.
 //!
-//! It runs apart from the index's thread, which has no time for encoding at peak load, and whose
-//! writes would delay certified fills.
+//! It runs apart from the index's threads, whose disk accesses would delay it.
+
+use std::sync::Arc;
 
 use bexley_replica::Event;
 use bexley_types::{BookGeneration, ReceiptBatch};
@@ -12,7 +13,7 @@ use tokio::sync::{
 
 use super::{
     Feeds,
-    fills::publish_fills,
+    fills::{encode_generation_start, publish_fills},
     protocol::{Item, MessageBody, Topic},
 };
 use crate::{
@@ -24,17 +25,17 @@ use crate::{
 pub type BatchId = (BookGeneration, u64);
 
 pub struct IndexedBlock {
-    pub entries: BlockEntries,
+    pub entries: Arc<BlockEntries>,
     pub last_batch: Option<BatchId>,
 }
 
 pub async fn follow_fills(
     state: SharedState,
+    book_generation: BookGeneration,
     mut events: broadcast::Receiver<Event>,
     mut blocks: mpsc::Receiver<IndexedBlock>,
 ) {
-    let mut publisher =
-        Publisher { feeds: &state.feeds, last_batch: None, book_generation: BookGeneration(0) };
+    let mut publisher = Publisher { feeds: &state.feeds, last_batch: None, book_generation };
     loop {
         tokio::select! {
             // A batch that was certified before its block is published before it.
@@ -60,10 +61,16 @@ impl Publisher<'_> {
     fn publish_block(&mut self, IndexedBlock { entries, last_batch }: &IndexedBlock) {
         let feeds = self.feeds;
         self.last_batch = last_batch.or(self.last_batch);
+        let previous_generation = self.book_generation;
         self.book_generation = entries.block.book_generation;
         let void_records = feeds.fills.resolve_batches(self.book_generation, self.last_batch);
         publish_fills(&feeds.hub, &entries.fills);
         publish_fills(&feeds.hub, &void_records);
+        if self.book_generation > previous_generation {
+            feeds.hub.publish_to_fill_topics(|topic| {
+                encode_generation_start(topic, self.book_generation)
+            });
+        }
         feeds.hub.publish_items(Topic::Blocks, [encode_block(&entries.block)].into());
         if feeds.fills.is_synced() {
             feeds.throughput.lock().record_fills(&entries.fills);

@@ -106,3 +106,8 @@ pub fn encode_fill(topic: Topic, record: &FillRecord) -> Item {
         FillState::Void => Item::for_notice(Some(topic), body),
     }
 }
+
+pub fn encode_generation_start(topic: Topic, book_generation: BookGeneration) -> Item {
+    let body = MessageBody::GenerationStarted { book_generation: book_generation.0 };
+    Item::for_notice(Some(topic), body)
+}

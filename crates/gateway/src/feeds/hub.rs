@@ -57,6 +57,14 @@ impl Hub {
         }
     }
 
+    pub fn publish_to_fill_topics(&self, create_item: impl Fn(Topic) -> Item) {
+        for (&topic, queues) in self.subscribers.read().iter() {
+            if matches!(topic, Topic::Trades(_) | Topic::Fills(_)) {
+                send_to_queues(queues, topic, Some([create_item(topic)].into()));
+            }
+        }
+    }
+
     /// Makes every subscriber of a book or of an account's orders take a new snapshot.
     pub fn reset_order_log_topics(&self) {
         for (&topic, queues) in self.subscribers.read().iter() {

@@ -7,7 +7,7 @@ use bexley_replica::Event;
 use bexley_types::{MarketId, client_protocol::LogPosition};
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
-    time::{MissedTickBehavior, interval},
+    time::interval,
 };
 
 use super::{
@@ -20,15 +20,19 @@ use crate::state::SharedState;
 
 /// Each update costs one socket write per subscriber: 200,000 a second for 10,000 clients.
 const BOOK_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// Each market has one phase of the interval, so that the writes do not come in one burst.
+const PHASE_COUNT: u16 = 10;
 
 pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
     let mut publisher =
         Publisher { feeds: &state.feeds, position: None, book_changes: BTreeMap::new() };
-    let mut timer = interval(BOOK_UPDATE_INTERVAL);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut timer, mut phase) = (interval(BOOK_UPDATE_INTERVAL / PHASE_COUNT.into()), 0);
     loop {
         tokio::select! {
-            _ = timer.tick() => publisher.publish_book_updates(),
+            _ = timer.tick() => {
+                publisher.publish_book_updates(phase);
+                phase = (phase + 1) % PHASE_COUNT;
+            }
             event = events.recv() => match event {
                 Ok(Event::OrderLogExecuted { position, book_events, .. }) => {
                     publisher.apply_block(position, &book_events);
@@ -87,9 +91,10 @@ impl Publisher<'_> {
         }
     }
 
-    fn publish_book_updates(&mut self) {
+    fn publish_book_updates(&mut self, phase: u16) {
         let Some(position) = &self.position else { return };
-        for (market, changes) in std::mem::take(&mut self.book_changes) {
+        let is_due = |market: &MarketId, _: &mut BookChanges| market.0 % PHASE_COUNT == phase;
+        for (market, changes) in self.book_changes.extract_if(.., is_due) {
             let item = self.feeds.books.lock().append_update(market, position, changes);
             self.feeds.hub.publish_items(Topic::Book(market), [item].into());
         }

@@ -98,6 +98,8 @@ json_types! {
         /// Each change in one order log block, in order.
         OrdersUpdate(OrderList),
         Fill(Fill),
+        /// Each certified fill of an earlier generation that has not come as final is void.
+        GenerationStarted { book_generation: u32 },
         Block(BlockSummary),
     }
 }

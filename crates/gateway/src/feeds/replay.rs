@@ -1,10 +1,10 @@
 //! Reads what a subscription must send before it follows published items.
 
-use bexley_types::{AccountId, BlockHeight, MarketId};
+use bexley_types::{AccountId, BlockHeight, BookGeneration, MarketId};
 
 use super::{
     fill_publisher::encode_block,
-    fills::encode_fill,
+    fills::{encode_fill, encode_generation_start},
     orders::encode_changes,
     protocol::{Item, MessageBody, Topic},
 };
@@ -108,10 +108,25 @@ async fn replay_fills(
     };
     let cursor = resolve_fill_cursor(state, scope, after).await?;
     let range = PageRange::After(cursor);
+    // It precedes the page's read, so the last page completes every earlier generation.
+    let current_generation = state.index.get_book_generation();
     let page = state.read_index(move |index| index.list_fills(scope, range, PAGE_SIZE)).await?;
+    let mut generation = cursor.map(|record| record.id.book_generation).unwrap_or_default();
+    let mut start_generation = |next: BookGeneration| {
+        let previous = std::mem::replace(&mut generation, next);
+        (previous < next).then(|| encode_generation_start(topic, next))
+    };
+    let mut items = Vec::new();
+    for record in &page.items {
+        items.extend(start_generation(record.id.book_generation));
+        items.push(encode_fill(topic, record));
+    }
+    if page.next_cursor.is_none() {
+        items.extend(start_generation(current_generation));
+    }
     Ok(ReplayPage {
         start_position: cursor.map_or(0, |record| record.position),
-        items: page.items.iter().map(|record| encode_fill(topic, record)).collect(),
+        items,
         next_cursor: page.next_cursor.map(|id| crate::model::FillId(id).to_string()),
     })
 }

@@ -1,4 +1,5 @@
-//! Indexes every settlement block in order, and passes it to the fill publisher.
+//! Stages every settlement block in order, and passes it to the fill publisher and to the index's
+//! writer.
 //!
 //! A block that no event supplied comes from the follower's disk, or else from an archive.
 
@@ -14,7 +15,7 @@ use tokio::sync::{
 
 use super::fill_publisher::{IndexedBlock, follow_fills, get_batch_id};
 use crate::{
-    index::{BlockEntries, IndexError},
+    index::BlockEntries,
     state::{GatewayState, SharedState},
 };
 
@@ -22,20 +23,22 @@ const PUBLISHER_QUEUE_CAPACITY: usize = 16;
 /// History calls get `syncing` while the index is further behind the follower.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 200;
 
-/// It blocks on the disk, so it needs its own thread.
+/// It blocks on the disk, so it needs its own thread. `writer` gets one message per staged block.
 pub async fn follow_settlement(
     state: &SharedState,
     mut events: Receiver<Event>,
-) -> Result<(), IndexError> {
+    writer: mpsc::Sender<()>,
+) {
     let (publisher, blocks) = mpsc::channel(PUBLISHER_QUEUE_CAPACITY);
-    tokio::spawn(follow_fills(state.clone(), events.resubscribe(), blocks));
-    let indexer = Indexer { state, publisher };
+    let book_generation = state.index.get_book_generation();
+    tokio::spawn(follow_fills(state.clone(), book_generation, events.resubscribe(), blocks));
+    let indexer = Indexer { state, publisher, writer };
     loop {
         match events.recv().await {
-            Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await?,
-            Ok(Event::OrderLogExecuted { .. }) => indexer.handle_progress().await?,
+            Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await,
+            Ok(Event::OrderLogExecuted { .. }) => indexer.handle_progress().await,
             Ok(Event::BatchCertified(_)) | Err(RecvError::Lagged(_)) => {}
-            Err(RecvError::Closed) => return Ok(()),
+            Err(RecvError::Closed) => return,
         }
     }
 }
@@ -43,26 +46,25 @@ pub async fn follow_settlement(
 struct Indexer<'a> {
     state: &'a GatewayState,
     publisher: mpsc::Sender<IndexedBlock>,
+    writer: mpsc::Sender<()>,
 }
 
 impl Indexer<'_> {
-    async fn handle_block(&self, block: &SettlementBlock) -> Result<(), IndexError> {
+    async fn handle_block(&self, block: &SettlementBlock) {
         let height = block.block.get_header().height;
-        if height > self.state.index.get_height() {
-            self.catch_up(height).await?;
-            self.apply_block(block).await?;
+        if height > self.state.index.get_staged_height() {
+            self.catch_up(height).await;
+            self.apply_block(block).await;
         }
         self.update_synced();
-        Ok(())
     }
 
     /// Catches up after a start even if the validators make no block.
-    async fn handle_progress(&self) -> Result<(), IndexError> {
+    async fn handle_progress(&self) {
         if !self.state.feeds.fills.is_synced() {
-            self.catch_up(self.state.backend.get_status().settlement.height.next()).await?;
+            self.catch_up(self.state.backend.get_status().settlement.height.next()).await;
             self.update_synced();
         }
-        Ok(())
     }
 
     fn update_synced(&self) {
@@ -73,10 +75,10 @@ impl Indexer<'_> {
     }
 
     /// Applies the blocks below `end_height`.
-    async fn catch_up(&self, end_height: BlockHeight) -> Result<(), IndexError> {
+    async fn catch_up(&self, end_height: BlockHeight) {
         let backend = &self.state.backend;
         let mut archived_blocks = None;
-        for height in (self.state.index.get_height().0 + 1..end_height.0).map(BlockHeight) {
+        for height in (self.state.index.get_staged_height().0 + 1..end_height.0).map(BlockHeight) {
             self.update_synced();
             let block = if let Some(block) = backend.read_local_block(height) {
                 archived_blocks = None;
@@ -86,19 +88,18 @@ impl Indexer<'_> {
                     archived_blocks.get_or_insert_with(|| backend.stream_archived_blocks(height));
                 blocks.next().await.expect("the stream of archived blocks never ends")
             };
-            self.apply_block(&block).await?;
+            self.apply_block(&block).await;
             // Lets the thread see its stop signal.
             tokio::task::yield_now().await;
         }
-        Ok(())
     }
 
-    async fn apply_block(&self, block: &SettlementBlock) -> Result<(), IndexError> {
-        let entries = BlockEntries::new(block);
-        self.state.index.append_block(&entries)?;
+    async fn apply_block(&self, block: &SettlementBlock) {
+        let entries = Arc::new(BlockEntries::new(block));
+        self.state.index.stage_block(entries.clone());
         let last_batch = block.payloads.last().map(get_batch_id);
-        // The publisher ends only with the node.
+        // Either task ends only with the node.
         let _ = self.publisher.send(IndexedBlock { entries, last_batch }).await;
-        Ok(())
+        let _ = self.writer.send(()).await;
     }
 }

@@ -1,54 +1,94 @@
 //! The history of final fills, receipts, blocks and candles, as a function of the settlement chain.
 //!
-//! Each block is one atomic write. A checkpoint in the same journal holds the height and the open
-//! candles. After a restart, the blocks above it are applied again and write the same values.
-//! Nothing is synced, because the archives can supply every block again.
+//! A block is first staged in memory, where every read except of candles finds it, so that no feed
+//! waits for the disk. Writing it appends its fills to the fill log, and commits its keys in one
+//! batch. A checkpoint in the same journal follows a sync of the fill log. After a restart, reads
+//! ignore the fills above the checkpoint, whose blocks are applied again and write the same values.
 
 mod candles;
+mod fill_log;
+mod fill_reads;
+mod pruning;
 mod reads;
 mod records;
+mod writes;
 
 use std::{
-    collections::HashMap,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
+    collections::{BTreeMap, HashMap, VecDeque},
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::AtomicU64},
+    time::Instant,
 };
 
-use bexley_types::{AccountId, BlockHeight, FillId, MarketId};
+use bexley_types::{AccountId, BlockHeight, BookGeneration, FillId, MarketId};
 use candles::OpenCandles;
 pub use candles::{CandleRecord, select_resolution};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
+use fill_log::{FillWriter, Segments};
+pub use fill_reads::{FillLookup, FillScope};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions,
+    config::{FilterPolicy, PartitioningPolicy},
+};
 use parking_lot::Mutex;
-pub use reads::{FillScope, Page, PageRange};
+pub use reads::{Page, PageRange};
 pub use records::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_KEY: &str = "checkpoint";
+const FILL_RUNS_KEYSPACE: &str = "fill_runs";
+const FILL_HEIGHTS_KEYSPACE: &str = "fill_heights";
+const RECEIPTS_KEYSPACE: &str = "receipts";
 
 #[derive(Debug, thiserror::Error)]
-#[error("the gateway's index failed: {0}; delete its directory to rebuild it from the archives")]
 pub enum IndexError {
+    #[error("{0}")]
     Storage(#[from] fjall::Error),
+    #[error("a value does not decode: {0}")]
     Encoding(#[from] postcard::Error),
+    #[error("fill log: {0}")]
+    FillLog(#[from] io::Error),
+    #[error("the fill of block {height} at offset {offset} fails its checksum")]
+    Checksum { height: BlockHeight, offset: u64 },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Checkpoint {
     height: BlockHeight,
+    book_generation: BookGeneration,
     fill_count: u64,
     open_candles: OpenCandles,
+    segments: Segments,
+    /// Outlives pruning, and so distinguishes a pruned fill from one that was never final.
+    last_fill_sequences: BTreeMap<(MarketId, BookGeneration), u64>,
+}
+
+/// A reader's clone stays consistent, and never waits for the disk.
+#[derive(Clone)]
+struct IndexState {
+    written: Arc<Checkpoint>,
+    /// The blocks after `written.height`.
+    staged: VecDeque<Arc<BlockEntries>>,
+}
+
+/// The fill log offset and the market of each of one owner's fills in one block, in match order.
+type FillRun = Vec<(u64, MarketId)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RunOwner {
+    Account(AccountId),
+    Market(MarketId),
 }
 
 pub struct Index {
     database: Database,
-    /// Market, generation and fill sequence to `FillRecord`.
-    fills: Keyspace,
-    /// Account and position to `FillId`.
-    account_fills: Keyspace,
+    fill_directory: PathBuf,
+    /// `RunOwner` and height to `FillRun`.
+    fill_runs: Keyspace,
+    /// A market's last fill ID in a block to `BlockHeight`.
+    fill_heights: Keyspace,
     /// Market and its last receipt sequence in a block to `BlockHeight`.
     receipts: Keyspace,
     /// Height to `BlockRecord`.
@@ -56,109 +96,102 @@ pub struct Index {
     /// Market, resolution and start time to a closed `CandleRecord`.
     candles: Keyspace,
     metadata: Keyspace,
-    /// Replaced after each block's write, so readers never wait for the disk.
-    state: Mutex<Arc<Checkpoint>>,
+    state: Mutex<IndexState>,
     day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
     /// Held for the whole of each write.
-    last_checkpoint_time: Mutex<Instant>,
+    writer: Mutex<Writer>,
+}
+
+struct Writer {
+    fills: FillWriter,
+    retention_hours: u32,
+    last_checkpoint_time: Instant,
+    /// Everything below this height may be deleted.
+    first_height: Arc<AtomicU64>,
 }
 
 impl Index {
-    pub fn open(directory: &Path) -> Result<Self, IndexError> {
-        let builder = Database::builder(directory).cache_size(CACHE_BYTES);
-        let database = builder.worker_threads(COMPACTION_THREAD_COUNT).open()?;
-        let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+    /// Fills are retained for at least `retention_hours` of block time, or forever if it is 0.
+    pub fn open(directory: &Path, retention_hours: u32) -> Result<Self, IndexError> {
+        let first_height = Arc::new(AtomicU64::new(0));
+        let database = open_database(&directory.join("keys"), first_height.clone())?;
+        let open_keyspace = |name| database.keyspace(name, create_keyspace_options);
         let metadata = open_keyspace("metadata")?;
-        let checkpoint = read_value(&metadata, CHECKPOINT_KEY)?.unwrap_or_default();
+        let written = Arc::new(read_value(&metadata, CHECKPOINT_KEY)?.unwrap_or_default());
+        let fill_directory = directory.join("fills");
         Ok(Self {
-            fills: open_keyspace("fills")?,
-            account_fills: open_keyspace("account_fills")?,
-            receipts: open_keyspace("receipts")?,
+            fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
+            fill_heights: open_keyspace(FILL_HEIGHTS_KEYSPACE)?,
+            receipts: open_keyspace(RECEIPTS_KEYSPACE)?,
             blocks: open_keyspace("blocks")?,
             candles: open_keyspace("candles")?,
             metadata,
             database,
-            state: Mutex::new(Arc::new(checkpoint)),
+            state: Mutex::new(IndexState { written, staged: VecDeque::new() }),
             day_cache: Mutex::default(),
-            last_checkpoint_time: Mutex::new(Instant::now()),
+            writer: Mutex::new(Writer {
+                fills: FillWriter::open(fill_directory.clone())?,
+                retention_hours,
+                last_checkpoint_time: Instant::now(),
+                first_height,
+            }),
+            fill_directory,
         })
     }
 
+    /// Returns the height of the last written block.
     pub fn get_height(&self) -> BlockHeight {
-        self.state.lock().height
+        self.state.lock().written.height
+    }
+
+    pub fn get_staged_height(&self) -> BlockHeight {
+        self.state.lock().get_staged_height()
+    }
+
+    /// Every fill of an earlier generation is final or void.
+    pub fn get_book_generation(&self) -> BookGeneration {
+        self.state.lock().get_book_generation()
     }
 
     pub fn get_fill_count(&self) -> u64 {
-        self.state.lock().fill_count
+        self.state.lock().written.fill_count
     }
 
-    pub fn count_disk_bytes(&self) -> Result<u64, IndexError> {
-        Ok(self.database.disk_space()?)
+    pub fn get_first_fill_height(&self) -> BlockHeight {
+        self.state.lock().written.segments.get_first_height()
     }
 
-    /// `entries` must be those of the block after `get_height`.
-    pub fn append_block(&self, entries: &BlockEntries) -> Result<(), IndexError> {
-        let mut last_checkpoint_time = self.last_checkpoint_time.lock();
-        let mut state = Checkpoint::clone(&self.state.lock());
-        let height = entries.block.height;
-        assert_eq!(height, state.height.next(), "blocks are indexed in order");
-        state.height = height;
-        state.fill_count += entries.fills.len() as u64;
-        let mut batch = self.database.batch();
-        for record in &entries.fills {
-            self.insert_fill(&mut batch, &mut state.open_candles, record);
-        }
-        self.insert_account_fills(&mut batch, &entries.fills);
-        for (&market, &sequence) in &entries.last_receipt_sequences {
-            let key = create_receipt_key(market, sequence);
-            batch.insert(&self.receipts, key, encode_value(&height));
-        }
-        batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(&entries.block));
-        if last_checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
-            batch.insert(&self.metadata, CHECKPOINT_KEY, encode_value(&state));
-            *last_checkpoint_time = Instant::now();
-        }
-        batch.commit()?;
-        *self.state.lock() = Arc::new(state);
-        Ok(())
-    }
-
-    /// Sorted keys share their paths in the memtable, which saves about a seventh of the CPU time.
-    fn insert_account_fills(&self, batch: &mut OwnedWriteBatch, records: &[FillRecord]) {
-        let list_entries = |record: &FillRecord| {
-            let (position, id) = (record.position, record.id);
-            record.iter_accounts().map(move |account| (account, position, id))
-        };
-        let mut entries: Vec<_> = records.iter().flat_map(list_entries).collect();
-        entries.sort_unstable();
-        for (account, position, id) in entries {
-            batch.insert(
-                &self.account_fills,
-                create_account_key(account, position),
-                encode_value(&id),
-            );
-        }
-    }
-
-    fn insert_fill(
-        &self,
-        batch: &mut OwnedWriteBatch,
-        open_candles: &mut OpenCandles,
-        record: &FillRecord,
-    ) {
-        batch.insert(&self.fills, create_fill_key(record.id), encode_value(record));
-        if record.is_settled() {
-            open_candles.add_fill(record, |resolution_s, candle| {
-                let key = create_candle_key(record.id.market, resolution_s, candle.start_s);
-                batch.insert(&self.candles, key, encode_value(candle));
-            });
-        }
+    fn get_state(&self) -> IndexState {
+        self.state.lock().clone()
     }
 }
 
-/// Postcard's varints make a fill about half of its Borsh size.
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
+impl IndexState {
+    fn get_staged_height(&self) -> BlockHeight {
+        self.staged.back().map_or(self.written.height, |entries| entries.block.height)
+    }
+
+    fn get_book_generation(&self) -> BookGeneration {
+        let last_block = self.staged.back().map(|entries| &entries.block);
+        last_block.map_or(self.written.book_generation, |block| block.book_generation)
+    }
+}
+
+fn open_database(directory: &Path, first_height: Arc<AtomicU64>) -> fjall::Result<Database> {
+    let create_filter = move |name: &str| pruning::create_filter(name, first_height.clone());
+    Database::builder(directory)
+        .cache_size(CACHE_BYTES)
+        .worker_threads(COMPACTION_THREAD_COUNT)
+        .with_compaction_filter_factories(Arc::new(create_filter))
+        .open()
+}
+
+/// Almost every read is a range scan, which uses no Bloom filter. A partitioned block index keeps
+/// a cache miss at 4 KiB.
+fn create_keyspace_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .filter_policy(FilterPolicy::disabled())
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, false, true]))
 }
 
 fn read_value<T: DeserializeOwned>(
@@ -178,8 +211,16 @@ fn create_fill_key(id: FillId) -> [u8; 14] {
     create_key(u64::from(id.market.0) << 32 | u64::from(id.book_generation.0), id.fill_sequence)
 }
 
-fn create_account_key(account: AccountId, position: u64) -> [u8; 12] {
-    create_key(account.0.into(), position)
+fn create_run_key(owner: RunOwner, height: BlockHeight) -> [u8; 13] {
+    let prefix = match owner {
+        RunOwner::Account(account) => u64::from(account.0),
+        RunOwner::Market(market) => 1 << 32 | u64::from(market.0),
+    };
+    create_key(prefix, height.0)
+}
+
+fn parse_run_height(key: &[u8]) -> BlockHeight {
+    BlockHeight(u64::from_be_bytes(*key.last_chunk().expect("a run key ends with its height")))
 }
 
 fn create_receipt_key(market: MarketId, sequence: u64) -> [u8; 10] {

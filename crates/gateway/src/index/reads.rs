@@ -1,14 +1,14 @@
-//! Bounded reads of the index. Every list is ascending.
+//! Pages, and bounded reads of blocks, receipts and candles. Every list is ascending.
 
-use std::ops::{Bound, Range};
+use std::ops::{Bound, Range, RangeInclusive};
 
-use bexley_types::{AccountId, BlockHeight, BookGeneration, FillId, MarketId};
+use bexley_types::{BlockHeight, MarketId};
 use fjall::Keyspace;
 use serde::de::DeserializeOwned;
 
 use super::{
-    BlockRecord, CandleRecord, FillRecord, Index, IndexError, create_account_key,
-    create_candle_key, create_fill_key, create_receipt_key, read_value, select_resolution,
+    BlockRecord, CandleRecord, Index, IndexError, create_candle_key, create_receipt_key,
+    read_value, select_resolution,
 };
 
 /// The most fills of one account that a page with a market filter examines.
@@ -16,25 +16,6 @@ const MAX_SCAN_COUNT: usize = 2_000;
 const DAY_S: u64 = 86_400;
 const HOUR_S: u32 = 3_600;
 const TICKER_STEP_S: u32 = 300;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FillScope {
-    Market(MarketId),
-    /// With an optional filter.
-    Account(AccountId, Option<MarketId>),
-}
-
-impl FillScope {
-    pub fn contains(self, record: &FillRecord) -> bool {
-        match self {
-            Self::Market(market) => record.id.market == market,
-            Self::Account(account, market) => {
-                record.iter_accounts().any(|party| party == account)
-                    && market.is_none_or(|market| record.id.market == market)
-            }
-        }
-    }
-}
 
 /// Both cursors are exclusive.
 #[derive(Clone, Copy, Debug)]
@@ -58,103 +39,81 @@ pub struct Page<T, C> {
 }
 
 impl<C> PageRange<C> {
-    fn map_cursor<K>(self, convert: impl FnOnce(C) -> K) -> PageRange<K> {
+    pub(super) fn map_cursor<K>(self, convert: impl FnOnce(C) -> K) -> PageRange<K> {
         match self {
             Self::After(cursor) => PageRange::After(cursor.map(convert)),
             Self::Before(cursor) => PageRange::Before(cursor.map(convert)),
         }
     }
 
-    /// Turns items in scan order into ascending order.
-    fn sort_items<T>(&self, mut items: Vec<T>) -> Vec<T> {
-        if matches!(self, Self::Before(_)) {
-            items.reverse();
+    pub(super) fn contains(&self, value: &C) -> bool
+    where
+        C: Ord,
+    {
+        match self {
+            Self::After(cursor) => cursor.as_ref().is_none_or(|cursor| value > cursor),
+            Self::Before(cursor) => cursor.as_ref().is_none_or(|cursor| value < cursor),
         }
-        items
     }
 }
 
-/// Yields the values from `first_key` to `last_key`, moving away from the cursor.
-fn scan_values<T: DeserializeOwned, K: AsRef<[u8]>>(
+pub(super) fn find_first_value<T: DeserializeOwned, K: AsRef<[u8]>>(
     keyspace: &Keyspace,
-    [first_key, last_key]: [K; 2],
-    range: PageRange<K>,
-) -> impl Iterator<Item = Result<T, IndexError>> + use<T, K> {
-    let to_bound = |cursor: Option<K>, end| cursor.map_or(Bound::Included(end), Bound::Excluded);
-    let (bounds, is_ascending) = match range {
-        PageRange::After(key) => ((to_bound(key, first_key), Bound::Included(last_key)), true),
-        PageRange::Before(key) => ((Bound::Included(first_key), to_bound(key, last_key)), false),
-    };
-    let mut entries = keyspace.range::<K, _>(bounds);
-    std::iter::from_fn(move || if is_ascending { entries.next() } else { entries.next_back() })
-        .map(|entry| Ok(postcard::from_bytes(&entry.value()?)?))
+    keys: RangeInclusive<K>,
+) -> Result<Option<T>, IndexError> {
+    keyspace.range(keys).next().map(decode_entry).transpose()
 }
 
-/// Takes up to `limit` of the `values` that `is_selected` accepts, in scan order.
-fn collect_page<T, C>(
-    values: impl Iterator<Item = Result<T, IndexError>>,
+fn decode_entry<T: DeserializeOwned>(entry: fjall::Guard) -> Result<T, IndexError> {
+    Ok(postcard::from_bytes(&entry.value()?)?)
+}
+
+/// Takes up to `limit` of the ascending `values` that `is_selected` accepts, from the end that is
+/// next to the cursor of `range`.
+pub(super) fn collect_page<T, C, R>(
+    mut values: impl DoubleEndedIterator<Item = Result<T, IndexError>>,
+    range: &PageRange<R>,
     limit: usize,
     get_cursor: impl Fn(&T) -> C,
     is_selected: impl Fn(&T) -> bool,
 ) -> Result<Page<T, C>, IndexError> {
-    let (mut items, mut next_cursor) = (Vec::new(), None);
-    for (scan_count, value) in values.enumerate() {
-        if items.len() == limit || scan_count == MAX_SCAN_COUNT {
-            return Ok(Page { items, next_cursor });
+    let is_ascending = matches!(range, PageRange::After(_));
+    let scan = std::iter::from_fn(|| if is_ascending { values.next() } else { values.next_back() });
+    let (mut page, mut last_cursor) = (Page { items: Vec::new(), next_cursor: None }, None);
+    for (scan_count, value) in scan.enumerate() {
+        if page.items.len() == limit || scan_count == MAX_SCAN_COUNT {
+            page.next_cursor = last_cursor;
+            break;
         }
         let value = value?;
-        next_cursor = Some(get_cursor(&value));
-        items.extend(is_selected(&value).then_some(value));
+        last_cursor = Some(get_cursor(&value));
+        page.items.extend(is_selected(&value).then_some(value));
     }
-    Ok(Page { items, next_cursor: None })
+    if !is_ascending {
+        page.items.reverse();
+    }
+    Ok(page)
 }
 
 impl Index {
-    pub fn find_fill(&self, id: FillId) -> Result<Option<FillRecord>, IndexError> {
-        read_value(&self.fills, create_fill_key(id))
-    }
-
+    /// Returns the first block with a receipt of `market` from `sequence` on.
     pub fn find_receipt_height(
         &self,
         market: MarketId,
         sequence: u64,
     ) -> Result<Option<BlockHeight>, IndexError> {
-        let keys = [sequence, u64::MAX].map(|sequence| create_receipt_key(market, sequence));
-        scan_values(&self.receipts, keys, PageRange::After(None)).next().transpose()
+        let staged = self.get_state().staged.into_iter().find(|entries| {
+            entries.last_receipt_sequences.get(&market).is_some_and(|last| *last >= sequence)
+        });
+        let keys = create_receipt_key(market, sequence)..=create_receipt_key(market, u64::MAX);
+        Ok(find_first_value(&self.receipts, keys)?.or(staged.map(|entries| entries.block.height)))
     }
 
     pub fn find_block(&self, height: BlockHeight) -> Result<Option<BlockRecord>, IndexError> {
-        read_value(&self.blocks, height.0.to_be_bytes())
-    }
-
-    /// The cursor of a market's page must be a fill of that market.
-    pub fn list_fills(
-        &self,
-        scope: FillScope,
-        range: PageRange<FillRecord>,
-        limit: usize,
-    ) -> Result<Page<FillRecord, FillId>, IndexError> {
-        let page = match scope {
-            FillScope::Market(market) => {
-                let ends = [(0, 0), (u32::MAX, u64::MAX)].map(|(generation, fill_sequence)| {
-                    let book_generation = BookGeneration(generation);
-                    create_fill_key(FillId { book_generation, market, fill_sequence })
-                });
-                let keys = range.map_cursor(|record| create_fill_key(record.id));
-                let records = scan_values(&self.fills, ends, keys);
-                collect_page(records, limit, |record: &FillRecord| record.id, |_| true)?
-            }
-            FillScope::Account(account, market) => {
-                let ends = [0, u64::MAX].map(|position| create_account_key(account, position));
-                let keys = range.map_cursor(|record| create_account_key(account, record.position));
-                let is_selected = |id: &FillId| market.is_none_or(|market| id.market == market);
-                let ids = scan_values(&self.account_fills, ends, keys);
-                let Page { items, next_cursor } = collect_page(ids, limit, |id| *id, is_selected)?;
-                let records = items.into_iter().filter_map(|id| self.find_fill(id).transpose());
-                Page { items: records.collect::<Result<_, _>>()?, next_cursor }
-            }
-        };
-        Ok(Page { items: range.sort_items(page.items), ..page })
+        match self.get_state().staged.iter().find(|entries| entries.block.height == height) {
+            Some(entries) => Ok(Some(entries.block.clone())),
+            None => read_value(&self.blocks, height.0.to_be_bytes()),
+        }
     }
 
     pub fn list_blocks(
@@ -162,10 +121,20 @@ impl Index {
         range: PageRange<BlockHeight>,
         limit: usize,
     ) -> Result<Page<BlockRecord, BlockHeight>, IndexError> {
-        let keys = range.map_cursor(|height| height.0.to_be_bytes());
-        let records = scan_values(&self.blocks, [0, u64::MAX].map(u64::to_be_bytes), keys);
-        let page = collect_page(records, limit, |record: &BlockRecord| record.height, |_| true)?;
-        Ok(Page { items: range.sort_items(page.items), ..page })
+        let state = self.get_state();
+        let (last_height, end_height) = (state.written.height, state.written.height.next());
+        let [after_height, before_height] = match range {
+            PageRange::After(cursor) => [cursor.unwrap_or_default().min(last_height), end_height],
+            PageRange::Before(cursor) => {
+                [BlockHeight(0), cursor.unwrap_or(end_height).clamp(BlockHeight(1), end_height)]
+            }
+        };
+        let create_bound = |height: BlockHeight| Bound::Excluded(height.0.to_be_bytes());
+        let keys = (create_bound(after_height), create_bound(before_height));
+        let written = self.blocks.range::<[u8; 8], _>(keys).map(decode_entry);
+        let staged = state.staged.iter().map(|entries| &entries.block);
+        let staged = staged.filter(|block| range.contains(&block.height)).cloned().map(Ok);
+        collect_page(written.chain(staged), &range, limit, |block| block.height, |_| true)
     }
 
     /// Returns the candles of `interval_s` that start in `times_s`, without empty intervals.
@@ -179,7 +148,8 @@ impl Index {
         let resolution_s = select_resolution(interval_s).expect("the caller checks interval_s");
         let [start_s, end_s] = [times_s.start, times_s.end]
             .map(|time_s| time_s.checked_next_multiple_of(interval_s.into()).unwrap_or(u64::MAX));
-        let Some(open) = self.state.lock().open_candles.find_candle(market, resolution_s) else {
+        let Some(open) = self.state.lock().written.open_candles.find_candle(market, resolution_s)
+        else {
             return Ok(Vec::new());
         };
         // A candle that closes during the scan is taken from `open`.
@@ -187,8 +157,7 @@ impl Index {
         let create_key = |time_s| create_candle_key(market, resolution_s, time_s);
         let mut candles = Vec::<CandleRecord>::new();
         let closed = self.candles.range(create_key(start_s)..create_key(closed_end_s));
-        let closed =
-            closed.map(|entry| Ok::<_, IndexError>(postcard::from_bytes(&entry.value()?)?));
+        let closed = closed.map(decode_entry);
         for candle in closed.chain((start_s..end_s).contains(&open.start_s).then_some(Ok(open))) {
             let candle = CandleRecord::align_start(candle?, interval_s);
             let earlier = candles.pop_if(|last| last.start_s == candle.start_s);
@@ -205,7 +174,7 @@ impl Index {
     ) -> Result<Option<CandleRecord>, IndexError> {
         let start_s = now_s.saturating_sub(DAY_S).next_multiple_of(TICKER_STEP_S.into());
         let first_hour_s = start_s.next_multiple_of(HOUR_S.into());
-        let open = self.state.lock().open_candles.find_candle(market, HOUR_S);
+        let open = self.state.lock().written.open_candles.find_candle(market, HOUR_S);
         let Some(open) = open.filter(|open| open.start_s >= first_hour_s) else {
             return self.merge_candles(market, TICKER_STEP_S, start_s..first_hour_s);
         };
@@ -239,6 +208,6 @@ impl Index {
     }
 
     pub fn find_last_price(&self, market: MarketId) -> Option<u64> {
-        Some(self.state.lock().open_candles.find_candle(market, HOUR_S)?.close_ticks)
+        Some(self.state.lock().written.open_candles.find_candle(market, HOUR_S)?.close_ticks)
     }
 }

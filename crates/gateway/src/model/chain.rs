@@ -18,6 +18,8 @@ json_types! {
         pub book_generation: u32,
         pub height: Uint64,
         pub indexed_height: Uint64,
+        /// The fills of earlier blocks are pruned.
+        pub first_fill_height: Uint64,
         pub log_height: Uint64,
         /// The settlement height that the order log has reached. A lock or a key change takes
         /// effect on orders once this is at least its transaction's height.

@@ -239,10 +239,34 @@ fn a_forced_rotation_voids_certified_fills_and_empties_the_book() {
     gateway.cluster.lock().force_rotation();
     assert!(read_book_until(&mut book_socket, &mut book, &gateway).is_empty());
     assert_eq!(fills.read_fills(2), ["0-0-2 certified", "0-0-2 void"]);
+    assert_eq!(fills.read_typed("generation_started")["data"]["book_generation"], 1);
     gateway.make_trades(1);
     gateway.settle_fills();
     assert_eq!(fills.read_fills(2), ["1-0-1 certified", "1-0-1 settled"]);
     let page = gateway.get_json("/v1/markets/0/trades?after=start");
     assert_eq!(list_fields(&page["fills"], "id"), ["0-0-1", "1-0-1"]);
-    gateway.call("/v1/fills/0-0-2", None, 404);
+}
+
+#[test]
+fn a_gateway_that_never_saw_a_certified_fill_reports_that_it_is_void() {
+    let mut gateway = TestGateway::start();
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    gateway.make_trades(1);
+    gateway.cluster.lock().force_rotation();
+    gateway.restart_gateway(true);
+    for path in ["/v1/fills/0-0-2", "/v1/fills/0-0-2/proof"] {
+        assert_eq!(gateway.call(path, None, 410)["code"], "fill_void");
+    }
+    gateway.call("/v1/fills/1-0-1", None, 404);
+    let mut socket = gateway.subscribe("fills:2", Some("0-0-1"));
+    assert_eq!(socket.read_typed("generation_started")["data"]["book_generation"], 1);
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    assert_eq!(socket.read_fills(2), ["1-0-1 certified", "1-0-1 settled"]);
+
+    let mut socket = gateway.subscribe("trades:0", Some("start"));
+    assert_eq!(socket.read_fills(1), ["0-0-1 settled"]);
+    socket.read_typed("generation_started");
+    assert_eq!(socket.read_fills(1), ["1-0-1 settled"]);
 }

@@ -129,3 +129,20 @@ fn an_unlock_has_a_receipt() {
     let receipt = gateway.get_json("/v1/receipts/65535/0");
     assert_eq!(receipt["unlock"], json!({ "account": 1, "asset": 1, "amount": "7" }));
 }
+
+#[test]
+fn a_pruned_fill_is_an_error_and_start_is_the_oldest_retained_fill() {
+    let gateway = TestGateway::start_with(|_, settings| settings.fill_retention_hours = 1);
+    gateway.make_trades(2);
+    gateway.settle_fills();
+    gateway.settle_fills_after(2 * 3_600 * SECOND_US);
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    for path in ["/v1/fills/0-0-2", "/v1/accounts/1/fills?after=0-0-1"] {
+        assert_eq!(gateway.call(path, None, 410)["code"], "fill_pruned");
+    }
+    for path in ["/v1/markets/0/trades?after=start", "/v1/accounts/1/fills"] {
+        assert_eq!(list_fields(&gateway.get_json(path)["fills"], "id"), ["0-0-3"]);
+    }
+    assert_eq!(gateway.get_json("/v1/status")["first_fill_height"], "3");
+}

@@ -1,6 +1,6 @@
-//! Candles against a plain recomputation, across reopenings of the index.
+//! Candles and pages against a plain recomputation, across reopenings of the index.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use bexley_gateway::index::*;
 use bexley_ledger::fixtures::create_fill;
@@ -43,16 +43,18 @@ fn generate_fills() -> Vec<FillRecord> {
     (1..=BLOCK_COUNT).map(create_record).collect()
 }
 
+fn stage_fills(index: &Index, fills: &[FillRecord]) {
+    let (height, timestamp) = (index.get_staged_height().next(), fills[0].log_time);
+    let block = BlockRecord { height, timestamp, ..BlockRecord::default() };
+    let last_receipt_sequences =
+        fills.iter().map(|fill| (fill.id.market, fill.receipt_sequence)).collect();
+    index.stage_block(BlockEntries { block, fills: fills.into(), last_receipt_sequences }.into());
+}
+
 fn append_fills(index: &Index, fills: &[FillRecord]) {
     for fill in &fills[index.get_height().0 as usize..] {
-        let block = BlockRecord { height: BlockHeight(fill.position), ..BlockRecord::default() };
-        index
-            .append_block(&BlockEntries {
-                block,
-                fills: vec![*fill],
-                last_receipt_sequences: [].into(),
-            })
-            .unwrap();
+        stage_fills(index, &[*fill]);
+        index.write_staged_block().unwrap();
     }
 }
 
@@ -76,13 +78,13 @@ fn compute_candle(start_s: u64, records: &[FillRecord]) -> CandleRecord {
 #[test]
 fn candles_and_the_day_equal_a_recomputation_after_a_resume_from_a_checkpoint() {
     let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
-    let index = Index::open(directory.path()).unwrap();
+    let index = Index::open(directory.path(), 0).unwrap();
     append_fills(&index, &fills[..200]);
     // The next block writes a checkpoint.
     thread::sleep(Duration::from_secs(1));
     append_fills(&index, &fills[..400]);
     drop(index);
-    let index = Index::open(directory.path()).unwrap();
+    let index = Index::open(directory.path(), 0).unwrap();
     assert!((201..=400).contains(&index.get_height().0));
     append_fills(&index, &fills);
     assert_eq!(index.get_fill_count(), BLOCK_COUNT);
@@ -106,4 +108,90 @@ fn candles_and_the_day_equal_a_recomputation_after_a_resume_from_a_checkpoint() 
         let expected = (!day_fills.is_empty()).then(|| compute_candle(0, day_fills));
         assert_eq!(day.map(|day| CandleRecord { start_s: 0, ..day }), expected);
     }
+}
+
+/// Returns blocks of 10 fills, of 2 markets and 4 accounts.
+fn generate_mixed_fills() -> Vec<FillRecord> {
+    let (mut generator, mut fill_counts) = (StdRng::seed_from_u64(2), [0; 2]);
+    let mut fills = generate_fills()[..60].to_vec();
+    for (record, index) in fills.iter_mut().zip(0..) {
+        let market_index = generator.random_range(0..fill_counts.len());
+        fill_counts[market_index] += 1;
+        record.id.market = MarketId(market_index as u16);
+        record.id.fill_sequence = fill_counts[market_index];
+        record.fill = create_fill(generator.random_range(0..4), generator.random_range(0..4), 1, 1);
+        let height = BlockHeight(index / 10 + 1);
+        record.state = FillState::Final { height, outcome: ReceiptOutcome::Settled };
+    }
+    fills
+}
+
+fn check_pages(index: &Index, fills: &[FillRecord], scope: FillScope) {
+    const LIMIT: usize = 7;
+    let select_fills = |fills: &[FillRecord]| -> Vec<_> {
+        fills.iter().copied().filter(|record| scope.contains(record)).collect()
+    };
+    for (cursor_index, &cursor) in fills.iter().enumerate() {
+        let later = select_fills(&fills[cursor_index + 1..]);
+        let page = index.list_fills(scope, PageRange::After(Some(cursor)), LIMIT).unwrap();
+        assert_eq!(page.items, later[..later.len().min(LIMIT)]);
+        assert!(later.len() <= LIMIT || page.next_cursor == Some(later[LIMIT - 1].id));
+        let earlier = select_fills(&fills[..cursor_index]);
+        let page = index.list_fills(scope, PageRange::Before(Some(cursor)), LIMIT).unwrap();
+        assert_eq!(page.items, earlier[earlier.len().saturating_sub(LIMIT)..]);
+    }
+}
+
+#[test]
+fn reads_are_the_same_for_staged_and_written_blocks() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_mixed_fills());
+    let index = Index::open(directory.path(), 0).unwrap();
+    fills.chunks(10).for_each(|block| stage_fills(&index, block));
+    for written_count in 0..=6 {
+        if written_count > 0 {
+            index.write_staged_block().unwrap();
+        }
+        check_pages(&index, &fills, FillScope::Market(MARKET));
+        check_pages(&index, &fills, FillScope::Account(AccountId(1), None));
+        check_pages(&index, &fills, FillScope::Account(AccountId(2), Some(MARKET)));
+        for (record, fill_index) in fills.iter().zip(0..) {
+            assert_eq!(index.find_fill(record.id).unwrap(), FillLookup::Final(*record));
+            let height = index.find_receipt_height(record.id.market, record.receipt_sequence);
+            assert_eq!(height.unwrap(), Some(BlockHeight(fill_index / 10 + 1)));
+        }
+        let list_heights = |range| -> Vec<_> {
+            index.list_blocks(range, 3).unwrap().items.iter().map(|block| block.height.0).collect()
+        };
+        assert_eq!(list_heights(PageRange::After(Some(BlockHeight(2)))), [3, 4, 5]);
+        assert_eq!(list_heights(PageRange::Before(Some(BlockHeight(3)))), [1, 2]);
+        assert_eq!(list_heights(PageRange::Before(None)), [4, 5, 6]);
+        assert!(list_heights(PageRange::Before(Some(BlockHeight(0)))).is_empty());
+        assert!(list_heights(PageRange::After(Some(BlockHeight(u64::MAX)))).is_empty());
+    }
+}
+
+#[test]
+fn pruning_deletes_segments_and_a_damaged_record_is_an_error() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let index = Index::open(directory.path(), 2).unwrap();
+    append_fills(&index, &fills[..599]);
+    // The next block writes a checkpoint, and deletes the pruned segments.
+    thread::sleep(Duration::from_secs(1));
+    append_fills(&index, &fills);
+    drop(index);
+    let index = Index::open(directory.path(), 2).unwrap();
+    let get_hour = |record: &FillRecord| record.log_time.0 / SECOND_US / 3_600;
+    let first_index = fills.partition_point(|record| get_hour(record) + 2 < get_hour(&fills[599]));
+    let page = index.list_fills(FillScope::Market(MARKET), PageRange::After(None), 1_000).unwrap();
+    assert_eq!(page.items, fills[first_index..]);
+    assert_eq!(index.find_fill(fills[first_index - 1].id).unwrap(), FillLookup::Pruned);
+
+    let segments = fs::read_dir(directory.path().join("fills")).unwrap();
+    let paths: Vec<_> = segments.map(|entry| entry.unwrap().path()).collect();
+    assert!(paths.len() <= 4, "{paths:?}");
+    let last_path = paths.iter().max().unwrap();
+    let mut bytes = fs::read(last_path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(last_path, bytes).unwrap();
+    assert!(matches!(index.find_fill(fills[599].id), Err(IndexError::Checksum { .. })));
 }

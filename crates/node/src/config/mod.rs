@@ -128,6 +128,9 @@ pub struct GatewaySettings {
     pub max_http_connections: u32,
     #[serde(default = "get_default_max_connections")]
     pub max_websocket_connections: u32,
+    /// 0 retains every fill.
+    #[serde(default)]
+    pub fill_retention_hours: u32,
     /// A secret key that the gateway publishes to every visitor.
     pub demo_key_file: Option<PathBuf>,
 }
@@ -142,6 +145,7 @@ impl GatewaySettings {
             max_weight_per_second: get_default_max_weight_per_second(),
             max_http_connections: get_default_max_connections(),
             max_websocket_connections: get_default_max_connections(),
+            fill_retention_hours: 0,
             demo_key_file: None,
         }
     }

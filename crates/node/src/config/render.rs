@@ -44,6 +44,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("max_weight_per_second", "The rate limit of one IP address. Most calls weigh 1, some 20."),
     ("max_http_connections", "Further HTTP connections are closed at once."),
     ("max_websocket_connections", "Further WebSocket upgrades are refused."),
+    ("fill_retention_hours", "Older fills are deleted from the index. 0 retains every fill."),
     ("demo_key_file", "A secret key that the gateway gives to EVERY visitor. Only for a demo."),
 ];
 

@@ -1,0 +1,135 @@
+//! Stages blocks, writes them in order, and deletes pruned fills.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bexley_types::{BlockHeight, FillId};
+use fjall::{OwnedWriteBatch, PersistMode};
+use serde::Serialize;
+
+use super::{
+    BlockEntries, CHECKPOINT_KEY, Checkpoint, FillRecord, FillRun, Index, IndexError, RunOwner,
+    Writer, create_candle_key, create_fill_key, create_receipt_key, create_run_key,
+};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Index {
+    /// `entries` must be those of the block after `get_staged_height`. The caller bounds the number
+    /// of staged blocks.
+    pub fn stage_block(&self, entries: Arc<BlockEntries>) {
+        let mut state = self.state.lock();
+        assert_eq!(entries.block.height, state.get_staged_height().next(), "blocks are in order");
+        state.staged.push_back(entries);
+    }
+
+    /// Writes the oldest staged block, which must exist.
+    pub fn write_staged_block(&self) -> Result<(), IndexError> {
+        let mut writer = self.writer.lock();
+        let state = self.get_state();
+        let mut checkpoint = Checkpoint::clone(&state.written);
+        let mut batch = self.database.batch();
+        self.insert_block(&mut writer, &mut batch, &mut checkpoint, &state.staged[0])?;
+        if writer.last_checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
+            writer.fills.sync_records()?;
+            batch.insert(&self.metadata, CHECKPOINT_KEY, encode_value(&checkpoint));
+            batch.commit()?;
+            writer.last_checkpoint_time = Instant::now();
+            self.delete_fills_below(&writer, state.written.segments.get_first_height())?;
+        } else {
+            batch.commit()?;
+        }
+        let mut state = self.state.lock();
+        state.written = Arc::new(checkpoint);
+        state.staged.pop_front();
+        Ok(())
+    }
+
+    /// `first_height` is that of the previous block's state, so a read in progress keeps its files.
+    fn delete_fills_below(
+        &self,
+        writer: &Writer,
+        first_height: BlockHeight,
+    ) -> Result<(), IndexError> {
+        if first_height.0 > writer.first_height.load(Relaxed) {
+            self.database.persist(PersistMode::SyncData)?;
+            writer.fills.remove_segments_below(first_height)?;
+            writer.first_height.store(first_height.0, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn insert_block(
+        &self,
+        writer: &mut Writer,
+        batch: &mut OwnedWriteBatch,
+        checkpoint: &mut Checkpoint,
+        BlockEntries { block, fills, last_receipt_sequences }: &BlockEntries,
+    ) -> Result<(), IndexError> {
+        let height = block.height;
+        (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
+        checkpoint.fill_count += fills.len() as u64;
+        checkpoint.segments.start_block(height, block.timestamp, writer.retention_hours);
+        let offsets = writer.fills.append_records(&mut checkpoint.segments, height, fills)?;
+        self.insert_fill_runs(batch, height, fills, &offsets);
+        self.insert_fill_heights(batch, checkpoint, fills);
+        for record in fills.iter().filter(|record| record.is_settled()) {
+            checkpoint.open_candles.add_fill(record, |resolution_s, candle| {
+                let key = create_candle_key(record.id.market, resolution_s, candle.start_s);
+                batch.insert(&self.candles, key, encode_value(candle));
+            });
+        }
+        for (&market, &sequence) in last_receipt_sequences {
+            let key = create_receipt_key(market, sequence);
+            batch.insert(&self.receipts, key, encode_value(&height));
+        }
+        batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
+        Ok(())
+    }
+
+    /// Sorted keys also share their paths in the memtable.
+    fn insert_fill_runs(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        height: BlockHeight,
+        records: &[FillRecord],
+        offsets: &[u64],
+    ) {
+        let mut entries = Vec::with_capacity(3 * records.len());
+        for (record, &offset) in records.iter().zip(offsets) {
+            let market = record.id.market;
+            let owners = record.iter_accounts().map(RunOwner::Account);
+            let owners = owners.chain([RunOwner::Market(market)]);
+            entries.extend(owners.map(|owner| (owner, (offset, market))));
+        }
+        entries.sort_unstable();
+        for group in entries.chunk_by(|left, right| left.0 == right.0) {
+            let run: FillRun = group.iter().map(|(_, entry)| *entry).collect();
+            batch.insert(&self.fill_runs, create_run_key(group[0].0, height), encode_value(&run));
+        }
+    }
+
+    fn insert_fill_heights(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        checkpoint: &mut Checkpoint,
+        records: &[FillRecord],
+    ) {
+        let mut last_sequences = BTreeMap::new();
+        for FillRecord { id, .. } in records {
+            last_sequences.insert((id.market, id.book_generation), id.fill_sequence);
+        }
+        for (&(market, book_generation), &fill_sequence) in &last_sequences {
+            let key = create_fill_key(FillId { book_generation, market, fill_sequence });
+            batch.insert(&self.fill_heights, key, encode_value(&checkpoint.height));
+        }
+        checkpoint.last_fill_sequences.append(&mut last_sequences);
+    }
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
+}
