@@ -12,9 +12,9 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 pub use fills::export_fills;
 
-use crate::{cluster::Cluster, output::Output};
+use crate::{chain::ChainOptions, output::Output};
 
-#[derive(Debug, Subcommand)]
+#[derive(Subcommand)]
 pub enum ExportCommand {
     /// Write every action that reached a book, in execution order, as a trace
     Actions(ExportArguments),
@@ -22,19 +22,18 @@ pub enum ExportCommand {
     Fills(ExportArguments),
 }
 
-#[derive(Debug, Args)]
+#[derive(Args)]
 pub struct ExportArguments {
-    /// The directory of a generated cluster, running or stopped
-    #[arg(long)]
-    directory: PathBuf,
     /// The CSV file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    #[command(flatten)]
+    chain: ChainOptions,
 }
 
 pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
     let (ExportCommand::Actions(arguments) | ExportCommand::Fills(arguments)) = &command;
-    let cluster = Cluster::open(&arguments.directory)?;
+    let cluster = arguments.chain.open_cluster()?;
     let row_count = match command {
         ExportCommand::Actions(_) => export_actions(&cluster, &arguments.output)?,
         ExportCommand::Fills(_) => export_fills(&cluster, &arguments.output)?,
