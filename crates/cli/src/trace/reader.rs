@@ -1,9 +1,10 @@
 //! Parses a trace. Columns are found by name; letter case, spaces around a value, empty rows and
-//! line endings are ignored. Anything else that is unexpected is an error that names the line.
+//! line endings are ignored. The header selects commas, semicolons or tabs. Anything else that is unexpected is an error that names the line.
 
 use std::{
     fs::File,
-    io::{BufRead, BufReader},
+    io::{self, BufRead, BufReader},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -37,6 +38,7 @@ const ACTIONS: [(&str, ActionParser); 4] = [
     ("amend", TraceReader::parse_amend),
     ("cancel_all", TraceReader::parse_cancel_all),
 ];
+const DELIMITERS: [u8; 3] = *b",;\t";
 const SIDES: [(&str, Side); 2] = [("buy", Side::Buy), ("sell", Side::Sell)];
 const TIMES_IN_FORCE: [(&str, TimeInForce); 4] = [
     ("gtc", TimeInForce::Gtc),
@@ -56,14 +58,29 @@ pub struct TraceReader {
     previous_time_us: u64,
 }
 
+/// Returns the first of `DELIMITERS` that the first line with a value contains.
+fn find_delimiter(file: &File) -> io::Result<u8> {
+    let mut prefix = [0; 1_024];
+    let length = file.read_at(&mut prefix, 0)?;
+    let mut lines = prefix[..length].split(|byte| b"\r\n".contains(byte));
+    let header = lines.find(|line| line.iter().any(u8::is_ascii_alphabetic)).unwrap_or_default();
+    Ok(DELIMITERS.into_iter().find(|delimiter| header.contains(delimiter)).unwrap_or(b','))
+}
+
+fn describe_read_failure(path: &Path) -> String {
+    format!("cannot read trace {}", path.display())
+}
+
 impl TraceReader {
     pub fn open(path: &Path) -> Result<Self> {
         let file =
             File::open(path).with_context(|| format!("cannot open trace {}", path.display()))?;
+        let delimiter = find_delimiter(&file).with_context(|| describe_read_failure(path))?;
         let mut reader = Self {
             path: path.to_owned(),
             byte_count: file.metadata()?.len(),
             records: (csv::ReaderBuilder::new().has_headers(false).flexible(true))
+                .delimiter(delimiter)
                 .buffer_capacity(1 << 20)
                 .from_reader(file),
             record: ByteRecord::new(),
@@ -108,7 +125,7 @@ impl TraceReader {
     /// Reads the next record that has a value.
     fn read_record(&mut self) -> Result<bool> {
         while (self.records.read_byte_record(&mut self.record))
-            .with_context(|| format!("cannot read trace {}", self.path.display()))?
+            .with_context(|| describe_read_failure(&self.path))?
         {
             if !self.record.as_slice().trim_ascii().is_empty() {
                 return Ok(true);
@@ -123,7 +140,7 @@ impl TraceReader {
                 .filter(|(_, field)| field.trim_ascii().eq_ignore_ascii_case(name.as_bytes()));
             (*field_index, _) = matches.next().with_context(|| {
                 let header = COLUMN_NAMES.join(",");
-                format!("no column {name}; expected comma-separated UTF-8 with the header {header}")
+                format!("no column {name}; expected UTF-8 with the header {header}")
             })?;
             ensure!(matches.next().is_none(), "the header has two columns named {name}");
         }

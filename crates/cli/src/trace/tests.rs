@@ -50,6 +50,8 @@ fn reads_spreadsheet_variants_identically() {
         text.replace(",100,", ",100.0,"),
         text.replace('\n', "\n\n,,,,,,,,\n  \n"),
         text.replace(',', " , "),
+        text.replace(',', ";"),
+        text.replace(',', "\t"),
         text.replace("gtc", "\"gtc\""),
         text.replace(",,,,\n", "\n"),
         text.lines().map(reverse_fields).collect(),
@@ -106,4 +108,11 @@ fn refuses_a_trace_that_the_cluster_cannot_fund() {
         let error = compute_trace_funding(file.path(), 2, &[MARKET]).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
     }
+}
+
+#[test]
+fn reads_the_documented_example() {
+    let page = include_str!("../../../../docs/benchmarking.md");
+    let (example, _) = page.split_once("```csv\n").unwrap().1.split_once("```").unwrap();
+    assert_eq!(read_rows(example).unwrap().len(), 4);
 }
