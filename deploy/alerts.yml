@@ -2,8 +2,9 @@
 groups:
   - name: bexley
     rules:
+      # `or vector(0)` covers the case in which no node is up, or none has made a block since its start.
       - alert: BexleySettlementStalled
-        expr: sum(increase(bexley_settlement_blocks_total[30s])) == 0
+        expr: (sum(increase(bexley_settlement_blocks_total[30s])) or vector(0)) == 0
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -11,7 +12,7 @@ groups:
           description: "The validators have no quorum. Restore validators or their network."
 
       - alert: BexleyOrderLogStalled
-        expr: sum(increase(bexley_order_log_blocks_total[30s])) == 0
+        expr: (sum(increase(bexley_order_log_blocks_total[30s])) or vector(0)) == 0
         for: 15s
         labels: { severity: critical }
         annotations:

@@ -1,0 +1,58 @@
+# For `promtool test rules`. Each rule needs a series here with which it fires.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: no alert on a healthy cluster
+    interval: 10s
+    input_series:
+      - { series: 'bexley_settlement_blocks_total', values: 0+100x120 }
+      - { series: 'bexley_order_log_blocks_total', values: 0+100x120 }
+      - { series: 'bexley_receipts_rejected_total', values: 0x120 }
+      - { series: 'bexley_receipts_expired_total', values: 0x120 }
+      - { series: 'bexley_disk_available_bytes', values: 90000000000x120 }
+      - { series: 'bexley_unresolved_receipts', values: 3000x120 }
+      - { series: 'up{job="bexley"}', values: 1x120 }
+      - { series: 'bexley_ready', values: 1x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+100x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="2"}', values: 0+100x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="+Inf"}', values: 0+100x120 }
+      - { series: 'bexley_pruning_blocked', values: 0x120 }
+      - { series: 'bexley_settlement_views_skipped_total', values: 0x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="0.01"}', values: 0+100x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="0.1"}', values: 0+100x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="+Inf"}', values: 0+100x120 }
+      - { series: 'bexley_loop_busy_seconds_total', values: 0+3x120 }
+      - { series: 'bexley_queries_overloaded_total', values: 0x120 }
+      - { series: 'bexley_requests_refused_total', values: 0x120 }
+      - { series: 'bexley_batches_refused_total', values: 0x120 }
+    promql_expr_test:
+      - expr: count(ALERTS) or vector(0)
+        eval_time: 20m
+        exp_samples: [{ value: 0 }]
+  - name: every alert fires on its fault
+    interval: 10s
+    input_series:
+      - { series: 'bexley_settlement_blocks_total', values: 0+100x10 1000x110 }
+      - { series: 'bexley_order_log_blocks_total', values: 0+100x10 stale }
+      - { series: 'bexley_receipts_rejected_total', values: 0x110 1x10 }
+      - { series: 'bexley_receipts_expired_total', values: 0x110 1x10 }
+      - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
+      - { series: 'bexley_unresolved_receipts', values: 600000x120 }
+      - { series: 'up{job="bexley"}', values: 0x120 }
+      - { series: 'bexley_ready', values: 0x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="0.5"}', values: 0+90x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="2"}', values: 0+100x120 }
+      - { series: 'bexley_apply_lag_seconds_bucket{le="+Inf"}', values: 0+100x120 }
+      - { series: 'bexley_pruning_blocked', values: 1x120 }
+      - { series: 'bexley_settlement_views_skipped_total', values: 0+10x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="0.01"}', values: 0+90x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="0.1"}', values: 0+100x120 }
+      - { series: 'bexley_vote_log_sync_seconds_bucket{le="+Inf"}', values: 0+100x120 }
+      - { series: 'bexley_loop_busy_seconds_total', values: 0+9x120 }
+      - { series: 'bexley_queries_overloaded_total', values: 0x120 }
+      - { series: 'bexley_requests_refused_total', values: 0+2000x120 }
+      - { series: 'bexley_batches_refused_total', values: 0+20x120 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 20m
+        exp_samples: [{ value: 15 }]
