@@ -163,7 +163,7 @@ impl Validator {
                     self.add_delivery(context, source, delivery);
                 }
             }
-            ChunkMessage::GetChunks { batch_sequence, origin, chunk_mask } => {
+            ChunkMessage::PullChunks { batch_sequence, origin, chunk_mask } => {
                 self.assembler.answer_pull(context, sender, (origin, batch_sequence), chunk_mask);
             }
         }

@@ -231,7 +231,7 @@ impl ChunkAssembler {
     fn send_pull(&self, context: &mut Context<'_>, assembly: &Assembly) {
         let ChunkHeader { origin, batch_sequence, .. } = assembly.header;
         let chunk_mask = assembly.chunks.keys().fold(u64::MAX, |mask, index| mask & !(1 << index));
-        let request = ChunkMessage::GetChunks { batch_sequence, origin, chunk_mask };
+        let request = ChunkMessage::PullChunks { batch_sequence, origin, chunk_mask };
         let peer = context.environment.choose_peer(&self.pull_peers);
         context.increment_counter("chunk_pulls_total", 1);
         context.send_message(peer, &PeerMessage::BatchChunk(request));

@@ -40,8 +40,8 @@ pub enum Dissemination {
 pub enum ChunkMessage {
     /// A validator relays it to its grid row if the sender is `header.origin`.
     Chunk(Box<BatchChunk>),
-    /// Bit `i` of `chunk_mask` requests chunk `i`.
-    GetChunks { batch_sequence: u64, origin: NodeKey, chunk_mask: u64 },
+    /// Only from a committee member. Bit `i` of `chunk_mask` requests chunk `i`.
+    PullChunks { batch_sequence: u64, origin: NodeKey, chunk_mask: u64 },
 }
 
 /// What the origin signs.

@@ -65,7 +65,7 @@ impl Harness {
         self.assembler.answer_pull(context, COLUMN_PEER, key, chunk_mask);
         let extract_chunk = |(_, message)| match message {
             ChunkMessage::Chunk(chunk) => Some(*chunk),
-            ChunkMessage::GetChunks { .. } => None,
+            ChunkMessage::PullChunks { .. } => None,
         };
         self.take_messages().into_iter().filter_map(extract_chunk).collect()
     }
@@ -172,8 +172,8 @@ fn a_stalled_assembly_pulls_just_the_chunks_that_it_needs_from_its_column() {
         (0..10).for_each(|_| requester.advance_time(PULL_DELAY_US, 0));
         let pulls = requester.take_messages();
         assert_eq!(pulls.len(), MAX_PULL_ATTEMPT_COUNT as usize);
-        let (peers, ChunkMessage::GetChunks { chunk_mask, .. }) = &pulls[0] else {
-            panic!("expected GetChunks, found {:?}", pulls[0]);
+        let (peers, ChunkMessage::PullChunks { chunk_mask, .. }) = &pulls[0] else {
+            panic!("expected PullChunks, found {:?}", pulls[0]);
         };
         let pulled_chunks = holder.pull_chunks(0, *chunk_mask);
         assert_eq!((&peers[..], pulled_chunks.len()), (&[COLUMN_PEER][..], 2));
