@@ -183,9 +183,7 @@ impl Cluster {
                 store.remove_blocks(tier, height..BlockHeight(u64::MAX));
                 store.0.lock().unwrap().blocks.insert((tier, height), encoded_block);
             }
-            Output::PruneBlocks { tier, end_height } => {
-                store.remove_blocks(tier, BlockHeight(0)..end_height)
-            }
+            Output::PruneBlocks { tier, heights } => store.remove_blocks(tier, heights),
             Output::RunJob { job, .. } => return Some(Input::JobCompleted(job(&**store))),
             Output::Stop { reason } => panic!("node {index} stopped: {reason}"),
             _ => {}

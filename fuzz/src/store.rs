@@ -35,6 +35,11 @@ impl Store for MemoryStore {
         self.list_block_ranges(tier).pop().unwrap_or_default().end
     }
 
+    fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+        let keys = (first_height.0..).map(|height| (tier, BlockHeight(height)));
+        self.0.lock().unwrap().blocks.extend(keys.zip(encoded_blocks.iter().cloned()));
+    }
+
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
         let content = self.0.lock().unwrap();
         let ids = content.snapshots.keys().filter(|id| **id != SnapshotId::GENESIS);

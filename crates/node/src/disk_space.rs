@@ -1,14 +1,30 @@
 //! The free space under `data_directory`. It runs out when pruning is blocked, and on an archive.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use crate::NodeConfig;
+use bexley_replica::Input;
+
+use crate::{NodeConfig, context::NodeContext};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn read_available_bytes(config: &NodeConfig) -> Option<u64> {
     let disk = rustix::fs::statvfs(&config.data_directory).ok()?;
     Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Tells a validator's replica while space is low, so that it asks the matchers to refuse orders.
+pub(crate) async fn report_low_disk_space(context: Arc<NodeContext>) {
+    let mut monitor = DiskSpaceMonitor::default();
+    loop {
+        if monitor.is_space_low(&context.config) {
+            context.inbox.push_completion(Input::DiskSpaceLow);
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
 }
 
 #[derive(Default)]
@@ -24,7 +40,7 @@ impl DiskSpaceMonitor {
             let limit = config.limits.min_available_disk_bytes;
             let low_bytes = read_available_bytes(config).filter(|byte_count| *byte_count < limit);
             if let Some(available_bytes) = low_bytes.filter(|_| !self.is_low) {
-                tracing::error!(available_bytes, limit, "disk space is low; refusing new orders");
+                tracing::error!(available_bytes, limit, "available_bytes is below limit");
             }
             (self.checked_at, self.is_low) = (Some(Instant::now()), low_bytes.is_some());
         }

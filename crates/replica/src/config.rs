@@ -65,6 +65,8 @@ pub struct ChainConfig {
     pub archives: Vec<PeerAddress>,
     /// A block is pruned only when this many of `archives` report it durable.
     pub required_archive_count: usize,
+    /// The least time between the starts of two passes in which an archive reads every block.
+    pub scrub_interval_us: u64,
 }
 
 impl ChainConfig {
@@ -80,6 +82,7 @@ impl ChainConfig {
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,
+            scrub_interval_us: 3_600_000 * MILLISECOND_US,
         }
     }
 

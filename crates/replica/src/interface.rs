@@ -1,6 +1,6 @@
 //! The contract between a replica and its driver: the node process or the simulator.
 
-use std::{any::Any, net::IpAddr, sync::Arc};
+use std::{any::Any, net::IpAddr, ops::Range, sync::Arc};
 
 use bexley_matching::BookEvent;
 use bexley_types::{
@@ -49,6 +49,8 @@ pub enum Input {
         record_count: u64,
     },
     JobCompleted(JobResult),
+    /// Repeats every second while the disk of the data directory is almost full.
+    DiskSpaceLow,
 }
 
 /// Writes take effect in the order of the outputs.
@@ -85,10 +87,10 @@ pub enum Output {
     },
     /// Makes the appended blocks durable in the background, which advances `get_durable_end`.
     SyncBlocks,
-    /// The driver may delete blocks below `end_height`.
+    /// The driver may delete the blocks at `heights`.
     PruneBlocks {
         tier: Tier,
-        end_height: BlockHeight,
+        heights: Range<BlockHeight>,
     },
     RunJob {
         priority: JobPriority,

@@ -1,9 +1,11 @@
 //! The messages between nodes. Each frame holds one Borsh `PeerMessage`.
 
+use std::ops::Range;
+
 use bexley_types::{
     AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
     FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, Timestamp,
-    Transaction,
+    Transaction, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -26,7 +28,7 @@ impl PeerMessage {
     /// Returns whether `frame` starts with the tags of a request, which is all that an unregistered
     /// peer may send. Decoding any other message can hash its payloads.
     pub fn is_request_frame(frame: &[u8]) -> bool {
-        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13, ..] | [4, 2 | 7, ..])
+        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13 | 15 | 17 | 19, ..] | [4, 2 | 7, ..])
     }
 }
 
@@ -87,12 +89,30 @@ pub enum ChainMessage<P> {
         #[borsh(deserialize_with = "decode_short_list")]
         chunks: Vec<Vec<u8>>,
     },
-    /// An archive answers once it has checked its blocks from `first_height`, the sender's oldest.
-    GetDurableEnd {
-        first_height: BlockHeight,
+    /// An archive answers once it durably holds a readable prefix of `heights`.
+    GetDurableHeights {
+        heights: Range<BlockHeight>,
     },
-    /// An archive durably holds every block below this height.
-    DurableEnd(BlockHeight),
+    DurableHeights(Range<BlockHeight>),
+    GetStoredHeights,
+    StoredHeights(#[borsh(deserialize_with = "decode_short_list")] Vec<Range<BlockHeight>>),
+    GetAncestors {
+        heights: Range<BlockHeight>,
+    },
+    /// `encoded_blocks` are `FinalizedBlock`s, descending from the height before `end_height`.
+    Ancestors {
+        end_height: BlockHeight,
+        #[borsh(deserialize_with = "decode_short_list")]
+        encoded_blocks: Vec<Vec<u8>>,
+    },
+    /// Only a member that is voting answers.
+    GetView {
+        nonce: Digest,
+    },
+    CurrentView {
+        nonce: Digest,
+        view: View,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -150,4 +170,6 @@ pub enum MatcherMessage {
     GetBatches {
         batch_sequences: Vec<u64>,
     },
+    /// From a validator, every second while its disk is almost full.
+    DiskSpaceLow,
 }

@@ -40,6 +40,8 @@ pub(crate) trait RoleLogic {
 
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>);
 
+    fn handle_low_disk_space(&mut self, _context: &mut Context<'_>) {}
+
     /// Returns the result if it is not of a job that the role started.
     fn handle_job_result(
         &mut self,
@@ -184,6 +186,7 @@ impl Replica for RoleReplica {
                 context.environment.synced_record_count = record_count;
                 self.role.handle_vote_log_sync(context);
             }
+            Input::DiskSpaceLow => self.role.handle_low_disk_space(context),
             Input::JobCompleted(result) => {
                 if let Err(result) = self.role.handle_job_result(context, result) {
                     let QueryAnswered(caller, response) =

@@ -15,22 +15,24 @@ use crate::{
 
 pub(crate) const START: MonotonicTime = MonotonicTime(SECOND_US);
 
-/// Lists these block ranges, and holds no data and no key.
+/// Holds no data and no key.
 #[derive(Default)]
-pub(crate) struct RangeStore(pub Vec<Range<BlockHeight>>);
+struct EmptyStore;
 
-impl Store for RangeStore {
+impl Store for EmptyStore {
     fn read_block(&self, _: Tier, _: BlockHeight) -> Option<Vec<u8>> {
         None
     }
 
     fn list_block_ranges(&self, _: Tier) -> Vec<Range<BlockHeight>> {
-        self.0.clone()
+        Vec::new()
     }
 
     fn get_durable_end(&self, _: Tier) -> BlockHeight {
         BlockHeight(0)
     }
+
+    fn insert_blocks(&self, _: Tier, _: BlockHeight, _: &[Vec<u8>]) {}
 
     fn list_snapshots(&self, _: Tier) -> Vec<BlockHeight> {
         Vec::new()
@@ -51,7 +53,7 @@ impl Store for RangeStore {
     fn delete_snapshot(&self, _: SnapshotId) {}
 }
 
-impl KeySource for RangeStore {
+impl KeySource for EmptyStore {
     fn load_epoch_key(&self, _: Epoch) -> Option<EpochKey> {
         None
     }
@@ -73,8 +75,8 @@ impl Fixture {
             genesis: genesis.header.clone(),
             crypto: genesis.crypto.clone(),
             node_signer: genesis.validators.node_signers[0].clone(),
-            keys: Arc::new(RangeStore::default()),
-            store: Arc::new(RangeStore::default()),
+            keys: Arc::new(EmptyStore),
+            store: Arc::new(EmptyStore),
             vote_records: Vec::new(),
             random_seed: [0; 32],
         });
@@ -89,7 +91,7 @@ impl Fixture {
     /// Runs the requested jobs, each of which returns a `T`, and drops the other outputs.
     pub fn run_jobs<T: Any>(&mut self) -> Vec<T> {
         let run_job = |output| match output {
-            Output::RunJob { job, .. } => job(&RangeStore::default()).downcast().ok(),
+            Output::RunJob { job, .. } => job(&EmptyStore).downcast().ok(),
             _ => None,
         };
         self.outputs.drain(..).filter_map(run_job).collect()

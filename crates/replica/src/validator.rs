@@ -325,6 +325,11 @@ impl RoleLogic for Validator {
         self.chain.handle_vote_log_sync(context);
     }
 
+    fn handle_low_disk_space(&mut self, context: &mut Context<'_>) {
+        let matchers = self.chain.proposal_subscribers.iter().copied();
+        context.send_message(matchers, &PeerMessage::Matcher(crate::MatcherMessage::DiskSpaceLow));
+    }
+
     fn handle_job_result(
         &mut self,
         context: &mut Context<'_>,

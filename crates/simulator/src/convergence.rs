@@ -92,6 +92,7 @@ impl Simulation {
                 }));
             }
             Goal::Nodes => {
+                self.restart_block_holders();
                 for node in self.list_nodes(|node| node.is_deployed && !node.is_byzantine) {
                     if let Some(obstacle) = self.find_node_obstacle(node)? {
                         return Ok(Some(obstacle));

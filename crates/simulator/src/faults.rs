@@ -5,7 +5,7 @@
 
 use bexley_consensus::Grid;
 use bexley_replica::{MatcherMessage, PeerMessage, Role};
-use bexley_types::{Epoch, Tier, Transaction, compute_fault_limit};
+use bexley_types::{BlockHeight, Epoch, Store, Tier, Transaction, compute_fault_limit};
 
 use crate::{
     cluster::NodeId,
@@ -91,7 +91,7 @@ pub(crate) struct Conditions {
     pub partition_until_us: u64,
     /// A side then still receives from the sides above it.
     pub is_partition_one_way: bool,
-    receipts_held_until_us: u64,
+    pub receipts_held_until_us: u64,
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
 }
@@ -158,12 +158,28 @@ impl Simulation {
                 return Some("fault.total_power_loss");
             }
             Fault::EmptyDisk | Fault::DamagedDisk | Fault::RolledBackDisk => {
+                if fault == Fault::DamagedDisk {
+                    self.damage_archived_block();
+                }
                 let victims = self.choose_victims().into_iter();
                 return victims.filter_map(|node| self.fail_disk(node, fault, until_us)).max();
             }
         };
         *condition = Condition { severity: random.draw_integer(severity_range), until_us };
         Some(path)
+    }
+
+    /// Damages a block of the second archive without stopping it, if the first one holds the block.
+    fn damage_archived_block(&mut self) {
+        let tier = self.random.choose_item(&[Tier::Settlement, Tier::OrderLog]);
+        let [first, second, ..] = self.archives[&tier][..] else { return };
+        let runs = self.nodes[first].disk.list_block_ranges(tier);
+        let Some(run) = runs.get(self.random.draw_index(runs.len().max(1))) else { return };
+        let height = BlockHeight(self.random.draw_integer(run.start.0..run.end.0));
+        if self.nodes[first].disk.lock_contents().has_durable_block(tier, height) {
+            self.print_trace(format_args!("node {second} gets damage in {tier:?} {height}"));
+            self.nodes[second].disk.lock_contents().damage_block(tier, height);
+        }
     }
 
     fn hold_receipts(&mut self, until_us: u64) -> &'static str {
@@ -288,7 +304,7 @@ impl Simulation {
     }
 
     /// Returns `None` if the fault would exceed `f`.
-    fn fail_disk(&mut self, node: NodeId, fault: Fault, until_us: u64) -> Option<&'static str> {
+    pub fn fail_disk(&mut self, node: NodeId, fault: Fault, until_us: u64) -> Option<&'static str> {
         let disk = self.nodes[node].disk.clone();
         if !self.can_lose_disk(node)
             || (fault == Fault::RolledBackDisk && self.nodes[node].backup.is_none())
@@ -299,6 +315,9 @@ impl Simulation {
         self.crash_node(node, true, until_us);
         let (machine, mut contents) = (&mut self.nodes[node], disk.lock_contents());
         machine.unrecovered_epochs.extend(machine.keys.list_epochs());
+        for holders in self.checkers.certificate_holders.values_mut() {
+            holders.retain(|holder| *holder != node);
+        }
         self.checkers.votes.record_disk_loss(node, fault == Fault::RolledBackDisk);
         Some(match (fault, &machine.backup) {
             (Fault::RolledBackDisk, Some(backup)) => {

@@ -13,6 +13,8 @@ mod log_capture;
 mod random;
 mod report;
 mod scenario;
+#[cfg(test)]
+mod scripted_tests;
 mod simulation;
 mod workload;
 

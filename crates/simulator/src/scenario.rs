@@ -145,6 +145,7 @@ fn generate_replica_config(random: &mut Random) -> ReplicaConfig {
         idle_block_interval_us: random.draw_duration(idle_interval_ms),
         min_view_timeout_us: random.draw_duration(150..300),
         max_finality_wait_us: random.choose_item(&[0, 100]) * MILLISECOND_US,
+        scrub_interval_us: 3_000 * MILLISECOND_US,
         ..ChainConfig::for_settlement()
     };
     ReplicaConfig {

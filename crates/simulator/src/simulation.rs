@@ -72,7 +72,10 @@ pub(crate) struct Simulation {
 pub fn run_simulation(options: &Options) -> Report {
     let mut simulation = Simulation::new(options);
     let result = tracing::subscriber::with_default(simulation.logs.clone(), || {
-        catch_unwind(AssertUnwindSafe(|| simulation.run_events()))
+        catch_unwind(AssertUnwindSafe(|| {
+            simulation.start_cluster();
+            simulation.run_until_converged()
+        }))
     });
     let result = result.unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
@@ -89,7 +92,7 @@ pub fn run_simulation(options: &Options) -> Report {
 }
 
 impl Simulation {
-    fn new(options: &Options) -> Self {
+    pub fn new(options: &Options) -> Self {
         let mut random = Random::new(options.seed);
         let scenario = Scenario::generate(options, &mut random);
         let genesis = TestGenesis::new(FakeCrypto::new_shared(), scenario.create_genesis_config());
@@ -114,13 +117,16 @@ impl Simulation {
         }
     }
 
-    fn run_events(&mut self) -> CheckResult {
+    pub fn start_cluster(&mut self) {
         self.print_trace(format_args!("{:?}", self.scenario));
         self.create_cluster();
         self.schedule_fault();
         self.events.schedule_at(self.scenario.healing_at_us, Event::HealFaults);
         self.events.schedule_at(0, Event::RunClient);
         self.events.schedule_at(0, Event::Tick);
+    }
+
+    pub fn run_until_converged(&mut self) -> CheckResult {
         while !self.convergence.is_complete {
             let event = self.events.pop_event().expect("each tick schedules the next");
             self.handle_event(event)?;
@@ -128,7 +134,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn handle_event(&mut self, event: Event) -> CheckResult {
+    pub fn handle_event(&mut self, event: Event) -> CheckResult {
         match event {
             Event::Process { node, start_count, event } => {
                 self.handle_process_event(node, start_count, event)?;

@@ -59,10 +59,3 @@ fn a_seed_determines_its_run() {
         assert_ne!(report.trace_hash, run_seed(seed + 1).trace_hash);
     }
 }
-
-/// A matcher with an intact vote log and damaged blocks falls back to an epoch that has ended.
-#[test]
-fn signs_nothing_in_an_epoch_whose_records_are_deleted() {
-    let coverage = run_seeds(10_024_970..10_024_971, &Options::default());
-    assert!(coverage.get_count("fault.damaged_disk") > 0);
-}

@@ -107,6 +107,10 @@ impl Store for DiskStore {
         self.get_block_log(tier).get_durable_end()
     }
 
+    fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+        exit_on_error(self.get_block_log(tier).insert_blocks(first_height, encoded_blocks));
+    }
+
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
         let snapshots = self.snapshots.lock();
         let ids = snapshots.keys().filter(|id| id.tier == tier && **id != SnapshotId::GENESIS);

@@ -4,6 +4,7 @@
 //! one writes both block logs. The first never waits for the other two.
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         mpsc::{Receiver, Sender, channel},
@@ -117,11 +118,11 @@ impl StorageWriter {
         send_command(&self.block_commands, BlockCommand::SyncBlocks(None));
     }
 
-    /// Removes the blocks below `end_height` from the store. Those that share a segment with a
+    /// Removes the blocks at `heights` from the store. Those that share a segment with a
     /// later block reappear after a restart.
-    pub fn prune_blocks(&self, tier: Tier, end_height: BlockHeight) {
-        self.store.get_block_log(tier).hide_blocks(end_height);
-        send_command(&self.block_commands, BlockCommand::PruneBlocks(tier, end_height));
+    pub fn prune_blocks(&self, tier: Tier, heights: Range<BlockHeight>) {
+        self.store.get_block_log(tier).hide_blocks(&heights);
+        send_command(&self.block_commands, BlockCommand::PruneBlocks(tier, heights.end));
     }
 }
 

@@ -30,6 +30,10 @@ pub trait Store: Send + Sync {
     /// Every stored block below the returned height survives a power loss. It does not block.
     fn get_durable_end(&self, tier: Tier) -> BlockHeight;
 
+    /// Durably stores consecutive blocks below the end of the log, in place of absent or damaged
+    /// ones. It discards no other block. It blocks.
+    fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]);
+
     /// Returns the heights of the complete snapshots, ascending, without the genesis ledger.
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight>;
 

@@ -20,6 +20,7 @@ pub struct ChainSettings {
     pub uses_pipelined_votes: bool,
     pub is_archive: bool,
     pub required_archive_count: usize,
+    pub scrub_interval_us: u64,
     pub archives: Vec<PeerEndpoint>,
 }
 
@@ -56,6 +57,7 @@ impl ChainSettings {
             uses_pipelined_votes: defaults.uses_pipelined_votes,
             is_archive: defaults.is_archive,
             required_archive_count: defaults.required_archive_count,
+            scrub_interval_us: defaults.scrub_interval_us,
             archives: Vec::new(),
         }
     }
@@ -93,6 +95,7 @@ impl ChainSettings {
         check_positive(&[
             ("idle_block_interval_us", idle_us),
             ("min_view_timeout_us", self.min_view_timeout_us),
+            ("scrub_interval_us", self.scrub_interval_us),
             // With 0, every node could prune a block that no archive holds.
             ("required_archive_count", self.required_archive_count as u64),
         ])
@@ -108,6 +111,7 @@ impl ChainSettings {
         config.uses_pipelined_votes = self.uses_pipelined_votes;
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
+        config.scrub_interval_us = self.scrub_interval_us;
         config.archives = self.archives.iter().map(PeerAddress::from).collect();
     }
 }

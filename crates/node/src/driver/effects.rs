@@ -109,7 +109,7 @@ impl Effects {
                 self.storage.append_block(tier, height, encoded_block);
             }
             Output::SyncBlocks => self.storage.sync_blocks(),
-            Output::PruneBlocks { tier, end_height } => self.storage.prune_blocks(tier, end_height),
+            Output::PruneBlocks { tier, heights } => self.storage.prune_blocks(tier, heights),
             Output::RunJob { priority, job } => self.jobs.submit_job(priority, job)?,
             Output::Publish(event) => self.context.feeds.publish_event(event),
             Output::RecordMetric(metric) => self.replica_metrics.record_metric(metric),

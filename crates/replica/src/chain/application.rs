@@ -15,6 +15,8 @@ pub(crate) struct CapturedState {
     pub estimated_bytes: u64,
 }
 
+pub(crate) type PayloadCheck<P> = Box<dyn Fn(&P) -> bool + Send>;
+
 /// A block with all its payloads.
 #[derive(Clone)]
 pub(crate) struct CompleteBlock<P> {
@@ -87,6 +89,11 @@ pub(crate) trait Application: Sized + 'static {
 
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
+
+    /// Returns a check for a job, of what the digest of a payload omits.
+    fn create_payload_check(&self) -> PayloadCheck<Self::Payload> {
+        Box::new(|_| true)
+    }
 
     /// Checks, or replaces by a checked copy, what the digest of a final block's `payload` omits.
     fn authenticate_payload(&self, _payload: &mut Self::Payload) -> bool {

@@ -238,7 +238,7 @@ pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> O
 }
 
 /// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
-/// a snapshot that follows a gap in its blocks, so that it fetches the missing blocks again.
+/// a snapshot above its last block, because the missing blocks may be only in vote logs.
 /// It also skips a snapshot of a generation after `max_generation`.
 pub(crate) fn load_newest_snapshot<A: Application>(
     environment: &Environment,
@@ -248,13 +248,9 @@ pub(crate) fn load_newest_snapshot<A: Application>(
     let (store, tier) = (&*environment.store, A::TIER);
     let mut heights = store.list_snapshots(tier);
     heights.retain(|&height| {
-        let is_usable = !is_archive || super::pruning::has_history_through(store, tier, height);
-        // Refilling discards the blocks above the gap. A crash then leaves no trace of the gap, so
-        // the next start must not find a later generation's anchor.
-        if !is_usable && height == BookGeneration::from_log_height(height).get_anchor_height() {
-            store.delete_snapshot(SnapshotId { tier, height });
-        }
-        is_usable
+        !is_archive
+            || height < store.get_durable_end(tier)
+            || height == BookGeneration::from_log_height(height).get_anchor_height()
     });
     heights.into_iter().rev().find_map(|height| {
         let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());

@@ -7,7 +7,7 @@ use bexley_types::{
     SECOND_US, VoteCertificate, decode_value, encode_value,
 };
 
-use super::{Application, Chain, CommitSource, CompleteBlock};
+use super::{Application, Chain, CommitSource, CompleteBlock, ancestors::decode_header};
 use crate::{Output, ProvenBlock, context::Context};
 
 /// Proofs further than this above the committed height are dropped; catch-up fetches them again.
@@ -66,6 +66,9 @@ impl<A: Application> Chain<A> {
 
     /// Commits at most one block. Returns whether another is ready.
     pub(super) fn commit_next_block(&mut self, context: &mut Context<'_>) -> bool {
+        if !self.application.is_executing() && std::mem::take(&mut self.resumes_replay) {
+            self.replay_stored_blocks(context);
+        }
         let Some(mut complete) = self.find_next_final_block(context.now) else { return false };
         if self.application.is_executing() {
             return true;
@@ -150,8 +153,7 @@ impl<A: Application> Chain<A> {
         let proven = ProvenBlock { block: finalized.block.clone(), proof: finalized.proof.clone() };
         if source == CommitSource::Network {
             self.announce_block(context, &proven, &finalized.payloads);
-            let (height, encoded_block) = (header.height, encode_value(&*finalized));
-            context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
+            self.append_block(context, &finalized);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
             let skipped_view_count =
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
@@ -172,6 +174,22 @@ impl<A: Application> Chain<A> {
             && self.catch_up.get_final_height().0 <= header.height.0 + 1
             && lag_us <= MAX_READY_LAG_US + context.environment.config.clock_tolerance_us;
         self.pool.record_commit(finalized);
+    }
+
+    /// An append discards the blocks above it, of which an archive may hold the only copies. An
+    /// archive thus leaves a gap to `repair`, and appends there only in place of a different block.
+    fn append_block(&mut self, context: &mut Context<'_>, finalized: &FinalizedBlock<A::Payload>) {
+        let (header, store) = (finalized.block.get_header(), &context.environment.store);
+        let height = header.height;
+        self.resumes_replay = height < self.stored_end
+            && (store.read_block(A::TIER, height))
+                .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header));
+        if self.resumes_replay {
+            return self.repairer.reset_backoff();
+        }
+        self.stored_end = BlockHeight(0);
+        let encoded_block = encode_value(finalized);
+        context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
     }
 
     /// Stops answering and notarizing until a published snapshot replaces the state.

@@ -5,6 +5,7 @@
 //! - A block and its payloads enter the vote log before this node's vote for it.
 //! - Nothing that a peer sends is trusted beyond what a certificate covers.
 
+mod ancestors;
 mod application;
 mod catch_up;
 mod checkpoint;
@@ -13,6 +14,8 @@ mod fetch;
 mod pool;
 mod proposal;
 mod pruning;
+mod repair;
+mod scrub;
 mod serving;
 mod snapshot_scan;
 mod state_sync;
@@ -38,7 +41,9 @@ use self::{
     checkpoint::Checkpoints,
     fetch::Fetcher,
     pool::BlockPool,
-    pruning::{HistoryChecked, Pruner},
+    pruning::Pruner,
+    repair::{BlocksInserted, Repairer},
+    scrub::{BlocksRead, Scrubber},
     serving::Server,
     snapshot_scan::SliceResult,
     state_sync::StateSync,
@@ -60,7 +65,8 @@ enum Completion<A: Application> {
     SliceScanned(SliceResult),
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
-    HistoryChecked(HistoryChecked),
+    BlocksRead(BlocksRead),
+    BlocksInserted(BlocksInserted),
     CertificateVerified { certificate: VoteCertificate, is_valid: bool },
     Executed(A::Execution),
 }
@@ -82,6 +88,8 @@ pub(crate) struct Chain<A: Application> {
     pub application: A,
     /// The nodes to ask for blocks and snapshots, besides the archives.
     pub sync_peers: Vec<NodeKey>,
+    /// The further nodes that an archive asks for missing blocks.
+    pub history_peers: Vec<NodeKey>,
     /// The nodes that get an announcement of each block that this node proposed.
     pub proposal_subscribers: Vec<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
@@ -107,6 +115,12 @@ pub(crate) struct Chain<A: Application> {
     server: Server,
     checkpoints: Checkpoints,
     pruner: Pruner,
+    repairer: Repairer,
+    scrubber: Scrubber,
+    /// The end of an archive's blocks at the start. A gap can stop the replay before it.
+    stored_end: BlockHeight,
+    /// Whether the replay continues after the block that is being executed.
+    resumes_replay: bool,
     state_sync: Option<StateSync<A::State>>,
 }
 
@@ -125,12 +139,17 @@ impl<A: Application> Chain<A> {
         let mut chain = Self {
             application,
             sync_peers: Vec::new(),
+            history_peers: Vec::new(),
             proposal_subscribers: Vec::new(),
             subscribes_to_payloads: true,
             replays_book_starts: false,
             fetched_history: Vec::new(),
             config,
-            pruner: Pruner::new(committed.height),
+            pruner: Pruner::default(),
+            repairer: Repairer::default(),
+            scrubber: Scrubber::new(&*context.environment.store, A::TIER),
+            stored_end: BlockHeight(0),
+            resumes_replay: false,
             committed: Block::from_header(committed),
             committed_at: context.now,
             tip: None,
@@ -147,6 +166,9 @@ impl<A: Application> Chain<A> {
         };
         chain.start_due_checkpoint(context);
         chain.replay_stored_blocks(context);
+        if chain.config.is_archive {
+            chain.stored_end = context.environment.store.get_durable_end(A::TIER);
+        }
         chain.restore_records(records);
         chain
     }
@@ -259,7 +281,15 @@ impl<A: Application> Chain<A> {
             ChainMessage::Chunks { height, first_index, chunks } => {
                 self.handle_chunks(sender, height, first_index, chunks);
             }
-            ChainMessage::DurableEnd(height) => self.handle_durable_end(context, sender, height),
+            ChainMessage::DurableHeights(heights) => {
+                self.handle_durable_heights(context, sender, heights);
+            }
+            ChainMessage::StoredHeights(runs) => self.repairer.handle_peer_heights(sender, runs),
+            ChainMessage::Ancestors { end_height, encoded_blocks } => {
+                self.handle_ancestors(context, sender, end_height, encoded_blocks);
+            }
+            // The matcher role takes the answers to its own query.
+            ChainMessage::CurrentView { .. } => {}
             request => self.serve_request(context, sender, request),
         }
     }
@@ -283,7 +313,8 @@ impl<A: Application> Chain<A> {
                     Err(reason) => self.mark_diverged(&reason),
                 }
             }
-            Completion::HistoryChecked(checked) => self.handle_checked_history(context, checked),
+            Completion::BlocksRead(read) => self.handle_read_blocks(context, read),
+            Completion::BlocksInserted(inserted) => self.handle_inserted_blocks(context, inserted),
             Completion::SnapshotsDeleted => {}
         }
     }
@@ -293,6 +324,7 @@ impl<A: Application> Chain<A> {
             return;
         }
         self.discard_untrusted_tip();
+        self.poll_repair(context);
         self.fetcher.begin_round();
         let has_backlog = self.commit_next_block(context);
         if has_backlog && !self.application.is_executing() {
@@ -309,6 +341,7 @@ impl<A: Application> Chain<A> {
         self.poll_snapshot_scan(context);
         self.poll_state_sync(context);
         self.poll_pruning(context);
+        self.poll_scrub(context);
     }
 
     fn send_to(

@@ -122,9 +122,17 @@ impl<A: Application> Chain<A> {
                 let payloads = collect_response(self.find_payloads(digests), Payload::count_bytes);
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
             }
-            ChainMessage::GetDurableEnd { first_height } => {
-                self.confirm_history(context, first_height).map(ChainMessage::DurableEnd)
+            ChainMessage::GetDurableHeights { heights } => {
+                self.confirm_heights(context, heights).map(ChainMessage::DurableHeights)
             }
+            ChainMessage::GetStoredHeights => {
+                let held = self.list_held_heights(context);
+                let runs = held.into_iter().rev().take(MAX_HISTORY_BLOCK_COUNT);
+                Some(ChainMessage::StoredHeights(runs.collect()))
+            }
+            ChainMessage::GetView { nonce } => (self.voting.get_view())
+                .filter(|_| self.voting.is_voting())
+                .map(|view| ChainMessage::CurrentView { nonce, view }),
             ChainMessage::Subscribe { with_payloads } => {
                 return self.add_subscriber(context, peer, with_payloads);
             }
@@ -176,6 +184,13 @@ impl<A: Application> Chain<A> {
                     heights.map_while(|height| store.read_block(tier, BlockHeight(height)));
                 let encoded_blocks = collect_response(blocks, Vec::len);
                 ChainMessage::History { from_height, encoded_blocks, tip }
+            }
+            ChainMessage::GetAncestors { heights } => {
+                let descending = (heights.start.0..heights.end.0).rev();
+                let blocks = (descending.take(MAX_HISTORY_BLOCK_COUNT))
+                    .map_while(|height| store.read_block(tier, BlockHeight(height)));
+                let encoded_blocks = collect_response(blocks, Vec::len);
+                ChainMessage::Ancestors { end_height: heights.end, encoded_blocks }
             }
             ChainMessage::GetManifest { height } => {
                 let manifest = store.read_snapshot_manifest(SnapshotId { tier, height });

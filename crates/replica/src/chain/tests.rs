@@ -1,14 +1,13 @@
 use bexley_types::{
-    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, BookGeneration, Checkpoint, Digest,
-    ReceiptBatch, SECOND_US, SettlementContent, Tier, View,
+    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, ReceiptBatch,
+    SECOND_US, SettlementContent, View,
 };
 
 use super::{
     checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
     pool::{BlockPool, BranchError},
-    pruning::has_history_through,
 };
-use crate::tests::{Fixture, RangeStore};
+use crate::tests::Fixture;
 
 const ROOT: Digest = Digest([7; 32]);
 
@@ -68,29 +67,6 @@ fn suspends_checkpoints_from_a_new_generation_to_its_first_batch() {
     let started = create_child(&fixture, &trading, 60, |_| {});
     let published = create_child(&fixture, &started, 20, |_| {}).checkpoints.published;
     assert_eq!(published, Some(Checkpoint { height: started.height, root: ROOT }));
-}
-
-#[test]
-fn history_is_complete_only_without_a_gap_in_any_generation() {
-    let anchor = BookGeneration(1).get_anchor_height().0;
-    let cases = [
-        (&[(1, 10)][..], 9, true),
-        (&[(1, 10)], 10, false),
-        (&[(2, 10)], 9, false),
-        (&[(1, 5), (6, 10)], 4, true),
-        (&[(1, 10), (anchor + 1, anchor + 5)], anchor + 4, true),
-        (&[(1, 5), (6, 10), (anchor + 1, anchor + 5)], anchor + 4, false),
-    ];
-    for (ranges, height, expected) in cases {
-        let store = RangeStore(
-            ranges.iter().map(|(start, end)| BlockHeight(*start)..BlockHeight(*end)).collect(),
-        );
-        assert_eq!(
-            has_history_through(&store, Tier::OrderLog, BlockHeight(height)),
-            expected,
-            "{ranges:?}"
-        );
-    }
 }
 
 #[test]

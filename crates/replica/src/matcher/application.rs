@@ -14,15 +14,14 @@ use bexley_types::{
 };
 
 use super::{
-    freshness::FreshnessProof,
     ingress::Ingress,
     request_pool::{CheckState, RequestPool},
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record,
     chain::{
-        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
-        start_execution,
+        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock,
+        PayloadCheck, Verdict, start_execution,
     },
     context::Context,
 };
@@ -41,7 +40,6 @@ pub(super) struct OrderLogApplication {
     pub summary: EngineSummary,
     pub requests: RequestPool,
     pub ingress: Ingress,
-    pub freshness: FreshnessProof,
     /// Every epoch that has been active, by the settlement chain.
     pub committees: BTreeMap<Epoch, Arc<Committee>>,
     /// `None` while the settlement chain is behind, or no epoch is active.
@@ -105,7 +103,6 @@ impl OrderLogApplication {
     pub fn new(
         context: &Context<'_>,
         mut engine: MatchingEngine,
-        freshness: FreshnessProof,
         validators: Arc<Committee>,
     ) -> Self {
         engine.set_event_recording(context.environment.config.publishes_book_events);
@@ -114,7 +111,6 @@ impl OrderLogApplication {
             engine: Some(Box::new(engine)),
             requests: RequestPool::new(),
             ingress: Ingress::new(),
-            freshness,
             committees: BTreeMap::new(),
             active_epoch: None,
             may_end_epoch: false,
@@ -254,6 +250,16 @@ impl Application for OrderLogApplication {
         })
     }
 
+    fn create_payload_check(&self) -> PayloadCheck<LogPayload> {
+        let validators = self.validators.clone();
+        Box::new(move |payload| match payload {
+            LogPayload::Settlement(embedded) => {
+                validators.verify_finality(embedded.block.get_header(), &embedded.proof).is_ok()
+            }
+            LogPayload::Requests(_) => true,
+        })
+    }
+
     /// A voter has its own copy of each settlement block, so only a lagging node pays a pairing.
     fn authenticate_payload(&self, payload: &mut LogPayload) -> bool {
         let LogPayload::Settlement(embedded) = payload else { return true };
@@ -263,7 +269,7 @@ impl Application for OrderLogApplication {
                 *embedded = own.clone();
                 true
             }
-            _ => self.validators.verify_finality(header, &embedded.proof).is_ok(),
+            _ => self.create_payload_check()(payload),
         }
     }
 
@@ -358,7 +364,6 @@ impl Application for OrderLogApplication {
         source: CommitSource,
     ) -> Result<(), String> {
         self.requests.record_commit(context.now, &finalized.block.get_header().payload_digests);
-        self.freshness.record_commit(context, finalized.block.get_header());
         let mut engine = self.engine.take().expect("the chain waits for the execution job");
         if source == CommitSource::Replay {
             let result = engine.execute_block(&finalized.block, &finalized.payloads);

@@ -1,12 +1,10 @@
 //! Follows the matcher epochs on the ledger: peers, keys, restarts of the books and who votes.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::Committee;
 use bexley_matching::MatchingEngine;
-use bexley_types::{
-    Digest, EpochStatus, MILLISECOND_US, MatcherSet, SECOND_US, client_protocol::EpochStart,
-};
+use bexley_types::{Digest, EpochStatus, MILLISECOND_US, MatcherSet, client_protocol::EpochStart};
 
 use super::{
     Matcher, application::ActiveEpoch, certifier::EpochCommittee, handover::HandoverInputs,
@@ -15,10 +13,6 @@ use crate::{context::Context, role::create_status, settlement::BookStart};
 
 /// The operator may create an epoch's key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
-/// An archive restarts its books only once the old log has stopped growing for this long.
-const ARCHIVE_RESTART_DELAY_US: u64 = 2 * SECOND_US;
-/// The same while it lacks the orders of a settled batch. They may be lost with the old set.
-const ARCHIVE_SEARCH_TIMEOUT_US: u64 = 30 * SECOND_US;
 
 pub(super) struct Schedule {
     set: MatcherSet,
@@ -74,6 +68,8 @@ impl Matcher {
         });
         self.next_key_retry_at = lacks_key.then(|| context.now.add_us(KEY_RETRY_INTERVAL_US));
         self.next_key_retry_at.inspect(|deadline| context.schedule_poll(*deadline));
+        let next_epoch = application.get_last_epoch().matcher_set.epoch.next();
+        self.vote_log_proof.check_key(context, next_epoch);
         self.register_peers(context);
     }
 
@@ -92,6 +88,15 @@ impl Matcher {
                 context.register_peer(member.node_key, &member.peer_address, is_persistent);
                 self.matchers.insert(member.node_key);
             }
+        }
+        if context.environment.config.order_log.is_archive {
+            let members = application.epochs.iter().flat_map(|view| &view.matcher_set.members);
+            let members = members.chain(current_sets[1].iter().flat_map(|set| &set.members));
+            // A member's newest address counts.
+            let addresses: BTreeMap<_, _> =
+                members.map(|it| (it.node_key, &it.peer_address)).collect();
+            addresses.iter().for_each(|(key, address)| context.register_peer(*key, address, false));
+            self.order_log.history_peers = addresses.into_keys().collect();
         }
         for validator in application.validators.get_members().iter().filter(|_| is_member) {
             context.register_peer(validator.node_key, &validator.peer_address, true);
@@ -113,30 +118,13 @@ impl Matcher {
         }
     }
 
-    /// Restarts the order log with empty books after a forced closure.
+    /// Restarts the order log with empty books after a forced closure. An archive fetches the rest
+    /// of the closed generation afterwards.
     pub(super) fn restart_books(&mut self, context: &mut Context<'_>) {
         let book_starts = &mut self.settlement.application.book_starts;
         book_starts.retain(|start| start.anchor.height > self.order_log.get_height());
-        let is_archive = context.environment.config.order_log.is_archive;
-        let Some(next_start) = book_starts.front() else { return };
-        let Some(engine) = &self.order_log.application.engine else { return };
-        if is_archive {
-            let closed_end = engine.get_batch_position().next_batch_sequence;
-            let delay_us =
-                match closed_end < next_start.ledger.get_replay_position().next_batch_sequence {
-                    true => ARCHIVE_SEARCH_TIMEOUT_US,
-                    false => ARCHIVE_RESTART_DELAY_US,
-                };
-            let seen_at = *self.book_start_seen_at.get_or_insert(context.now);
-            if !context.is_due(seen_at.max(self.order_log.get_committed_at()).add_us(delay_us)) {
-                self.order_log.sync_peers = self.matchers.iter().copied().collect();
-                return;
-            }
-            self.reset_sync_peers();
-            self.book_start_seen_at = None;
-        }
-        let book_starts = &mut self.settlement.application.book_starts;
-        let start = if is_archive { book_starts.pop_front() } else { book_starts.pop_back() };
+        let is_idle = self.order_log.application.engine.is_some();
+        let start = book_starts.pop_back_if(|_| is_idle);
         if let Some(BookStart { anchor, ledger }) = start {
             self.order_log.stop_voting();
             let engine = MatchingEngine::new(ledger, &anchor);
@@ -190,30 +178,22 @@ impl Matcher {
             member.filter(|_| is_active && has_reached_start && self.order_log.can_vote_in(epoch))
             && let Some(mut key) = context.load_epoch_key(committee)
         {
-            let epochs = &self.settlement.application.epochs;
-            key.has_complete_vote_log |=
-                self.order_log.application.freshness.covers_epoch(context, epochs, epoch);
+            key.has_complete_vote_log |= self.vote_log_proof.covers_epoch(context, epoch);
             self.order_log.start_voting(context, committee.clone(), key);
             self.voting_started_at = context.now;
         }
     }
 
-    /// Returns whether this node can vote from the first view of the scheduled epoch. If only its
-    /// vote log prevents that, it works toward a freshness proof.
+    /// Returns whether this node can vote from the first view of the scheduled epoch, and holds the
+    /// order log blocks that would be lost with the active set.
     fn qualify_as_successor(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(Schedule { set, has_complete_vote_log: Some(is_marked), .. }) = &self.schedule
-        else {
-            return false;
-        };
-        let may_log =
-            self.order_log.is_ready() && !self.order_log.get_committed().get_header().ends_epoch();
-        let (freshness, epochs) =
-            (&mut self.order_log.application.freshness, &self.settlement.application.epochs);
-        let is_qualified = *is_marked || freshness.covers_epoch(context, epochs, set.epoch);
-        if !is_qualified && may_log {
-            freshness.send_nonce(context, &self.last_set_keys);
-        }
-        is_qualified
+        let is_active = self.settlement.application.get_last_epoch().status == EpochStatus::Active;
+        let can_vote = self.schedule.as_ref().filter(|_| is_active).and_then(|schedule| {
+            let is_marked = schedule.has_complete_vote_log?;
+            Some(is_marked || self.vote_log_proof.covers_epoch(context, schedule.set.epoch))
+        });
+        let predecessors = if can_vote.is_some() { &self.last_set_keys[..] } else { &[] };
+        self.order_log.retain_unarchived_blocks(context, predecessors) && can_vote == Some(true)
     }
 
     pub(super) fn poll_handover(&mut self, context: &mut Context<'_>) {

@@ -1,6 +1,7 @@
 //! The handover from the active matcher set to the scheduled one.
 //!
-//! 1. Scheduled members that have caught up say so. With a quorum of them, the old set ends its log.
+//! 1. Scheduled members that have caught up, and hold every block that the archives have not
+//!    confirmed, say so. With a quorum of them, the old set ends its log.
 //! 2. Scheduled members that durably hold the final state and every certificate say so.
 //! 3. With a quorum of them, the old members sign the seal and submit it to the ledger.
 //!
@@ -35,7 +36,8 @@ pub(super) struct HandoverInputs<'a> {
     pub active: &'a EpochCommittee,
     pub schedule: &'a MatcherSet,
     pub schedule_digest: Digest,
-    /// Whether this node is in `schedule`, with its key and a complete vote log.
+    /// Whether this node is in `schedule`, with its key, a complete vote log and every block that
+    /// the archives lack.
     pub is_successor: bool,
     pub is_all_certified: bool,
 }

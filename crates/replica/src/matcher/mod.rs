@@ -3,15 +3,16 @@
 mod admission;
 mod application;
 mod certifier;
+mod disk_pressure;
 mod dissemination;
 mod epochs;
-mod freshness;
 mod handover;
 mod ingress;
 mod queries;
 mod request_pool;
 #[cfg(test)]
 mod tests;
+mod vote_log_proof;
 
 use std::collections::BTreeSet;
 
@@ -25,11 +26,12 @@ use bexley_types::{
 use self::{
     application::OrderLogApplication,
     certifier::{CertificateFormed, Certifier, EpochCommittees, MAX_SEQUENCES_PER_REQUEST},
+    disk_pressure::DiskPressure,
     dissemination::Disseminator,
     epochs::Schedule,
-    freshness::FreshnessProof,
     handover::Handover,
     request_pool::CheckState,
+    vote_log_proof::VoteLogProof,
 };
 use crate::{
     Caller, ChainMessage, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock,
@@ -51,6 +53,8 @@ pub(crate) struct Matcher {
     certifier: Certifier,
     disseminator: Disseminator,
     handover: Handover,
+    vote_log_proof: VoteLogProof,
+    disk_pressure: DiskPressure,
     epochs: EpochCommittees,
     schedule: Option<Schedule>,
     next_key_retry_at: Option<MonotonicTime>,
@@ -59,8 +63,6 @@ pub(crate) struct Matcher {
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
     voting_started_at: MonotonicTime,
-    /// When an archive first had a later generation to move on to.
-    book_start_seen_at: Option<MonotonicTime>,
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
 }
@@ -85,22 +87,22 @@ impl Matcher {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut settlement)?,
         };
-        let (freshness, validators) =
-            (FreshnessProof::new(fresh_epoch), settlement.application.validators.clone());
-        let application = OrderLogApplication::new(context, engine, freshness, validators);
+        let validators = settlement.application.validators.clone();
+        let application = OrderLogApplication::new(context, engine, validators);
         let mut matcher = Self {
             order_log: Chain::new(context, config, application, header, records),
             disseminator: Disseminator::new(&settlement.application.validators),
             settlement,
             certifier: Certifier::new(certificates),
             handover: Handover::default(),
+            vote_log_proof: VoteLogProof::new(fresh_epoch),
+            disk_pressure: DiskPressure::default(),
             epochs: EpochCommittees::new(),
             schedule: None,
             next_key_retry_at: None,
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             voting_started_at: context.now,
-            book_start_seen_at: None,
             refusal: Some(RequestError::Syncing),
         };
         matcher.refresh_epochs(context);
@@ -131,6 +133,13 @@ impl Matcher {
                     || self.order_log.list_archive_keys().contains(&sender) =>
             {
                 self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
+            }
+            MatcherMessage::DiskSpaceLow => {
+                self.disk_pressure.add_report(
+                    context,
+                    &self.settlement.application.validators,
+                    sender,
+                );
             }
             _ if !self.matchers.contains(&sender) => {}
             MatcherMessage::Requests { batch, previous } => {
@@ -289,6 +298,9 @@ fn create_genesis_engine(
 impl RoleLogic for Matcher {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         match message {
+            PeerMessage::Settlement(ChainMessage::CurrentView { nonce, view }) => {
+                self.vote_log_proof.handle_view(&self.settlement, sender, nonce, view);
+            }
             PeerMessage::Settlement(message) => {
                 self.settlement.handle_message(context, sender, message)
             }
@@ -365,6 +377,7 @@ impl RoleLogic for Matcher {
         // This comes early so that the acks of the previous poll leave before the signing.
         self.collect_closed_batches(context);
         self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
+        self.vote_log_proof.poll(context, &self.settlement);
         self.settlement.poll(context);
         self.refresh_epochs(context);
         self.update_active_epoch();
@@ -381,7 +394,7 @@ impl RoleLogic for Matcher {
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.order_log.reappend_records(context);
-        self.order_log.application.freshness.append_record(context);
+        self.vote_log_proof.append_record(context);
         self.certifier.reappend_records(context, self.order_log.is_ready());
     }
 

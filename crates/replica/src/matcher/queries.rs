@@ -71,6 +71,9 @@ impl Matcher {
         if let Some(refusal) = self.refusal {
             return Err(refusal);
         }
+        if self.disk_pressure.refuses_orders(context.now) && !signed.request.is_cancel_only() {
+            return Err(RequestError::Overloaded);
+        }
         if let Some(executor) = &self.settlement.application.executor {
             executor.ledger.prefetch_account(signed.request.account);
         }

@@ -21,7 +21,7 @@ pub enum Record {
         header_digest: Digest,
         certificate: AggregateCertificate,
     },
-    /// This vote log was created before the order log of the epoch ended.
+    /// This vote log was created before any later epoch was activated.
     LogPrecedesEnd(Epoch),
 }
 

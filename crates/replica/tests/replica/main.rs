@@ -1,7 +1,9 @@
 //! One whole replica against a peer that the test plays.
 
+mod catch_up;
 mod limits;
 mod node;
 mod order_log;
+mod repair;
 mod serving;
 mod state_sync;

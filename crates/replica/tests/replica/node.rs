@@ -41,6 +41,13 @@ impl Store for MemoryStore {
         self.list_block_ranges(tier).pop().unwrap_or_default().end
     }
 
+    fn insert_blocks(&self, _: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+        for (height, block) in (first_height.0..).map(BlockHeight).zip(encoded_blocks) {
+            self.damaged_heights.lock().unwrap().remove(&height);
+            self.blocks.lock().unwrap().insert(height, block.clone());
+        }
+    }
+
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {
         let ids = Vec::from_iter(self.snapshots.lock().unwrap().keys().copied());
         let is_listed = |id: &&SnapshotId| id.tier == tier && **id != SnapshotId::GENESIS;

@@ -54,10 +54,11 @@ fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHe
     let mut config = ReplicaConfig::new(Role::Validator);
     config.settlement.is_archive = true;
     let mut node = TestNode::start(&chain, config, store);
-    let request = ChainMessage::GetDurableEnd { first_height: BlockHeight(first_height) };
+    let request =
+        ChainMessage::GetDurableHeights { heights: BlockHeight(first_height)..BlockHeight(9) };
     (0..2).for_each(|_| node.receive_message(STRANGER, &PeerMessage::Settlement(request.clone())));
     node.messages.iter().find_map(|(_, message)| match message {
-        PeerMessage::Settlement(ChainMessage::DurableEnd(height)) => Some(*height),
+        PeerMessage::Settlement(ChainMessage::DurableHeights(heights)) => Some(heights.end),
         _ => None,
     })
 }
@@ -67,4 +68,5 @@ fn archive_confirms_only_blocks_that_it_can_read() {
     assert_eq!(request_durable_end(0, 1), Some(BlockHeight(6)));
     assert_eq!(request_durable_end(2, 3), Some(BlockHeight(6)));
     assert_eq!(request_durable_end(2, 2), None);
+    assert_eq!(request_durable_end(3, 1), Some(BlockHeight(3)));
 }

@@ -45,9 +45,23 @@ impl Simulation {
                 *chunks.get_mut(index)?.last_mut()? ^= 1;
                 "byzantine.false_chunk"
             }
-            ChainMessage::DurableEnd(height) => {
-                *height = BlockHeight(u64::MAX);
+            ChainMessage::DurableHeights(heights) => {
+                heights.end = BlockHeight(u64::MAX);
                 "byzantine.false_durable_end"
+            }
+            ChainMessage::StoredHeights(runs) => {
+                *runs =
+                    Vec::from_iter((!is_omission).then_some(BlockHeight(0)..BlockHeight(u64::MAX)));
+                "byzantine.false_stored_heights"
+            }
+            ChainMessage::Ancestors { encoded_blocks, .. } => {
+                let index = self.random.draw_index(encoded_blocks.len().max(1));
+                self.forge_encoded_block::<P>(encoded_blocks.get_mut(index)?);
+                "byzantine.false_ancestors"
+            }
+            ChainMessage::CurrentView { view, .. } => {
+                view.0 = if is_omission { 0 } else { u64::MAX };
+                "byzantine.false_view"
             }
             _ => return None,
         })

@@ -1,7 +1,8 @@
 //! Archives hold every block, and nothing is pruned before the first archive durably holds it.
 //!
-//! A forced closure limits this for the order log. The closed generation must be archived up to
-//! the block that closed its last settled batch, as far as the remaining honest nodes hold it.
+//! The one exception is a block of a closed generation whose every honest copy is destroyed.
+
+use std::ops::Range;
 
 use bexley_types::{BlockHeight, BookGeneration, Store, Tier};
 
@@ -12,35 +13,32 @@ use crate::{
 };
 
 impl Simulation {
-    fn has_stored_block(&self, node: NodeId, tier: Tier, height: BlockHeight) -> bool {
-        self.nodes[node].disk.list_block_ranges(tier).iter().any(|range| range.contains(&height))
+    /// Returns the honest nodes whose disks hold the block, whether they run or are stopped.
+    pub fn list_block_holders(&self, tier: Tier, height: BlockHeight) -> Vec<NodeId> {
+        let mut holders = self.list_nodes(|node| {
+            !node.is_byzantine && node.disk.lock_contents().has_intact_block(tier, height)
+        });
+        holders.retain(|node| !self.operator.is_destroyed(*node));
+        holders
     }
 
-    fn is_required_history(&self, archive: NodeId, tier: Tier, height: BlockHeight) -> bool {
-        let generation = BookGeneration::from_log_height(height);
-        if tier == Tier::Settlement || generation == self.checkers.ledger.get_book_generation() {
-            return true;
-        }
-        let first_missing = (generation.get_anchor_height().0 + 1..height.0)
-            .map(BlockHeight)
-            .find(|earlier| !self.has_stored_block(archive, tier, *earlier));
-        let holders = self.list_nodes(|node| node.is_deployed && !node.is_byzantine);
-        Some(&height) <= self.checkers.receipts.settled_log_heights.get(&generation)
-            && holders
-                .iter()
-                .any(|node| self.has_stored_block(*node, tier, first_missing.unwrap_or(height)))
+    pub fn is_in_closed_generation(&self, height: BlockHeight) -> bool {
+        BookGeneration::from_log_height(height) < self.checkers.ledger.get_book_generation()
     }
 
-    pub fn check_pruning(&self, node: NodeId, tier: Tier, end_height: BlockHeight) -> CheckResult {
-        let archive = self.archives[&tier][0];
-        let ranges = self.nodes[node].disk.list_block_ranges(tier).into_iter();
-        for height in
-            ranges.flat_map(|range| range.start.0..range.end.min(end_height).0).map(BlockHeight)
-        {
-            let is_archived =
-                self.nodes[archive].disk.lock_contents().has_durable_block(tier, height);
+    pub fn check_pruning(
+        &self,
+        node: NodeId,
+        tier: Tier,
+        heights: &Range<BlockHeight>,
+    ) -> CheckResult {
+        let archive = &self.nodes[self.archives[&tier][0]];
+        let runs = self.nodes[node].disk.list_block_ranges(tier).into_iter();
+        let pruned =
+            runs.flat_map(|run| run.start.max(heights.start).0..run.end.min(heights.end).0);
+        for height in pruned.map(BlockHeight) {
             require!(
-                is_archived || !self.is_required_history(archive, tier, height),
+                archive.disk.lock_contents().has_durable_block(tier, height),
                 History,
                 "node {node} prunes {tier:?} block {height}, which the archive does not durably hold"
             );
@@ -54,9 +52,13 @@ impl Simulation {
         tier: Tier,
         max_height: BlockHeight,
     ) -> Option<BlockHeight> {
-        let ranges = self.nodes[archive].disk.list_block_ranges(tier);
+        let disk = &self.nodes[archive].disk;
         (self.checkers.chains.iter_headers(tier).map(|header| header.height))
-            .filter(|height| *height <= max_height && !ranges.iter().any(|r| r.contains(height)))
-            .find(|height| self.is_required_history(archive, tier, *height))
+            .filter(|it| *it <= max_height && !disk.lock_contents().has_intact_block(tier, *it))
+            .find(|height| {
+                tier == Tier::Settlement
+                    || !self.is_in_closed_generation(*height)
+                    || !self.list_block_holders(tier, *height).is_empty()
+            })
     }
 }

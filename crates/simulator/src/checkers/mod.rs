@@ -50,7 +50,7 @@ pub(crate) struct Checkers {
     pub balances: BalanceModel,
     pub votes: VoteChecker,
     pub calls: CallChecker,
-    /// The nodes that published each `batch_sequence` as certified.
+    /// The nodes that published each `batch_sequence` as certified, and have kept their disks.
     pub certificate_holders: BTreeMap<u64, Vec<NodeId>>,
     genesis: TestGenesis,
     committees: Committees,
@@ -137,6 +137,21 @@ impl Checkers {
             }
         }
         Ok(bytes)
+    }
+
+    /// A node fetches such a block from a peer's store, so it equals an encoding that was checked.
+    pub fn check_inserted_block(
+        &self,
+        node: NodeId,
+        (tier, height): (Tier, BlockHeight),
+        bytes: &Bytes,
+    ) -> CheckResult {
+        require!(
+            self.chains.find_equal_bytes(tier, height, bytes).is_some(),
+            Finality,
+            "node {node} inserts {tier:?} block {height}, which no node has committed"
+        );
+        Ok(())
     }
 
     fn check_settlement_block(

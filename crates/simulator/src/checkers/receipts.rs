@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AggregateCertificate, BlockHeight, BookGeneration, Fill, FillId, MarketId, Payload, Receipt,
-    ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier,
+    AggregateCertificate, BookGeneration, Fill, FillId, MarketId, Payload, Receipt, ReceiptBatch,
+    ReceiptOutcome, SettlementBlock, Tier,
 };
 
 use super::{Committees, chains::is_quorum, order_log::OrderLogChecker};
-use crate::report::{CheckResult, create_violation, require};
+use crate::report::{CheckResult, require};
 
 #[derive(Default)]
 pub(crate) struct ReceiptChecker {
-    /// The order log block that closed each generation's last settled batch.
-    pub settled_log_heights: BTreeMap<BookGeneration, BlockHeight>,
     next_receipt_sequences: BTreeMap<MarketId, u64>,
     fill_counts: BTreeMap<(BookGeneration, MarketId), u64>,
     fills: BTreeMap<FillId, (Fill, ReceiptOutcome)>,
@@ -58,10 +56,11 @@ impl ReceiptChecker {
         require!(end_index == block.payloads.len(), Certification, "a batch is in no run");
         for batch in &block.payloads {
             let header = batch.get_header();
-            let height = order_log.find_closing_height(&batch.get_digest()).ok_or_else(|| {
-                create_violation!(Certification, "the order log did not close {header:?}")
-            })?;
-            self.settled_log_heights.insert(header.book_generation, height);
+            require!(
+                order_log.find_closing_height(&batch.get_digest()).is_some(),
+                Certification,
+                "the order log did not close {header:?}"
+            );
         }
         block.iter_receipts().try_for_each(|(batch, receipt, outcome)| {
             self.check_receipt(batch.get_header().book_generation, &receipt, outcome)

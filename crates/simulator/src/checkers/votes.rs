@@ -20,6 +20,7 @@ use crate::{
 pub(crate) enum RecordSummary {
     Vote(Epoch, Vote),
     Block(Digest),
+    LogPrecedesEnd(Epoch),
     Other,
 }
 
@@ -28,6 +29,7 @@ impl RecordSummary {
         match decode_value(bytes).expect("a replica appends valid records") {
             Record::Settlement(record) => Self::from_record(record),
             Record::OrderLog(record) => Self::from_record(record),
+            Record::LogPrecedesEnd(epoch) => Self::LogPrecedesEnd(epoch),
             _ => Self::Other,
         }
     }

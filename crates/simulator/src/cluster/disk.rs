@@ -22,7 +22,8 @@ struct StoredRecord {
 #[derive(Clone)]
 struct StoredBlock {
     write_index: u64,
-    bytes: Bytes,
+    /// `None` for damage that no read has found yet.
+    bytes: Option<Bytes>,
 }
 
 #[derive(Clone)]
@@ -38,6 +39,8 @@ pub(crate) struct DiskContents {
     pub complete_epochs: BTreeSet<Epoch>,
     /// The snapshots written since the driver last took them, with their manifests.
     pub new_snapshots: Vec<(SnapshotId, Vec<Digest>)>,
+    /// The same for the inserted blocks.
+    pub new_insertions: Vec<(Tier, BlockHeight, Bytes)>,
     /// Numbers the appends to all three logs.
     write_count: u64,
     /// The records and the blocks with a lower `write_index` are durable.
@@ -66,7 +69,7 @@ impl DiskContents {
         while blocks.last_key_value().is_some_and(|(last, _)| *last >= height) {
             blocks.pop_last();
         }
-        blocks.insert(height, StoredBlock { write_index: self.write_count, bytes });
+        blocks.insert(height, StoredBlock { write_index: self.write_count, bytes: Some(bytes) });
         self.write_count += 1;
     }
 
@@ -83,10 +86,17 @@ impl DiskContents {
     }
 
     /// Returns the number of deleted blocks.
-    pub fn prune_blocks(&mut self, tier: Tier, end_height: BlockHeight) -> usize {
-        let blocks = &mut self.blocks[tier as usize];
-        let retained = blocks.split_off(&end_height);
-        std::mem::replace(blocks, retained).len()
+    pub fn prune_blocks(&mut self, tier: Tier, heights: Range<BlockHeight>) -> usize {
+        self.blocks[tier as usize].extract_if(heights, |_, _| true).count()
+    }
+
+    /// The block stays listed until a read finds the damage.
+    pub fn damage_block(&mut self, tier: Tier, height: BlockHeight) {
+        self.blocks[tier as usize].entry(height).and_modify(|block| block.bytes = None);
+    }
+
+    pub fn has_intact_block(&self, tier: Tier, height: BlockHeight) -> bool {
+        self.blocks[tier as usize].get(&height).is_some_and(|block| block.bytes.is_some())
     }
 
     pub fn list_records(&self) -> Vec<Vec<u8>> {
@@ -138,6 +148,10 @@ impl DiskContents {
 
     pub fn erase_all(&mut self) {
         self.discard_vote_log();
+        self.erase_blocks_and_snapshots();
+    }
+
+    pub fn erase_blocks_and_snapshots(&mut self) {
         self.blocks = Default::default();
         self.snapshots.retain(|id, _| *id == SnapshotId::GENESIS);
     }
@@ -173,7 +187,9 @@ impl Disk {
 
 impl Store for Disk {
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
-        Some(self.lock_contents().blocks[tier as usize].get(&height)?.bytes.to_vec())
+        let blocks = &mut self.lock_contents().blocks[tier as usize];
+        let bytes = blocks.get(&height)?.bytes.as_deref().map(<[u8]>::to_vec);
+        bytes.or_else(|| blocks.remove(&height).and(None))
     }
 
     fn list_block_ranges(&self, tier: Tier) -> Vec<Range<BlockHeight>> {
@@ -189,9 +205,21 @@ impl Store for Disk {
 
     fn get_durable_end(&self, tier: Tier) -> BlockHeight {
         let contents = self.lock_contents();
-        let mut blocks = contents.blocks[tier as usize].iter();
-        let last_durable = blocks.rfind(|(_, block)| block.write_index < contents.synced_block_end);
+        let blocks = contents.blocks[tier as usize].iter();
+        let last_durable =
+            blocks.take_while(|(_, block)| block.write_index < contents.synced_block_end).last();
         last_durable.map_or(BlockHeight(0), |(height, _)| height.next())
+    }
+
+    fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+        let mut contents = self.lock_contents();
+        for (height, block) in (first_height.0..).map(BlockHeight).zip(encoded_blocks) {
+            let bytes = Bytes::copy_from_slice(block);
+            contents.new_insertions.push((tier, height, bytes.clone()));
+            // An insertion is durable at once.
+            let block = StoredBlock { write_index: 0, bytes: Some(bytes) };
+            contents.blocks[tier as usize].insert(height, block);
+        }
     }
 
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {

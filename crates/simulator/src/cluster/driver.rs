@@ -1,6 +1,6 @@
 //! Drives one replica as the node process does, and passes each of its outputs to the checkers.
 
-use std::hash::Hash;
+use std::{hash::Hash, ops::Range};
 
 use bexley_replica::{
     Input, Job, JobPriority, Metric, Now, Output, PeerMessage, Replica, ReplicaSetup,
@@ -194,6 +194,9 @@ impl Simulation {
             self.coverage.record_path("replica.snapshot_written");
             self.checkers.chains.check_snapshot(node, id, manifest)?;
         }
+        for (tier, height, bytes) in std::mem::take(&mut disk.lock_contents().new_insertions) {
+            self.checkers.check_inserted_block(node, (tier, height), &bytes)?;
+        }
         Ok(Input::JobCompleted(result))
     }
 
@@ -280,9 +283,7 @@ impl Simulation {
                     ProcessEvent::SyncBlocks { write_count },
                 );
             }
-            Output::PruneBlocks { tier, end_height } => {
-                self.prune_blocks(node, tier, end_height)?
-            }
+            Output::PruneBlocks { tier, heights } => self.prune_blocks(node, tier, heights)?,
             Output::RunJob { priority, job } => self.schedule_job(node, priority, job),
             Output::Publish(event) => self.checkers.check_event(node, &event)?,
             Output::RecordMetric(Metric::Counter { name, increment }) => {
@@ -347,9 +348,14 @@ impl Simulation {
         Ok(())
     }
 
-    fn prune_blocks(&mut self, node: NodeId, tier: Tier, end_height: BlockHeight) -> CheckResult {
-        self.check_pruning(node, tier, end_height)?;
-        let block_count = self.nodes[node].disk.lock_contents().prune_blocks(tier, end_height);
+    fn prune_blocks(
+        &mut self,
+        node: NodeId,
+        tier: Tier,
+        heights: Range<BlockHeight>,
+    ) -> CheckResult {
+        self.check_pruning(node, tier, &heights)?;
+        let block_count = self.nodes[node].disk.lock_contents().prune_blocks(tier, heights);
         self.coverage.add_count("replica.block_pruned", block_count as u64);
         Ok(())
     }

@@ -5,11 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use bexley_ledger::fixtures::TestCommittee;
 use bexley_replica::Role;
 use bexley_types::{
-    Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, Payload, SECOND_US,
-    client_protocol::Query, compute_fault_limit,
+    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, Payload, SECOND_US,
+    Tier, client_protocol::Query, compute_fault_limit,
 };
 
-use crate::{cluster::NodeId, random::Random, scenario::Scenario, simulation::Simulation};
+use crate::{
+    checkers::RecordSummary, cluster::NodeId, random::Random, scenario::Scenario,
+    simulation::Simulation,
+};
 
 /// After this long, the operator closes an epoch whose backlog is lost.
 const BACKLOG_TIMEOUT_US: u64 = 10 * SECOND_US;
@@ -89,6 +92,10 @@ impl Operator {
         proposed.expect("only the operator proposes sets")
     }
 
+    pub fn is_destroyed(&self, node: NodeId) -> bool {
+        self.destroyed_nodes.contains(&node)
+    }
+
     pub fn describe_pending_step(&self) -> Option<String> {
         self.steps.front().map(|step| format!("the operator is at {step:?}"))
     }
@@ -109,7 +116,21 @@ impl Simulation {
         }
     }
 
-    fn list_active_members(&self) -> Vec<NodeId> {
+    /// After a forced closure, the operator restarts the stopped matchers that hold a block which
+    /// the archive lacks, as `docs/governance.md` says.
+    pub fn restart_block_holders(&mut self) {
+        let (tier, archive) = (Tier::OrderLog, self.archives[&Tier::OrderLog][0]);
+        let missing_height = self.find_unarchived_height(archive, tier, BlockHeight(u64::MAX));
+        if let Some(height) = missing_height.filter(|it| self.is_in_closed_generation(*it)) {
+            let holders = self.list_block_holders(tier, height);
+            if !holders.iter().any(|holder| self.nodes[*holder].is_deployed) {
+                self.coverage.record_path("epoch.block_holder_restarted");
+                self.deploy_members(&holders);
+            }
+        }
+    }
+
+    pub fn list_active_members(&self) -> Vec<NodeId> {
         self.operator.get_proposed_set(&self.checkers.get_last_epoch().matcher_set).1.clone()
     }
 
@@ -122,7 +143,7 @@ impl Simulation {
         }
     }
 
-    fn retire_node(&mut self, member: NodeId) {
+    pub fn retire_node(&mut self, member: NodeId) {
         for node in self.nodes_by_key[&self.nodes[member].key].clone() {
             self.nodes[node].is_deployed = false;
             self.stop_node(node, false);
@@ -154,7 +175,7 @@ impl Simulation {
     }
 
     /// Returns whether a closure waits for a sealed batch of which no honest node has a certificate.
-    fn is_backlog_lost(&self) -> bool {
+    pub fn is_backlog_lost(&self) -> bool {
         let (ledger, last_epoch) = (&self.checkers.ledger, self.checkers.get_last_epoch());
         let next_sequence = ledger.get_replay_position().next_batch_sequence;
         let holders = self.checkers.certificate_holders.get(&next_sequence).into_iter().flatten();
@@ -164,7 +185,7 @@ impl Simulation {
             && !self.operator.destroyed_nodes.is_empty()
             && self.get_now_us()
                 > self.operator.progress_at_us.max(self.scenario.healing_at_us) + BACKLOG_TIMEOUT_US
-            && !holders.any(|node| node.is_deployed && !node.is_byzantine && node.start_count == 1)
+            && !holders.any(|node| node.is_deployed && !node.is_byzantine)
     }
 
     /// Returns the sealed epoch of the ledger's next batch.
@@ -176,7 +197,7 @@ impl Simulation {
         batches.map(|batch| batch.get_header().epoch).min()
     }
 
-    fn close_lost_backlog(&mut self) {
+    pub fn close_lost_backlog(&mut self) {
         self.coverage.record_path("epoch.lost_backlog_closed");
         let epoch = self.find_backlog_epoch().expect("the backlog is lost");
         self.set_proposal(GovernanceOperation::CloseEpoch {
@@ -211,18 +232,22 @@ impl Simulation {
         members.retain(|member| !self.is_archive(*member));
         let count = self.random.choose_item(&[min_count, members.len()]);
         for node in self.random.choose_several(members, count) {
-            self.operator.destroyed_nodes.insert(node);
-            self.retire_node(node);
+            self.destroy_node(node);
         }
     }
 
-    fn set_proposal(&mut self, operation: GovernanceOperation) {
+    pub fn destroy_node(&mut self, node: NodeId) {
+        self.operator.destroyed_nodes.insert(node);
+        self.retire_node(node);
+    }
+
+    pub fn set_proposal(&mut self, operation: GovernanceOperation) {
         let nonce = self.checkers.ledger.get_view().next_governance_nonce;
         self.operator.proposal = Some(GovernanceProposal { nonce, operation });
     }
 
     /// Returns whether the proposal has executed.
-    fn submit_proposal(&mut self) -> bool {
+    pub fn submit_proposal(&mut self) -> bool {
         let next_nonce = self.checkers.ledger.get_view().next_governance_nonce;
         self.operator.proposal.take_if(|proposal| proposal.nonce < next_nonce);
         let Some(proposal) = self.operator.proposal.clone() else { return true };
@@ -255,6 +280,11 @@ impl Simulation {
     fn propose_set(&mut self, is_deployed: bool) {
         let epoch = self.checkers.get_last_epoch().matcher_set.epoch.next();
         let members = self.choose_members(epoch, is_deployed);
+        self.propose_members(members, is_deployed);
+    }
+
+    pub fn propose_members(&mut self, members: Vec<NodeId>, is_deployed: bool) {
+        let epoch = self.checkers.get_last_epoch().matcher_set.epoch.next();
         let mut committee = self.genesis.create_matchers(epoch, 0..0);
         for member in &members {
             let (key, key_index) = (self.nodes[*member].key, self.nodes[*member].key_index);
@@ -273,6 +303,15 @@ impl Simulation {
         }
         self.set_proposal(GovernanceOperation::ScheduleMatchers(committee.set.clone()));
         self.operator.record_proposed_set(committee, members);
+    }
+
+    /// Returns whether an honest member has durably proven that its vote log predates `epoch`.
+    pub fn has_requalified_key(&self, member: NodeId, epoch: Epoch) -> bool {
+        let contents = self.nodes[member].disk.lock_contents();
+        self.scenario.behaviors.is_empty()
+            && contents.iter_durable_records().any(
+                |record| matches!(record, RecordSummary::LogPrecedesEnd(proven) if *proven < epoch),
+            )
     }
 
     /// Keeps none, some or all of the active members, within `f` faulty ones, and adds new nodes.
@@ -294,7 +333,9 @@ impl Simulation {
             && self.checkers.get_last_epoch().status == EpochStatus::Active;
         members.retain(|member| {
             let remainder = spare_fault_count.checked_sub(self.is_faulty(*member, epoch).into());
-            remainder.map(|remainder| spare_fault_count = remainder).is_some() || may_requalify
+            remainder.map(|remainder| spare_fault_count = remainder).is_some()
+                || may_requalify
+                || self.has_requalified_key(*member, epoch)
         });
         self.coverage.record_path(if members.is_empty() {
             "epoch.disjoint_set"

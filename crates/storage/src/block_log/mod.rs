@@ -6,6 +6,7 @@
 //!
 //! No I/O happens under the state's lock.
 
+mod insertion;
 mod recovery;
 mod writer;
 
@@ -18,8 +19,9 @@ use std::{
 
 use bexley_types::{BlockHeight, Tier};
 use parking_lot::{Condvar, Mutex, RwLock};
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
+use self::insertion::Insertion;
 pub(crate) use self::writer::BlockLogWriter;
 use crate::{
     StorageError,
@@ -47,6 +49,10 @@ struct LogState {
     /// The end height of each sealed segment, by first height.
     sealed_segments: BTreeMap<u64, u64>,
     open_segment: Option<SegmentIndex>,
+    /// In `sequence` order.
+    insertions: Vec<Insertion>,
+    /// The part of `heights` that is read from an insertion.
+    inserted_heights: RangeMap<u64, Insertion>,
     /// The most recently used is last.
     cached_segments: Vec<SegmentIndex>,
     /// Changes when stored blocks are discarded, which invalidates the reads in progress.
@@ -58,6 +64,7 @@ enum BlockLocation {
     Indexed(Result<EntryLocation>),
     /// In a sealed segment whose index is not loaded.
     Sealed(Range<u64>),
+    Inserted(Insertion),
 }
 
 impl LogState {
@@ -65,6 +72,9 @@ impl LogState {
         self.heights.get(&height)?;
         if let Some((_, block)) = self.queued_blocks.iter().rfind(|(queued, _)| *queued == height) {
             return Some(BlockLocation::Queued(block.clone()));
+        }
+        if let Some(insertion) = self.inserted_heights.get(&height) {
+            return Some(BlockLocation::Inserted(*insertion));
         }
         if let Some(index) = self.open_segment.as_ref().filter(|index| index.first_key <= height) {
             return Some(BlockLocation::Indexed(index.locate_entry(height)));
@@ -80,20 +90,28 @@ impl LogState {
 
     fn remove_heights(&mut self, range: Range<u64>) {
         if !range.is_empty() {
+            self.inserted_heights.remove(range.clone());
             self.heights.remove(range);
         }
     }
 
-    /// Removes from `range` the heights that `index` lacks. A queued block replaces a lost one.
+    fn remove_appended_heights(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.inserted_heights.gaps(&range).for_each(|gap| self.heights.remove(gap));
+        }
+    }
+
+    /// Removes from `range` the heights that `index` lacks. A queued or inserted block replaces a
+    /// lost one.
     fn remove_lost_heights(&mut self, range: Range<u64>, index: Option<&SegmentIndex>) {
         let end = self.get_lowest_queued_height().min(range.end);
         let offsets = index.map_or(&[][..], |index| &index.offsets);
         for (height, offset) in (range.start..end).zip(offsets) {
             if *offset == LOST_ENTRY_OFFSET {
-                self.remove_heights(height..height + 1);
+                self.remove_appended_heights(height..height + 1);
             }
         }
-        self.remove_heights(range.start.saturating_add(offsets.len() as u64)..end);
+        self.remove_appended_heights(range.start.saturating_add(offsets.len() as u64)..end);
     }
 
     fn get_lowest_queued_height(&self) -> u64 {
@@ -107,6 +125,7 @@ pub(crate) struct BlockLog {
     queue_has_room: Condvar,
     /// Held exclusively while a sealed segment's file name differs from the one in the state.
     rename_lock: RwLock<()>,
+    insertion_lock: Mutex<()>,
 }
 
 impl BlockLog {
@@ -129,8 +148,8 @@ impl BlockLog {
         state.queued_blocks.push_back((height, Arc::new(block)));
     }
 
-    pub fn hide_blocks(&self, end_height: BlockHeight) {
-        self.state.lock().remove_heights(0..end_height.0);
+    pub fn hide_blocks(&self, heights: &Range<BlockHeight>) {
+        self.state.lock().remove_heights(heights.start.0..heights.end.0);
     }
 
     pub fn read_block(&self, BlockHeight(height): BlockHeight) -> Option<Vec<u8>> {
@@ -139,7 +158,9 @@ impl BlockLog {
                 let mut state = self.state.lock();
                 (state.locate_block(height)?, state.generation)
             };
+            let is_inserted = matches!(location, BlockLocation::Inserted(_));
             let result = match location {
+                BlockLocation::Inserted(insertion) => self.locate_inserted_block(insertion, height),
                 BlockLocation::Queued(block) => return Some(block.to_vec()),
                 BlockLocation::Indexed(location) => location,
                 BlockLocation::Sealed(range) => self.load_segment(range, height, generation),
@@ -150,7 +171,9 @@ impl BlockLog {
             };
             let mut state = self.state.lock();
             if state.generation == generation {
-                if error.is_data_loss() {
+                if error.is_data_loss() && is_inserted {
+                    state.remove_heights(height..height + 1);
+                } else if error.is_data_loss() {
                     state.remove_lost_heights(height..height + 1, None);
                 }
                 drop(state);

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use bexley_types::Tier;
 
-use super::{BlockLog, MAX_BLOCKS_PER_SEGMENT, parse_segment_name};
+use super::{BlockLog, Insertion, MAX_BLOCKS_PER_SEGMENT, parse_segment_name};
 use crate::{
     error::{Result, allow_data_loss},
     files::{
@@ -26,6 +26,7 @@ impl BlockLog {
             state: Default::default(),
             queue_has_room: Default::default(),
             rename_lock: Default::default(),
+            insertion_lock: Default::default(),
         }
     }
 
@@ -70,6 +71,9 @@ impl BlockLog {
     /// Returns the first heights of the open segments among `names`.
     fn add_sealed_segments(&self, names: &[String]) -> Vec<u64> {
         let mut state = self.state.lock();
+        for insertion in names.iter().filter_map(|name| Insertion::parse_name(name)) {
+            state.add_insertion(insertion);
+        }
         let mut open_heights = Vec::new();
         for (start, end) in names.iter().filter_map(|name| parse_segment_name(name)) {
             match end {

@@ -112,7 +112,7 @@ fn rolls_syncs_and_prunes_segments() {
     wait_until(|| node.store.get_durable_end(TIER) == BlockHeight(40_000));
     assert_eq!(list_segments(directory.path()).len(), 3);
 
-    node.writer.prune_blocks(TIER, BlockHeight(20_000));
+    node.writer.prune_blocks(TIER, BlockHeight(0)..BlockHeight(20_000));
     assert_eq!(node.store.list_block_ranges(TIER), [BlockHeight(20_000)..BlockHeight(40_000)]);
     drop(node);
     let store = TestNode::open(directory.path()).store;
@@ -180,4 +180,42 @@ fn reads_beside_a_running_writer() {
         assert_eq!(reader.read_block(BlockHeight(last_height)), Some(create_block(last_height)));
         range.end.0 == 100_000
     });
+}
+
+fn insert_blocks(node: &TestNode, heights: Range<u64>) {
+    let blocks: Vec<_> = heights.clone().map(create_block).collect();
+    node.store.insert_blocks(TIER, BlockHeight(heights.start), &blocks);
+}
+
+#[test]
+fn an_insertion_replaces_lost_blocks_and_survives_a_restart() {
+    let directory = create_log();
+    let (path, segments) = (directory.path(), list_segments(directory.path()));
+    fs::remove_file(&segments[0]).unwrap();
+    flip_bit(&segments[1], 32 + RECORD_BYTES + 40);
+    assert_eq!(list_lost_heights(path), [0, 1, 2, 4]);
+    let node = TestNode::open(path);
+    insert_blocks(&node, 4..5);
+    insert_blocks(&node, 1..3);
+    assert_eq!(node.store.read_block(TIER, BlockHeight(3)), Some(create_block(3)));
+    assert_eq!(node.store.read_block(TIER, BlockHeight(4)), Some(create_block(4)));
+    drop(node);
+    assert_eq!(list_lost_heights(path), [0]);
+    flip_bit(&list_files(&path.join("settlement_blocks"), "inserted")[1], 32 + 40);
+    assert_eq!(list_lost_heights(path), [0, 1]);
+    insert_blocks(&TestNode::open(path), 0..2);
+    assert_eq!(list_lost_heights(path), []);
+}
+
+#[test]
+fn pruning_a_later_run_keeps_an_earlier_one() {
+    let directory = create_log();
+    let node = TestNode::open(directory.path());
+    append_blocks(&node, 20..22);
+    append_blocks(&node, 30..32);
+    insert_blocks(&node, 18..20);
+    node.writer.prune_blocks(TIER, BlockHeight(18)..BlockHeight(22));
+    drop(node);
+    let ranges = TestNode::open(directory.path()).store.list_block_ranges(TIER);
+    assert_eq!(list_heights(ranges), [0, 1, 2, 3, 4, 5, 30, 31]);
 }

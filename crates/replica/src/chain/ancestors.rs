@@ -1,0 +1,90 @@
+//! Verifies blocks below the committed height, which are stored without being executed.
+//!
+//! Invariants:
+//! - An inserted block has a valid finality proof, and is the parent of the block above it.
+//! - Only in a closed generation, whose last height no chain records, may that child be absent.
+
+use std::{ops::Range, sync::Arc};
+
+use bexley_crypto::Committee;
+use bexley_types::{
+    BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
+    decode_value,
+};
+
+use super::{PayloadCheck, fetch::has_bounded_overhead, serving::MAX_HISTORY_BLOCK_COUNT};
+
+pub(super) struct AncestorVerifier<P> {
+    pub check_payload: PayloadCheck<P>,
+    pub tier: Tier,
+    /// Indexed by epoch.
+    pub committees: Vec<Arc<Committee>>,
+    pub committed: (BlockHeight, Digest),
+}
+
+impl<P: Payload> AncestorVerifier<P> {
+    /// `encoded_blocks` descend from the last of `heights`. Stores their valid prefix, and returns
+    /// its heights.
+    pub fn insert_blocks(
+        &self,
+        store: &dyn Store,
+        heights: Range<BlockHeight>,
+        mut encoded_blocks: Vec<Vec<u8>>,
+    ) -> Range<BlockHeight> {
+        let mut expected_digest = self.find_last_digest(store, heights.end, &encoded_blocks);
+        let descending = (heights.start.0..heights.end.0).rev().take(MAX_HISTORY_BLOCK_COUNT);
+        let is_valid = |(bytes, height): &(&Vec<u8>, u64)| {
+            let header = self.verify_block(bytes, BlockHeight(*height));
+            let header = header.filter(|header| Some(header.compute_digest()) == expected_digest);
+            expected_digest = header.map(|header| header.parent_digest);
+            expected_digest.is_some()
+        };
+        let valid_count = encoded_blocks.iter().zip(descending).take_while(is_valid).count();
+        encoded_blocks.truncate(valid_count);
+        encoded_blocks.reverse();
+        let first_height = BlockHeight(heights.end.0 - valid_count as u64);
+        store.insert_blocks(self.tier, first_height, &encoded_blocks);
+        first_height..heights.end
+    }
+
+    /// Returns the digest that the block before `end_height` must have.
+    fn find_last_digest(
+        &self,
+        store: &dyn Store,
+        end_height: BlockHeight,
+        encoded_blocks: &[Vec<u8>],
+    ) -> Option<Digest> {
+        let (committed_height, committed_digest) = self.committed;
+        if end_height == committed_height.next() {
+            return Some(committed_digest);
+        }
+        let read_header = |height| decode_header::<P>(&store.read_block(self.tier, height)?);
+        if let Some(child) = read_header(end_height) {
+            return Some(child.parent_digest);
+        }
+        let generation = BookGeneration::from_log_height(end_height);
+        let last = decode_header::<P>(encoded_blocks.first()?)
+            .filter(|_| generation < BookGeneration::from_log_height(committed_height))?;
+        // The empty descendants of an epoch's last block have proofs, but are not in the log.
+        let is_in_log = !last.ends_epoch() || last.parent_view.0 == 0 || {
+            let parent = encoded_blocks.get(1).and_then(|bytes| decode_header::<P>(bytes));
+            let parent = parent.or_else(|| read_header(BlockHeight(last.height.0.checked_sub(1)?)));
+            parent.is_some_and(|it| it.compute_digest() == last.parent_digest && !it.ends_epoch())
+        };
+        is_in_log.then(|| last.compute_digest())
+    }
+
+    fn verify_block(&self, bytes: &[u8], height: BlockHeight) -> Option<BlockHeader> {
+        let FinalizedBlock::<P> { block, proof, payloads } = decode_value(bytes).ok()?;
+        let header = block.get_header();
+        let committee = self.committees.get(usize::try_from(header.epoch.0).ok()?)?;
+        let is_valid = header.height == height
+            && committee.verify_finality(header, &proof).is_ok()
+            && payloads.iter().all(|it| has_bounded_overhead(it) && (self.check_payload)(it));
+        is_valid.then(|| header.clone())
+    }
+}
+
+pub(super) fn decode_header<P: Payload>(bytes: &[u8]) -> Option<BlockHeader> {
+    Some(decode_value::<FinalizedBlock<P>>(bytes).ok()?.block.get_header().clone())
+}

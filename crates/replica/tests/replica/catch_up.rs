@@ -1,0 +1,48 @@
+//! Where a node looks for final blocks that history requests do not return.
+
+use bexley_replica::*;
+use bexley_types::*;
+
+use crate::node::*;
+
+/// After a power loss everywhere, final blocks can be in vote logs only, which serve no history.
+#[test]
+fn fetches_a_distant_parent_once_commits_stall() {
+    let mut chain = create_chain();
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), Default::default());
+    let last = (0..40).map(|_| chain.commit_block(1, &[], &[]).unwrap()).last().unwrap();
+    let parent_digest = last.block.get_header().parent_digest;
+    node.announce_block(&chain, last);
+    let mut requests_parent_within = |duration_us: u64| {
+        (0..10).for_each(|_| node.advance_time(duration_us / 10));
+        node.messages.iter().any(|(_, message)| {
+            matches!(message, PeerMessage::Settlement(ChainMessage::GetBlock { digest })
+                if *digest == parent_digest)
+        })
+    };
+    assert!(!requests_parent_within(SECOND_US));
+    assert!(requests_parent_within(2 * SECOND_US));
+}
+
+/// The closed set may be gone, and the next one needs the blocks of a sealed backlog.
+#[test]
+fn follows_the_order_log_of_an_archive_after_a_forced_closure() {
+    let (mut chain, node_key) = (create_chain(), Ed25519PublicKey([7; 32]));
+    let mut config = ReplicaConfig::new(Role::Matcher);
+    config.order_log.archives.push(PeerAddress { node_key, address: "archive:1".into() });
+    let mut node = TestNode::start(&chain, config, Default::default());
+    let subscribes_to_archive = |node: &mut TestNode| {
+        (0..60).for_each(|_| node.advance_time(SECOND_US));
+        node.messages.iter().any(|(peer, message)| {
+            *peer == node_key
+                && matches!(message, PeerMessage::OrderLog(ChainMessage::Subscribe { .. }))
+        })
+    };
+    assert!(!subscribes_to_archive(&mut node));
+    let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
+    let closure = GovernanceOperation::CloseEpoch { epoch, expected_status, drain_period_us: 0 };
+    let closure = chain.create_proposal(closure);
+    let block = chain.commit_block(1, &[closure], &[]).unwrap();
+    node.announce_block(&chain, block);
+    assert!(subscribes_to_archive(&mut node));
+}

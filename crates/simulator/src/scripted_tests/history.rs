@@ -1,0 +1,98 @@
+//! No block is lost while an archive is down or damaged.
+
+use bexley_types::{BlockHeight, SECOND_US, SnapshotId, Store, Tier};
+
+use super::{ARCHIVE, FIRST_SET, run_script};
+use crate::{cluster::NodeId, simulation::Simulation};
+
+impl Simulation {
+    fn has_block(&self, node: NodeId, tier: Tier, height: BlockHeight) -> bool {
+        self.nodes[node].disk.lock_contents().has_intact_block(tier, height)
+    }
+
+    /// New members then start from a snapshot, and the archives hold the only copies of block 1.
+    fn wait_for_pruning(&mut self) {
+        self.advance_time(SECOND_US);
+        self.wait_until(|it| {
+            FIRST_SET.iter().all(|node| !it.has_block(*node, Tier::OrderLog, BlockHeight(1)))
+        });
+    }
+
+    fn get_log_height(&self) -> BlockHeight {
+        self.checkers.chains.get_tip(Tier::OrderLog).height
+    }
+}
+
+#[test]
+fn rotations_keep_the_blocks_that_a_stopped_archive_lacks() {
+    run_script(false, |simulation| {
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        for _ in 0..2 {
+            simulation.advance_time(12 * SECOND_US);
+            let (old_set, new_set) = (simulation.list_active_members(), simulation.add_matchers());
+            simulation.activate_members(&new_set);
+            simulation.destroy_nodes(&old_set);
+        }
+        assert!(simulation.coverage.get_count("inserted_blocks_total") > 0);
+        simulation.deploy_node(ARCHIVE);
+    });
+}
+
+#[test]
+fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
+    run_script(false, |simulation| {
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(5 * SECOND_US);
+        let height = simulation.get_log_height();
+        simulation.advance_time(SECOND_US);
+        FIRST_SET.into_iter().for_each(|node| simulation.retire_node(node));
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.deploy_node(ARCHIVE);
+        simulation.advance_time(45 * SECOND_US);
+        assert!(!simulation.has_block(ARCHIVE, Tier::OrderLog, height));
+        assert!(simulation.coverage.get_count("replica.block_pruned") > 0);
+        FIRST_SET.into_iter().for_each(|node| simulation.deploy_node(node));
+        simulation.wait_until(|it| it.has_block(ARCHIVE, Tier::OrderLog, height));
+        simulation.wait_until(|it| !it.has_block(FIRST_SET[0], Tier::OrderLog, height));
+    });
+}
+
+#[test]
+fn running_archives_repair_each_others_blocks_below_their_snapshots() {
+    run_script(false, |simulation| {
+        let second_archive = simulation.add_matchers()[0];
+        simulation.deploy_node(second_archive);
+        simulation.archives.insert(Tier::OrderLog, vec![ARCHIVE, second_archive]);
+        simulation.wait_for_pruning();
+        let damage = [(ARCHIVE, Tier::OrderLog, 1), (second_archive, Tier::OrderLog, 2)];
+        for (node, tier, height) in damage.into_iter().chain([(0, Tier::Settlement, 1)]) {
+            simulation.nodes[node].disk.lock_contents().damage_block(tier, BlockHeight(height));
+            simulation.wait_until(|it| it.has_block(node, tier, BlockHeight(height)));
+            assert_eq!(simulation.nodes[node].start_count, 1);
+        }
+        assert_eq!(simulation.coverage.get_count("inserted_blocks_total"), 3);
+    });
+}
+
+#[test]
+fn archives_that_replay_up_to_different_gaps_discard_no_block() {
+    run_script(false, |simulation| {
+        let archives = [ARCHIVE, simulation.add_matchers()[0]];
+        simulation.deploy_node(archives[1]);
+        simulation.archives.insert(Tier::OrderLog, archives.to_vec());
+        simulation.wait_for_pruning();
+        for (node, height) in archives.into_iter().zip([1, 2].map(BlockHeight)) {
+            simulation.retire_node(node);
+            let (disk, tier) = (simulation.nodes[node].disk.clone(), Tier::OrderLog);
+            disk.lock_contents().damage_block(tier, height);
+            for height in disk.list_snapshots(tier) {
+                disk.delete_snapshot(SnapshotId { tier, height });
+            }
+            simulation.deploy_node(node);
+        }
+    });
+}

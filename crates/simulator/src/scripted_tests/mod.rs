@@ -1,0 +1,89 @@
+//! Regression tests that script their faults, so that no change of the schedule can bypass them.
+//! Every checker runs, and each script ends with the convergence goals.
+
+mod history;
+mod rotation;
+
+use bexley_replica::Role;
+use bexley_types::{Epoch, EpochStatus, GovernanceOperation, SECOND_US, Tier};
+
+use crate::{Options, cluster::NodeId, simulation::Simulation};
+
+const SEED_COUNT: u64 = 3;
+const STEP_US: u64 = SECOND_US / 10;
+const WAIT_TIMEOUT_US: u64 = 60 * SECOND_US;
+/// Nodes 0 to 3 are the validators.
+const FIRST_SET: [NodeId; 4] = [4, 5, 6, 7];
+/// The only order log archive, unless a script adds one.
+const ARCHIVE: NodeId = 8;
+
+/// The nodes start when `script` first lets time pass.
+fn run_script(has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
+    for seed in 0..SEED_COUNT {
+        let (validators, matchers) = (Some(4), Some(4));
+        let options = Options { seed, validators, matchers, no_faults: true, ..Options::default() };
+        let mut simulation = Simulation::new(&options);
+        simulation.scenario.healing_at_us = 3_600 * SECOND_US;
+        // It sets the number of prepared keys. The operator's steps are already drawn.
+        simulation.scenario.rotation_count = 1;
+        simulation.scenario.has_prepared_keys = has_prepared_keys;
+        tracing::subscriber::with_default(simulation.logs.clone(), || {
+            simulation.start_cluster();
+            simulation.archives.insert(Tier::OrderLog, vec![ARCHIVE]);
+            script(&mut simulation);
+            simulation.scenario.healing_at_us = simulation.get_now_us();
+            simulation.run_until_converged().unwrap();
+        });
+    }
+}
+
+impl Simulation {
+    fn advance_time(&mut self, duration_us: u64) {
+        let end_us = self.get_now_us() + duration_us;
+        while self.get_now_us() < end_us {
+            let event = self.events.pop_event().unwrap();
+            self.handle_event(event).unwrap();
+        }
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline_us = self.get_now_us() + WAIT_TIMEOUT_US;
+        while !condition(self) {
+            assert!(
+                self.get_now_us() < deadline_us,
+                "condition is false after {WAIT_TIMEOUT_US} us"
+            );
+            self.advance_time(STEP_US);
+        }
+    }
+
+    fn add_matchers(&mut self) -> Vec<NodeId> {
+        (0..4).map(|_| self.add_node(Role::Matcher, self.nodes.len() as u64)).collect()
+    }
+
+    fn schedule_members(&mut self, members: &[NodeId]) -> Epoch {
+        let epoch = self.checkers.get_last_epoch().matcher_set.epoch.next();
+        self.propose_members(members.to_vec(), true);
+        self.wait_until(Self::submit_proposal);
+        epoch
+    }
+
+    fn activate_members(&mut self, members: &[NodeId]) {
+        let epoch = self.schedule_members(members);
+        self.wait_until(|it| it.checkers.get_last_epoch().matcher_set.epoch == epoch);
+    }
+
+    fn close_active_epoch(&mut self) {
+        self.set_proposal(GovernanceOperation::CloseEpoch {
+            epoch: self.checkers.get_last_epoch().matcher_set.epoch,
+            expected_status: EpochStatus::Active,
+            drain_period_us: 0,
+        });
+        self.wait_until(Self::submit_proposal);
+    }
+
+    fn destroy_nodes(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| self.destroy_node(*node));
+    }
+}

@@ -1,0 +1,132 @@
+//! Trading resumes after a forced closure, and pauses while the validators' disks are low.
+
+use bexley_replica::Input;
+use bexley_types::{Epoch, SECOND_US};
+
+use super::{ARCHIVE, FIRST_SET, run_script};
+use crate::{
+    cluster::{NodeId, ProcessEvent},
+    faults::Fault,
+    simulation::Simulation,
+};
+
+impl Simulation {
+    fn wipe_member(&mut self, node: NodeId) {
+        self.retire_node(node);
+        self.nodes[node].disk.lock_contents().erase_all();
+        self.checkers.votes.record_disk_loss(node, false);
+        self.deploy_node(node);
+        self.advance_time(8 * SECOND_US);
+    }
+
+    /// Returns whether the probe's trade settles meanwhile.
+    fn trade_with_low_disks(&mut self, validators: &[NodeId]) -> bool {
+        (0..20).any(|step| {
+            for node in validators {
+                let event = ProcessEvent::Input(Input::DiskSpaceLow.into());
+                self.schedule_process_event(*node, self.get_now_us(), event);
+            }
+            self.advance_time(SECOND_US / 2);
+            step > 0 && self.run_probe().is_none()
+        })
+    }
+
+    /// Hands over with unsettled batches, and then loses both sets.
+    fn destroy_sets_with_backlog(&mut self) {
+        self.conditions.receipts_held_until_us = u64::MAX;
+        self.advance_time(SECOND_US);
+        self.wait_until(|it| {
+            let next_sequence = it.checkers.ledger.get_replay_position().next_batch_sequence;
+            it.checkers.certificate_holders.contains_key(&next_sequence)
+        });
+        let second_set = self.add_matchers();
+        self.activate_members(&second_set);
+        self.advance_time(5 * SECOND_US);
+        self.destroy_nodes(&[&FIRST_SET[..], &second_set].concat());
+        self.advance_time(SECOND_US);
+        self.conditions.receipts_held_until_us = 0;
+        self.close_active_epoch();
+    }
+
+    fn wait_for_backlog_timeout(&mut self) {
+        self.scenario.healing_at_us = self.get_now_us();
+        self.convergence.is_complete = true;
+        self.advance_time(11 * SECOND_US);
+        self.convergence.is_complete = false;
+    }
+}
+
+#[test]
+fn a_forced_rotation_trades_on_members_that_were_each_wiped_once() {
+    run_script(true, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        FIRST_SET.into_iter().for_each(|node| simulation.wipe_member(node));
+        simulation.close_active_epoch();
+        simulation.activate_members(&FIRST_SET);
+    });
+}
+
+#[test]
+fn a_member_that_is_wiped_during_an_epoch_proves_nothing_about_it() {
+    run_script(true, |simulation| {
+        simulation.close_active_epoch();
+        simulation.activate_members(&FIRST_SET);
+        simulation.advance_time(2 * SECOND_US);
+        let (node, now_us) = (FIRST_SET[0], simulation.get_now_us());
+        simulation.fail_disk(node, Fault::EmptyDisk, now_us).unwrap();
+        simulation.wait_until(|it| it.has_requalified_key(node, Epoch(2)));
+        assert!(!simulation.has_requalified_key(node, Epoch(1)));
+    });
+}
+
+/// Members with intact vote logs and no blocks fall back to an epoch that has ended.
+#[test]
+fn no_member_signs_in_an_epoch_whose_records_are_deleted() {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        simulation.activate_members(&FIRST_SET);
+        simulation.advance_time(10 * SECOND_US);
+        (0..=ARCHIVE).for_each(|node| simulation.retire_node(node));
+        for node in FIRST_SET {
+            simulation.nodes[node].disk.lock_contents().erase_blocks_and_snapshots();
+            simulation.deploy_node(node);
+        }
+        simulation.advance_time(10 * SECOND_US);
+        (0..=ARCHIVE).for_each(|node| simulation.deploy_node(node));
+    });
+}
+
+#[test]
+fn a_scheduled_set_delivers_a_backlog_that_only_a_restarted_archive_holds() {
+    run_script(false, |simulation| {
+        simulation.destroy_sets_with_backlog();
+        simulation.retire_node(ARCHIVE);
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_for_backlog_timeout();
+        assert!(!simulation.is_backlog_lost());
+        simulation.scenario.healing_at_us = u64::MAX / 2;
+        let third_set = simulation.add_matchers();
+        simulation.activate_members(&third_set);
+    });
+}
+
+#[test]
+fn the_operator_closes_a_sealed_epoch_whose_backlog_is_destroyed() {
+    run_script(false, |simulation| {
+        simulation.retire_node(ARCHIVE);
+        simulation.destroy_sets_with_backlog();
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_for_backlog_timeout();
+        assert!(simulation.is_backlog_lost());
+        simulation.close_lost_backlog();
+    });
+}
+
+#[test]
+fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
+    run_script(false, |simulation| assert!(simulation.trade_with_low_disks(&[0])));
+    run_script(false, |simulation| {
+        simulation.advance_time(SECOND_US);
+        assert!(!simulation.trade_with_low_disks(&[0, 1]));
+    });
+}
