@@ -1,11 +1,12 @@
 //! Keeps page faults off the threads that execute blocks.
 //!
 //! On a virtual machine whose host reclaims free pages, the first write to a 2 MiB page takes 6 to
-//! 8 ms. So the heap never shrinks, and a matcher, whose heap grows under load, maps pages ahead of
-//! their use. See `journal/state-machine-tuning.md`.
+//! 8 ms, and far longer if many guests fault at once. So the heap never shrinks, and a thread maps
+//! pages ahead of their use. See `journal/checkpoint-pacing.md`.
 
 #![allow(unsafe_code)]
 
+use bexley_node::{NodeHandle, NodeRole};
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// `mi_option_purge_delay`, which the bindings omit.
@@ -18,11 +19,22 @@ pub fn disable_purging() {
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) };
 }
 
-/// Starts a thread that keeps the top of a large heap mapped. It does nothing except on Linux.
-pub fn start_prefaulting() {
+/// Starts a thread that keeps free heap memory mapped, once `node` has loaded its state. It does
+/// nothing except on Linux.
+pub fn start_prefaulting(node: NodeHandle, role: NodeRole) {
     #[cfg(target_os = "linux")]
     // The node works without the thread, so a failure to start it is ignored.
-    drop(std::thread::Builder::new().name("prefault".to_owned()).spawn(prefault::run_loop));
+    drop(std::thread::Builder::new().name("prefault".to_owned()).spawn(move || {
+        // An early small allocation is near the start of the first arena.
+        let heap_start = std::ptr::from_ref(&*std::hint::black_box(Box::new(0_u8))).addr();
+        let _ = rustix::process::nice(prefault::NICE_INCREMENT);
+        node.wait_for_replica();
+        drop(node);
+        match role {
+            NodeRole::Validator => prefault::maintain_small_headroom(),
+            NodeRole::Matcher | NodeRole::Gateway => prefault::maintain_large_headroom(heap_start),
+        }
+    }));
 }
 
 #[cfg(target_os = "linux")]
@@ -31,36 +43,82 @@ mod prefault {
 
     use rustix::mm::{Advice, madvise};
 
+    pub const NICE_INCREMENT: i32 = 15;
     const MIB: usize = 1 << 20;
+    const PAGE_BYTES: usize = 4 << 10;
     const HUGE_PAGE_BYTES: usize = 2 * MIB;
-    /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
-    const HEADROOM_BYTES: usize = 63 * MIB;
     /// A smaller process is left alone, because prefaulting would multiply its memory.
     const MIN_RESIDENT_BYTES: usize = 128 * MIB;
-    /// A free range this far above the previous one is in another arena.
-    const MAX_STEP_BYTES: usize = 512 * MIB;
-    const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-    pub fn run_loop() {
-        // An early small allocation is near the start of the first arena.
-        let mut previous_start = ptr::from_ref(&*black_box(Box::new(0_u8))).addr();
-        while get_peak_resident_bytes() < MIN_RESIDENT_BYTES {
-            thread::sleep(POLL_INTERVAL);
-        }
+    /// The block length and the total length of a validator's headroom in mimalloc's small and
+    /// medium pages. Each exceeds what a checkpoint allocates in `SMALL_HEADROOM_INTERVAL`.
+    const SMALL_HEADROOM: [(usize, usize); 2] = [(PAGE_BYTES, 4 * MIB), (8 * PAGE_BYTES, 8 * MIB)];
+    const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
+
+    /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
+    const LARGE_HEADROOM_BYTES: usize = 63 * MIB;
+    const LARGE_HEADROOM_INTERVAL: Duration = Duration::from_millis(100);
+    /// Load about triples a matcher's memory, within the retention time of its results.
+    const INITIAL_HEADROOM_FACTOR: usize = 2;
+    const MAX_INITIAL_HEADROOM_BYTES: usize = 1_024 * MIB;
+    /// A free range this far above the previous one is in another arena.
+    const MAX_STEP_BYTES: usize = 1_024 * MIB;
+
+    /// For a process with a memory limit. The loaded tables keep their huge pages, and later growth
+    /// uses 4 KiB pages, so that a partly used size class or a missed fault costs little.
+    pub fn maintain_small_headroom() {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        wait_for_large_heap();
         loop {
-            let Range { start, end } = find_free_range();
-            let is_same_arena = start.wrapping_sub(previous_start) < MAX_STEP_BYTES;
-            populate_range(if is_same_arena { previous_start } else { start }..end);
-            previous_start = start;
-            thread::sleep(POLL_INTERVAL);
+            for (block_bytes, total_bytes) in SMALL_HEADROOM {
+                // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
+                let blocks = (0..total_bytes / block_bytes).map(|_| touch_new_block(block_bytes));
+                drop(black_box(blocks.collect::<Vec<_>>()));
+            }
+            thread::sleep(SMALL_HEADROOM_INTERVAL);
         }
     }
 
-    /// Returns the addresses into which the heap will grow next.
-    fn find_free_range() -> Range<usize> {
-        let probe = black_box(Vec::<u8>::with_capacity(HEADROOM_BYTES));
-        let start = probe.as_ptr().addr();
-        start..start + HEADROOM_BYTES
+    fn touch_new_block(block_bytes: usize) -> Vec<u8> {
+        let mut block = Vec::with_capacity(block_bytes);
+        for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
+            byte.write(0);
+        }
+        block
+    }
+
+    /// For a process whose heap grows by megabytes a second. It maps the expected growth at once,
+    /// because a huge page fault stalls a virtual CPU even at a low priority.
+    pub fn maintain_large_headroom(heap_start: usize) {
+        let mut previous_start = heap_start;
+        wait_for_large_heap();
+        let initial_bytes = INITIAL_HEADROOM_FACTOR * get_peak_resident_bytes();
+        let mut headroom_bytes = initial_bytes.min(MAX_INITIAL_HEADROOM_BYTES);
+        loop {
+            let ranges = find_free_ranges(std::mem::take(&mut headroom_bytes));
+            let start = ranges[0].start;
+            if start.wrapping_sub(previous_start) < MAX_STEP_BYTES {
+                populate_range(previous_start..start);
+            }
+            ranges.into_iter().for_each(populate_range);
+            previous_start = start;
+            thread::sleep(LARGE_HEADROOM_INTERVAL);
+        }
+    }
+
+    fn wait_for_large_heap() {
+        while get_peak_resident_bytes() < MIN_RESIDENT_BYTES {
+            thread::sleep(SMALL_HEADROOM_INTERVAL);
+        }
+    }
+
+    /// Returns the addresses into which the heap will grow next: at least one range.
+    fn find_free_ranges(total_bytes: usize) -> Vec<Range<usize>> {
+        let probes: Vec<_> = (0..total_bytes.div_ceil(LARGE_HEADROOM_BYTES).max(1))
+            .map(|_| black_box(Vec::<u8>::with_capacity(LARGE_HEADROOM_BYTES)))
+            .collect();
+        let starts = probes.iter().map(|probe| probe.as_ptr().addr());
+        starts.map(|start| start..start + LARGE_HEADROOM_BYTES).collect()
     }
 
     /// Each call maps one page, so that the kernel's address space lock is held briefly.

@@ -4,7 +4,7 @@ use std::{io, path::PathBuf, process, thread};
 
 use anyhow::Result;
 use bexley_gateway::run_gateway;
-use bexley_node::{NodeConfig, NodeOptions, NodeRole, init_logging, start_node};
+use bexley_node::{NodeConfig, NodeOptions, init_logging, start_node};
 use clap::Args;
 
 use crate::cluster::initial_data::install_initial_data;
@@ -30,11 +30,9 @@ impl NodeCommand {
         }
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
-        if config.role != NodeRole::Validator {
-            crate::heap::start_prefaulting();
-        }
         install_initial_data(&self.config, &config.data_directory)?;
         let node = start_node(config.clone(), options)?;
+        crate::heap::start_prefaulting(node.clone(), config.role);
         match &config.gateway {
             Some(settings) => Ok(run_gateway(&node, settings, &config.data_directory)?),
             None => Ok(node.wait()?),

@@ -51,6 +51,11 @@ impl NodeHandle {
         self.lifecycle.outcome.wait().clone()
     }
 
+    /// Blocks until the replica has loaded its state and replayed its blocks, or has failed to.
+    pub fn wait_for_replica(&self) {
+        self.lifecycle.has_replica.wait();
+    }
+
     /// Asks the node to sync its logs and release its ports and its data directory. A replay
     /// cannot be interrupted and has nothing to sync, so during one `wait` returns at once.
     pub fn stop(&self) {
