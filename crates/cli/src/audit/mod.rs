@@ -16,7 +16,7 @@ mod validators;
 
 use anyhow::{Result, ensure};
 use bexley_node::NodeRole;
-use bexley_types::BlockHeight;
+use bexley_types::{BlockHeight, LogPayload, ReceiptBatch};
 use clap::Args;
 pub use report::{AuditReport, Check, Violation};
 
@@ -25,7 +25,7 @@ use crate::{
     block_on,
     chain::ChainOptions,
     cluster::{Cluster, query_statuses},
-    history::{ChainReader, OrderLogReplay, load_genesis_ledger},
+    history::{ChainReader, OrderLogReplay, find_holes, load_genesis_ledger},
     output::Output,
 };
 
@@ -51,6 +51,11 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
 /// Fails only if the audit cannot start. Call it outside an async runtime.
 pub fn audit_cluster(cluster: &Cluster, should_rematch: bool) -> Result<AuditReport> {
     let ledger = load_genesis_ledger(cluster)?;
+    // A read makes a running archive repair the block, so this precedes the other reads.
+    let mut holes = find_holes::<ReceiptBatch>(cluster)?;
+    if should_rematch {
+        holes.extend(find_holes::<LogPayload>(cluster)?);
+    }
     let states = collect_validator_states(cluster)?;
     let min_height = states.iter().map(|state| state.height).max().unwrap_or_default();
     let mut auditor = ChainAuditor::new(ledger.clone())?;
@@ -70,6 +75,7 @@ pub fn audit_cluster(cluster: &Cluster, should_rematch: bool) -> Result<AuditRep
         report.add_violations(read_result.err());
         rematcher.finish(&mut report);
     }
+    report.add_violations(holes.into_iter().map(|hole| Violation::new(Check::History, hole)));
     Ok(report)
 }
 

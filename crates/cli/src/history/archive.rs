@@ -31,6 +31,8 @@ pub struct Archive {
     pub node: NodeEntry,
     /// The height of its last block.
     pub height: BlockHeight,
+    /// False for a node that answers, and is syncing or is not configured as an archive.
+    pub is_serving: bool,
     location: Location,
 }
 
@@ -48,18 +50,21 @@ pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>>
     let heights = block_on(async { Ok(join_all(queries).await) })?;
     let (mut archives, mut failures) = (Vec::new(), Vec::new());
     for (node, height) in nodes.into_iter().zip(heights) {
-        let located = height.map(|height| (height, Location::Network(chain_id))).or_else(|error| {
-            let config = cluster.load_node_config(node).with_context(|| format!("{error:#}"))?;
-            let directory = config.data_directory;
-            let ranges = (BlockLogReader::open(&directory, P::TIER))
-                .with_context(|| format!("{error:#}"))?
-                .list_ranges();
-            let height = ranges.last().map_or(0, |range| range.end.0 - 1);
-            anyhow::Ok((BlockHeight(height), Location::Disk(directory)))
-        });
+        let located = height
+            .map(|(height, is_serving)| (height, is_serving, Location::Network(chain_id)))
+            .or_else(|error| {
+                let config =
+                    cluster.load_node_config(node).with_context(|| format!("{error:#}"))?;
+                let directory = config.data_directory;
+                let ranges = (BlockLogReader::open(&directory, P::TIER))
+                    .with_context(|| format!("{error:#}"))?
+                    .list_ranges();
+                let height = ranges.last().map_or(0, |range| range.end.0 - 1);
+                anyhow::Ok((BlockHeight(height), true, Location::Disk(directory)))
+            });
         match located {
-            Ok((height, location)) => {
-                archives.push(Archive { node: node.clone(), height, location })
+            Ok((height, is_serving, location)) => {
+                archives.push(Archive { node: node.clone(), height, is_serving, location })
             }
             Err(error) => failures.push(format!("{}: {error:#}", node.name)),
         }
@@ -69,12 +74,18 @@ pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>>
     Ok(archives)
 }
 
-async fn query_height(node: &NodeEntry, chain_id: ChainId, tier: Tier) -> Result<BlockHeight> {
+/// Also returns `Archive::is_serving`.
+async fn query_height(
+    node: &NodeEntry,
+    chain_id: ChainId,
+    tier: Tier,
+) -> Result<(BlockHeight, bool)> {
     let status =
         timeout(STATUS_TIMEOUT, NodeConnection::open(node.get_endpoint(), chain_id).get_status())
             .await??;
     let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
-    Ok(chain.context("the node has no order log")?.height)
+    let chain = chain.context("the node has no order log")?;
+    Ok((chain.height, status.is_ready && chain.is_archive))
 }
 
 /// Returns the stream and its first response. An archive syncs briefly after a forced closure.
@@ -111,6 +122,12 @@ fn read_stored_block<P: ChainPayload>(
 }
 
 impl Archive {
+    /// Returns whether `error`, from `read_blocks`, means that a block is absent or damaged.
+    pub fn is_missing_block(&self, error: &anyhow::Error) -> bool {
+        matches!(self.location, Location::Disk(_))
+            || matches!(error.downcast_ref(), Some(ClientError::Call(CallError::Pruned { .. })))
+    }
+
     /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`.
     pub fn read_blocks<P: ChainPayload>(
         &self,

@@ -6,6 +6,7 @@
 mod archive;
 #[cfg(test)]
 pub mod fixtures;
+mod holes;
 mod replay;
 
 use std::{
@@ -26,8 +27,8 @@ use bexley_types::{
 use indicatif::ProgressBar;
 pub use replay::{OrderLogReplay, load_genesis_ledger};
 
-pub use self::archive::find_last_stored_block;
 use self::archive::{Archive, list_archives};
+pub use self::{archive::find_last_stored_block, holes::find_holes};
 use crate::{cluster::Cluster, progress::create_progress_bar};
 
 const PREFETCH_BLOCK_COUNT: usize = 256;
@@ -123,8 +124,7 @@ fn send_blocks<P: ChainPayload>(
         let (start_height, mut is_receiver_open) = (height, true);
         let result = archive.read_blocks(height.next(), &mut |block| {
             let actual = block.block.get_header().height;
-            let starts_generation = actual > height && get_generation_offset(actual) == 1;
-            ensure!(actual == height.next() || starts_generation, "its next block is {actual}");
+            ensure!(is_next_height(height, actual), "its next block is {actual}");
             (height, is_receiver_open) = (actual, sender.send(Ok(block)).is_ok());
             Ok(is_receiver_open && height < archive.height)
         });
@@ -140,6 +140,10 @@ fn send_blocks<P: ChainPayload>(
         bail!("no archive supplies {:?} block {}: {}", P::TIER, height.next(), failures.join("; "));
     }
     Ok(())
+}
+
+fn is_next_height(previous: BlockHeight, height: BlockHeight) -> bool {
+    height == previous.next() || (height > previous && get_generation_offset(height) == 1)
 }
 
 /// Returns the distance from the anchor of the book generation of `height`.

@@ -53,6 +53,16 @@ async fn synced_records_and_blocks_survive_a_restart() {
 }
 
 #[tokio::test]
+async fn tells_a_validator_repeatedly_that_disk_space_is_low() {
+    let mut files = NodeFiles::create(NodeRole::Validator);
+    files.config.limits.min_available_disk_bytes = 1 << 62;
+    let mut node = files.start().await;
+    for _ in 0..2 {
+        assert!(matches!(node.receive_input().await, Input::DiskSpaceLow));
+    }
+}
+
+#[tokio::test]
 async fn publishes_events_within_the_process() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let node = files.start().await;
