@@ -13,9 +13,9 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .history import HistoryWriter
-from .injector import Injector
 from .recorder import Recorder
 from .report import check_history
+from .rotation_injector import Injector
 from .session import Session
 from .sizes import SIZES, init_cluster
 from .testbed import Testbed, create_network
@@ -33,11 +33,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, help="record this running cluster; needs --no-faults")
     add("--no-faults", action="store_true", help="inject nothing, and record for --seconds")
     add("--seconds", type=float, default=60, help="the duration with --no-faults")
+    add("--rotate-at-seconds", type=float, help="with --no-faults: rotate the matchers then")
     add("--check", type=Path, metavar="HISTORY", help="only check this recorded history")
+    add("--mutations", action="store_true", help="with --check: run the mutations too")
     add("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if arguments.directory and not arguments.no_faults:
         parser.error("--directory needs --no-faults")
+    if arguments.directory and "BEXLEY" not in os.environ:
+        parser.error("--directory needs $BEXLEY, the path of the binary")
     return arguments
 
 
@@ -55,10 +59,21 @@ def enter_namespaces() -> None:
     )
 
 
-async def record_existing_cluster(arguments: argparse.Namespace, writer: HistoryWriter) -> None:
+async def wait_without_faults(arguments: argparse.Namespace, session: Session) -> None:
+    timer = asyncio.create_task(asyncio.sleep(arguments.seconds))
+    if arguments.rotate_at_seconds is not None:
+        await asyncio.sleep(arguments.rotate_at_seconds)
+        await session.wait_for_rotation(await session.start_rotation())
+    await timer
+
+
+async def record_existing_cluster(
+    arguments: argparse.Namespace, writer: HistoryWriter, output: Path
+) -> None:
     recorder = Recorder(Cluster(arguments.directory), writer, arguments.seed)
-    session = Session(recorder, SIZES[arguments.size].request_rate)
-    await session.record_history(lambda: asyncio.sleep(arguments.seconds))
+    binary = Path(os.environ["BEXLEY"]).resolve()
+    session = Session(recorder, SIZES[arguments.size].request_rate, binary, output)
+    await session.record_history(lambda: wait_without_faults(arguments, session))
 
 
 async def record_new_cluster(
@@ -68,7 +83,9 @@ async def record_new_cluster(
     cluster = init_cluster(binary, size, output, arguments.seed)
     create_network(cluster)
     recorder = Recorder(cluster, writer, arguments.seed)
-    session, testbed = Session(recorder, size.request_rate), Testbed(recorder, binary)
+    session = Session(recorder, size.request_rate, binary, output)
+    session.reads_from_genesis = True
+    testbed = Testbed(recorder, binary)
     background_processes: list[subprocess.Popen[bytes]] = []
 
     async def inject_faults() -> None:
@@ -80,7 +97,7 @@ async def record_new_cluster(
                     subprocess.Popen(command, stdout=log_file, stderr=log_file)
                 )
         if arguments.no_faults:
-            await asyncio.sleep(arguments.seconds)
+            await wait_without_faults(arguments, session)
         else:
             injector = Injector(session, testbed, arguments.seed, size.max_hold_s)
             await injector.run_schedule(tuple(arguments.fault or size.faults))
@@ -97,7 +114,7 @@ def main() -> int:
     arguments = parse_arguments()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of writes to killed nodes.
     if arguments.check:
-        return 0 if check_history(arguments.check, runs_mutations=False) else 1
+        return 0 if check_history(arguments.check, runs_mutations=arguments.mutations) else 1
     if not arguments.directory and not arguments.in_namespace:
         enter_namespaces()
     output = (
@@ -105,7 +122,7 @@ def main() -> int:
     ).resolve()
     with closing(HistoryWriter(output / "history")) as writer:
         if arguments.directory:
-            asyncio.run(record_existing_cluster(arguments, writer))
+            asyncio.run(record_existing_cluster(arguments, writer, output))
         else:
             asyncio.run(record_new_cluster(arguments, writer, output))
     has_passed = check_history(

@@ -1,11 +1,12 @@
 """The settlement chain and the order log, as the history shows them."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import count, takewhile
+from typing import NamedTuple
 
 from .codec import Struct
-from .history import History
-from .protocol import decode_receipt, iterate_varints, split_receipts
+from .history import History, cache_in_history
+from .protocol import GENERATION_SIZE, Fill, decode_receipt, select_receipts, split_receipts
 
 TIERS = {"Settlement": "Block", "OrderLog": "OrderLogBlock"}
 
@@ -20,6 +21,7 @@ def get_content(block: Struct) -> Struct:
     return content
 
 
+@cache_in_history
 def list_block_copies(history: History, tier: str) -> list[tuple[str, Struct]]:
     """Return each distinct copy of a block of tier, with a node that served it."""
     responses = history.list_responses(TIERS[tier])
@@ -30,22 +32,31 @@ def list_block_copies(history: History, tier: str) -> list[tuple[str, Struct]]:
     return copies
 
 
+@cache_in_history
 def index_blocks(history: History, tier: str) -> dict[int, Struct]:
     """Return the first copy at each height."""
     copies = reversed(list_block_copies(history, tier))
     return {get_header(block)["height"]: block for _, block in copies}
 
 
+@cache_in_history
 def list_chain(history: History, tier: str) -> list[Struct]:
-    """Return the blocks from the start of the recording up to the first missing height."""
+    """Return the recorded blocks of each book generation, up to its first missing height."""
     blocks = index_blocks(history, tier)
-    first_height = history.setup["ledger"]["height"] + 1
+    first_heights = [history.setup["ledger"]["height"] + 1]
     if tier == "OrderLog":
-        first_height = min(blocks, default=0)
-    return [blocks[height] for height in takewhile(blocks.__contains__, count(first_height))]
+        first_heights = sorted(height for height in blocks if height % GENERATION_SIZE == 1)
+        first_heights = sorted({min(blocks, default=0), *first_heights})
+    runs = (takewhile(blocks.__contains__, count(height)) for height in first_heights)
+    return [blocks[height] for run in runs for height in run]
 
 
-def iterate_receipts(block: Struct, markets: Container[int] | None) -> Iterator[Struct]:
+def get_last_generation(history: History) -> int:
+    blocks = list_chain(history, "Settlement")
+    return int((get_content(blocks[-1]) if blocks else history.setup["ledger"])["book_generation"])
+
+
+def iterate_receipts(block: Struct, markets: Iterable[int] | None) -> Iterator[Struct]:
     """Yield the receipts of markets with their fills, or, for None, all without their fills."""
     failures = get_content(block)["receipt_failures"]
     for batch_index, batch in enumerate(block["payloads"]):
@@ -55,12 +66,53 @@ def iterate_receipts(block: Struct, markets: Container[int] | None) -> Iterator[
             if failure["batch_index"] == batch_index
             for offset in range(failure["receipt_count"])
         }
-        for index, data in enumerate(split_receipts(batch["body"])):
-            if markets is None or next(iterate_varints(data)) in markets:
-                receipt = decode_receipt(data, includes_fills=markets is not None)
-                receipt["outcome"] = outcomes.get(index, "Settled")
-                receipt["deadline"] = batch["header"]["deadline"]
-                yield receipt
+        if markets is None:
+            rows = list(enumerate(split_receipts(batch["body"])))
+        else:
+            rows = sorted(row for key in markets for row in select_receipts(batch["body"], key))
+        for index, data in rows:
+            receipt = decode_receipt(data, includes_fills=markets is not None)
+            receipt["outcome"] = outcomes.get(index, "Settled")
+            receipt["deadline"] = batch["header"]["deadline"]
+            receipt["book_generation"] = batch["header"]["book_generation"]
+            yield receipt
+
+
+class FinalFill(NamedTuple):
+    """A fill in a settlement block. status is the receipt's outcome, in lower case."""
+
+    book_generation: int
+    market: int
+    fill_sequence: int
+    fill: Fill
+    status: str
+    height: int
+    timestamp: int
+
+    def get_id(self) -> str:
+        return f"{self.book_generation}-{self.market}-{self.fill_sequence}"
+
+    def has_account(self, account: int) -> bool:
+        return account in (self.fill.maker_account, self.fill.taker_account)
+
+
+@cache_in_history
+def list_final_fills(history: History) -> list[FinalFill]:
+    """Return the fills of the workload's markets, in settlement order."""
+    return [
+        FinalFill(
+            receipt["book_generation"],
+            receipt["market"],
+            fill_sequence,
+            fill,
+            receipt["outcome"].lower(),
+            get_header(block)["height"],
+            get_header(block)["timestamp"],
+        )
+        for block in list_chain(history, "Settlement")
+        for receipt in iterate_receipts(block, history.setup["markets"])
+        for fill_sequence, fill in enumerate(receipt["fills"], receipt["first_fill_sequence"])
+    ]
 
 
 def iterate_effects(block: Struct, transaction_name: str) -> Iterator[Struct]:
@@ -68,3 +120,9 @@ def iterate_effects(block: Struct, transaction_name: str) -> Iterator[Struct]:
     for executed in block["block"]["transactions"]:
         if executed["transaction"].name == transaction_name and executed["outcome"].name == "Ok":
             yield executed["transaction"].value
+
+
+def list_proposals(block: Struct, operation_name: str) -> list[Struct]:
+    """Return the fields of the block's successful governance operations of one variant."""
+    operations = [row["proposal"]["operation"] for row in iterate_effects(block, "Governance")]
+    return [value for name, value in operations if name == operation_name]

@@ -31,7 +31,7 @@ class ExchangeClient:
 
     def __init__(self, recorder: Recorder) -> None:
         self.recorder, self.cluster, self.random = recorder, recorder.cluster, recorder.random
-        self.height = self.log_height = 0
+        self.height = self.log_height = self.book_generation = 0
         self.ack_count = self.transaction_count = 0
 
     def sign_value(self, key: SigningKey, type_name: str, value: Struct) -> bytes:
@@ -66,24 +66,28 @@ class ExchangeClient:
         responses = await asyncio.gather(*calls)
         return [response.value for response in responses if response.name == "Request"]
 
-    async def submit_request(self, account: Account, actions: list[Variant]) -> Struct:
-        """Retry a new request until it is acked or expired, and return the SignedRequest."""
+    def sign_request(self, account: Account, actions: list[Variant]) -> Struct:
+        self.book_generation = max(self.book_generation, self.recorder.get_book_generation())
         request = {
-            "book_generation": 0,
+            "book_generation": self.book_generation,
             "account": account.account_id,
             "public_key": bytes(account.key.verify_key),
             "request_id": next(account.request_ids),
             "expires_at": get_time_us() + self.random.choice(REQUEST_LIFETIMES_S) * SECOND_US,
             "actions": actions,
         }
-        signed = {"request": request, "signature": self.sign_value(account.key, "Request", request)}
+        return {"request": request, "signature": self.sign_value(account.key, "Request", request)}
+
+    async def submit_request(self, account: Account, actions: list[Variant]) -> Struct:
+        """Retry a new request until it gets a final answer, and return the SignedRequest."""
+        signed = self.sign_request(account, actions)
         while True:
             results = await self.send_request_copies(signed, self.random.choice((1, 1, 1, 2, 3)))
             if acks := [result.value for result in results if result.name == "Ok"]:
                 self.ack_count += 1
                 self.log_height = max(self.log_height, acks[0]["log_height"])
                 return signed
-            if any(result.value.name == "Expired" for result in results):
+            if any(result.value.name in ("Expired", "OutcomeUnknown") for result in results):
                 return signed
             await asyncio.sleep(RETRY_DELAY_S)
 

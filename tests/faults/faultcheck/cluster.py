@@ -18,12 +18,14 @@ class Node:
     role: str
     host: str
     node_key: bytes
+    peer_address: str
     client_address: str
     is_archive: bool
+    url: str | None
 
 
 class Cluster:
-    """The genesis header and the matchers and validators of a generated cluster."""
+    """The genesis header and the nodes of a generated cluster."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -36,14 +38,16 @@ class Cluster:
                 entry["role"],
                 entry["host"],
                 bytes.fromhex(entry["node_key"]),
+                entry["peer_address"],
                 entry["client_address"],
                 entry["is_archive"],
+                entry.get("url"),
             )
             for entry in self.read_json("cluster.json")["nodes"]
-            if entry["role"] != "gateway"
         ]
         self.matchers = [node for node in self.nodes if node.role == "matcher"]
         self.validators = [node for node in self.nodes if node.role == "validator"]
+        self.gateways = [node for node in self.nodes if node.role == "gateway"]
 
     def read_json(self, name: str) -> Struct:
         value: Struct = json.loads((self.directory / name).read_text())

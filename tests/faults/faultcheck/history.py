@@ -1,31 +1,39 @@
 """The recorded history, which is the checkers' only input.
 
 `events.jsonl` has one event per line. Its Borsh fields are (offset, length) pairs in `frames.bin`,
-which holds each distinct Borsh value once.
+which holds each distinct Borsh value once. Order log blocks are stored as `LogFilter` leaves them.
 
 | kind | Fields besides `time_us` |
 |---|---|
 | setup | genesis, markets, assets, ledger: what the recorder listed, and the ledger before that |
+| adapter | account: the one that the adapter trades |
 | call | node, start_us, query, response (null if there was none) |
 | stream | node, stream_id, subscription |
 | item | node, stream_id, response |
+| http | node, start_us, name, context, status, body: status is null if there was no response |
+| message | node, stream_id, topic, body |
+| archive | node, name, first_height, last_height: the recorder starts to read this range back |
 | fault | name, nodes |
 | start, exit | node; an exit also has status and expected_status |
 | wait | name, elapsed_s, pending: what a liveness condition still lacked at its deadline |
-| end | heights: the recording finished, and each chain was read back up to these |
+| end | ranges: the recording finished, and these heights of each chain were read back |
 """
 
 import json
 import time
 from collections import defaultdict
-from functools import cached_property
+from collections.abc import Callable
+from functools import cached_property, wraps
 from pathlib import Path
-from typing import Any
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from blake3 import blake3
 
-from .codec import Struct, decode_value
+from .codec import Struct, Variant, decode_value
 from .protocol import compute_digest
+
+Parameters = ParamSpec("Parameters")
+Value = TypeVar("Value")
 
 FRAME_TYPES = {
     "genesis": "GenesisHeader",
@@ -66,12 +74,24 @@ class HistoryWriter:
         self.frame_file.close()
 
 
+def intern_batch_bodies(response: Variant, bodies: dict[bytes, bytes]) -> None:
+    """Keep one copy of each batch body, although blocks from different nodes differ in proofs."""
+    if response.name == "OrderLogBlock":
+        for payload in response.value["payloads"]:
+            intern_batch_bodies(payload, bodies)
+    elif response.name in ("Block", "Settlement"):
+        for batch in response.value["payloads"]:
+            batch["body"] = bodies.setdefault(batch["body"], batch["body"])
+
+
 class History:
     """The decoded events of a history directory, by kind. Equal frames share one value."""
 
     def __init__(self, directory: Path) -> None:
+        self.derived_values: dict[object, Any] = {}
         self.events: dict[str, list[Struct]] = defaultdict(list)
         values: dict[tuple[str, int], Any] = {}
+        bodies: dict[bytes, bytes] = {}
         with (
             (directory / "events.jsonl").open() as event_file,
             (directory / "frames.bin").open("rb") as frame_file,
@@ -83,6 +103,8 @@ class History:
                         frame_file.seek(offset)
                         frame = frame_file.read(length)
                         values[name, offset] = decode_value(FRAME_TYPES[name], frame)
+                        if name == "response":
+                            intern_batch_bodies(values[name, offset], bodies)
                     event[name] = values[name, offset]
                 self.events[event["kind"]].append(event)
 
@@ -101,8 +123,39 @@ class History:
 
     def list_responses(self, name: str) -> list[tuple[Struct, Any]]:
         """Return each call or stream item whose Response is the variant name, with its value."""
-        return [
-            (event, event["response"].value)
-            for event in self.events["call"] + self.events["item"]
-            if event["response"] and event["response"].name == name
-        ]
+        return group_responses(self)[name]
+
+    def list_http_calls(self, name: str, status: int | None = 200) -> list[Struct]:
+        """Return the calls with this name and status. None selects any status."""
+        events = self.events["http"]
+        return [row for row in events if row["name"] == name and status in (None, row["status"])]
+
+    def list_messages(self, topic_prefix: str) -> list[Struct]:
+        return [row for row in self.events["message"] if row["topic"].startswith(topic_prefix)]
+
+
+def cache_in_history(
+    function: Callable[Concatenate[History, Parameters], Value],
+) -> Callable[Concatenate[History, Parameters], Value]:
+    """Keep each result in `derived_values`, which a change of the events must replace."""
+
+    @wraps(function)
+    def get_result(
+        history: History, /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Value:
+        key = function, args, *kwargs.items()
+        if key not in history.derived_values:
+            history.derived_values[key] = function(history, *args, **kwargs)
+        result: Value = history.derived_values[key]
+        return result
+
+    return get_result
+
+
+@cache_in_history
+def group_responses(history: History) -> dict[str, list[tuple[Struct, Any]]]:
+    groups = defaultdict(list)
+    for event in history.events["call"] + history.events["item"]:
+        if event["response"]:
+            groups[event["response"].name].append((event, event["response"].value))
+    return groups

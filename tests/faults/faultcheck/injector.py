@@ -15,7 +15,7 @@ from .session import Session
 from .testbed import STORAGE_ERROR_STATUS, Testbed
 
 
-class Injector:
+class NodeInjector:
     """A fault is a method whose name is in a schedule."""
 
     def __init__(self, session: Session, testbed: Testbed, seed: int, max_hold_s: float) -> None:
@@ -44,12 +44,13 @@ class Injector:
         return bool(status and (status["order_log"] or status["settlement"])["is_leader"])
 
     def choose_minority(self, spared: tuple[Node, ...] = ()) -> list[Node]:
-        """Return f members of each tier, leaders first, and one standby."""
+        """Return f members of each tier, leaders first, one standby and one gateway."""
         active = self.session.active_matchers
         standbys = [node for node in self.cluster.matchers if node not in active]
         chosen = []
-        for nodes in (active, self.cluster.validators, standbys):
-            limit = 1 if nodes is standbys else get_fault_limit(len(nodes))
+        for nodes in (active, self.cluster.validators, standbys, self.cluster.gateways):
+            is_committee = nodes is active or nodes is self.cluster.validators
+            limit = get_fault_limit(len(nodes)) if is_committee else 1
             shuffled = [
                 node for node in self.random.sample(nodes, len(nodes)) if node not in spared
             ]
@@ -57,9 +58,13 @@ class Injector:
         return chosen
 
     def choose_disks(self) -> list[Node]:
+        return self.choose_minority(spared=tuple(nodes[0] for nodes in self.shuffle_archives()))
+
+    def shuffle_archives(self) -> list[list[Node]]:
+        """Return the archives of each tier, in random order."""
         tiers = self.cluster.matchers, self.cluster.validators
         archives = [[node for node in nodes if node.is_archive] for nodes in tiers]
-        return self.choose_minority(spared=tuple(map(self.random.choice, archives)))
+        return [self.random.sample(nodes, len(nodes)) for nodes in archives]
 
     def list_others(self, nodes: list[Node]) -> list[Node]:
         return [node for node in self.cluster.nodes if node not in nodes]
@@ -193,13 +198,47 @@ class Injector:
         await self.testbed.start_nodes(self.cluster.nodes)
 
     async def corrupt_minority(self) -> None:
-        """Archives are spared, because the documentation lets them lack a damaged block."""
+        """Archives are spared, because `corrupt_archives` covers them."""
         archives = tuple(node for node in self.cluster.nodes if node.is_archive)
         nodes = self.record_fault("corrupt", self.choose_minority(spared=archives))
         await self.testbed.kill_nodes(nodes)
         for node in nodes:
             self.testbed.corrupt_data(node, self.random)
         await self.testbed.start_nodes(nodes)
+
+    async def corrupt_archives(self) -> None:
+        """Damage each block file of all archives but one per tier, and read the history back."""
+        nodes = [node for archives in self.shuffle_archives() for node in archives[1:]]
+        await self.testbed.kill_nodes(self.record_fault("corrupt blocks", nodes))
+        for node in nodes:
+            self.testbed.corrupt_blocks(node, self.random)
+        await self.testbed.start_nodes(nodes)
+        await self.session.wait_for_recovery("recovery with damaged blocks")
+        await self.session.read_archives(self.session.list_ranges())
+
+    async def wipe_archives_in_turn(self) -> None:
+        """Wipe every archive, so that the history survives only if each one refills."""
+        for nodes in map(list, zip(*self.shuffle_archives(), strict=True)):
+            await self.testbed.kill_nodes(self.record_fault("wipe", nodes))
+            await asyncio.gather(*map(self.testbed.delete_data, nodes))
+            await self.testbed.start_nodes(nodes)
+            await self.session.wait_for_recovery("recovery of wiped archives")
+            await self.session.read_archives(self.session.list_ranges(), nodes)
+
+    async def rebuild_gateway_indexes(self) -> None:
+        """Delete every gateway's index at once, and one gateway's whole data directory."""
+        nodes = self.record_fault("delete index", self.cluster.gateways)
+        await self.testbed.kill_nodes(nodes)
+        for node in nodes:
+            await self.testbed.delete_data(node, "data/index-v1")
+        await self.testbed.delete_data(self.random.choice(nodes))
+        client = self.session.gateway_client
+        assert client
+        tasks = {
+            node.name: self.recorder.start_task(client.read_until_indexed(node)) for node in nodes
+        }
+        await self.start_with_crash(nodes)
+        await self.recorder.wait_for_tasks("the indexes are rebuilt", tasks)
 
     async def fill_disks(self) -> None:
         nodes = list(
@@ -238,43 +277,3 @@ class Injector:
             await asyncio.sleep(self.random.uniform(0, 2))
             self.testbed.signal_nodes(paused, signal.SIGCONT)
             self.testbed.heal_network()
-
-    async def start_rotation(self) -> asyncio.subprocess.Process:
-        """Return the process of `admin rotate-matchers`, at a random point of the handover."""
-        command = ["admin", "rotate-matchers", "--directory", str(self.cluster.directory)]
-        self.record_fault("rotate", [])
-        client = self.session.client
-        epoch_count = len((await client.read_ledger())["epochs"])
-        process = await asyncio.create_subprocess_exec(
-            self.testbed.binary, *command, stdout=asyncio.subprocess.DEVNULL
-        )
-
-        async def wait_for_schedule() -> None:
-            ledger = await client.read_ledger()
-            while not ledger["scheduled_set"] and len(ledger["epochs"]) == epoch_count:
-                await asyncio.sleep(0.01)
-                ledger = await client.read_ledger()
-
-        # The command refuses to schedule a set whose members do not answer.
-        await self.session.wait_for_task("the next set is scheduled", wait_for_schedule)
-        await asyncio.sleep(self.random.uniform(0, 0.4))
-        return process
-
-    async def wait_for_rotation(self, process: asyncio.subprocess.Process) -> None:
-        await self.recorder.wait_until(
-            "rotation", lambda: [] if process.returncode == 0 else [f"status {process.returncode}"]
-        )
-
-    async def rotate_and_kill_minority(self) -> None:
-        """Kill f validators and f matchers, so that the old and the new set both keep a quorum."""
-        process = await self.start_rotation()
-        standbys = tuple(set(self.cluster.matchers) - set(self.session.active_matchers))
-        nodes = self.record_fault("kill", self.choose_minority(spared=standbys))
-        await self.testbed.kill_nodes(nodes)
-        await self.wait_for_rotation(process)
-        await self.testbed.start_nodes(nodes)
-
-    async def rotate_and_kill_all(self) -> None:
-        process = await self.start_rotation()
-        await self.kill_all()
-        await self.wait_for_rotation(process)

@@ -1,23 +1,26 @@
 """Replays the workload's requests in the order of the recorded log, by docs/trading-rules.md."""
 
-import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from .book_model import BookModel, Order, create_cancel_effect, create_error
 from .chain import get_content, get_header, list_chain
-from .codec import Struct, Variant, get_codec
-from .history import History
+from .codec import Struct, Variant
+from .history import History, cache_in_history
 from .ledger_model import replay_ledger
-from .protocol import SECOND_US, compute_digest
+from .log_filter import decode_requests
+from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
-PUBLIC_KEY_OFFSET = 8  # In a Request, after book_generation and account.
 CANCEL_ACTIONS = ("Cancel", "CancelAll")
 
 
 class MatchingModel:
-    """The state after log block `height`. `acks` is by (account, request_id)."""
+    """The state after log block `height`.
+
+    `acks` is by (account, request_id). `receipt_contents` holds the fills or unlocks of each
+    (book_generation, market), and `log_ends` each generation's last applied height.
+    """
 
     def __init__(self, history: History) -> None:
         self.parameters = history.genesis["parameters"]
@@ -27,9 +30,10 @@ class MatchingModel:
         self.order_retention_ends: dict[tuple[int, int], int] = {}
         self.height = self.log_time = self.settlement_height = 0
         self.ledger_states: dict[int, Struct] = {}
-        self.owner_keys: list[bytes] = []
+        self.receipt_contents: dict[tuple[int, int], Sequence[object]] = {}
+        self.log_ends: dict[int, int] = {}
+        self.book_generation = -1
         for ledger in replay_ledger(history):
-            self.owner_keys = list(ledger.account_ids)
             self.ledger_states[ledger.height] = {
                 "clock": ledger.clock,
                 "timestamp": ledger.timestamp,
@@ -46,6 +50,9 @@ class MatchingModel:
     def apply_block(self, block: Struct) -> None:
         header = get_header(block)
         self.height, self.log_time = header["height"], header["timestamp"]
+        if self.height // GENERATION_SIZE != self.book_generation:
+            self.start_generation(self.height // GENERATION_SIZE)
+        self.log_ends[self.book_generation] = self.height
         self.settlement_height = get_content(block)["settlement_height"]
         batches = (
             self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
@@ -53,14 +60,19 @@ class MatchingModel:
         self.unresolved_batches = [batch for batch in batches if batch[0] > self.settlement_height]
         for name, payload in block["payloads"]:
             if name == "Requests":
-                for request in self.find_requests(payload):
+                for request in decode_requests(payload):
                     self.apply_request(request)
 
-    def find_requests(self, payload: bytes) -> list[Struct]:
-        """Search for the workload's keys, because decoding every request is too slow at peak."""
-        matches = [re.finditer(re.escape(key), payload) for key in self.owner_keys]
-        offsets = sorted(match.start() for iterator in matches for match in iterator)
-        return [get_codec("Request").decode(payload, at - PUBLIC_KEY_OFFSET)[0] for at in offsets]
+    def has_applied(self, log_height: int) -> bool:
+        return log_height <= self.log_ends.get(log_height // GENERATION_SIZE, 0)
+
+    def start_generation(self, book_generation: int) -> None:
+        self.book_generation, self.unresolved_batches = book_generation, []
+        self.books = {market: BookModel() for market in self.books}
+        self.unlocks, self.order_retention_ends = [], {}
+        self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
+        for market, book in self.books.items():
+            self.receipt_contents[book_generation, market] = book.fills
 
     def is_settlement_behind(self) -> bool:
         ledger, limit_us = self.get_ledger_state(), self.parameters["receipt_ttl_us"] // 2
@@ -75,6 +87,8 @@ class MatchingModel:
         key, actions = (request["account"], request["request_id"]), request["actions"]
         lifetime_us = request["expires_at"] - self.log_time
         if key in self.acks or not 0 <= lifetime_us <= MAX_REQUEST_LIFETIME_US:
+            return
+        if request["book_generation"] != self.book_generation:
             return
         is_behind = self.is_settlement_behind()
         if is_behind and not any(action.name in CANCEL_ACTIONS for action in actions):
@@ -136,6 +150,7 @@ def replay_order_log(history: History, model: MatchingModel) -> Iterator[int]:
             yield model.height
 
 
+@cache_in_history
 def compute_final_model(history: History) -> MatchingModel:
     model = MatchingModel(history)
     list(replay_order_log(history, model))

@@ -8,7 +8,14 @@ from copy import deepcopy
 from typing import Any
 from unittest.mock import patch
 
-from .chain import get_content, get_header, iterate_effects, iterate_receipts, list_chain
+from .chain import (
+    get_content,
+    get_header,
+    iterate_effects,
+    iterate_receipts,
+    list_chain,
+    list_proposals,
+)
 from .checks import CHECKERS
 from .codec import Struct, Variant
 from .history import History
@@ -219,10 +226,58 @@ def miss_deadline(history: History) -> Change:
     return history.events["wait"][-1], {"pending": ["matcher-0: syncing"]}
 
 
+@expect_violation("archives")
+def lose_archived_blocks(history: History) -> Change:
+    read = history.events["archive"][-1]
+    return history.events, {
+        "item": [row for row in history.events["item"] if row["node"] != read["node"]]
+    }
+
+
+def find_closing_block(history: History) -> Struct:
+    blocks = list_chain(history, "Settlement")
+    return next(block for block in blocks if list_proposals(block, "CloseEpoch"))
+
+
+@expect_violation("closures")
+def settle_void_batch(history: History) -> Change:
+    last_block = list_chain(history, "Settlement")[-1]
+    return last_block, {"payloads": find_settled_block(history)["payloads"]}
+
+
+@expect_violation("closures")
+def discard_books_without_closure(history: History) -> Change:
+    return find_closing_block(history)["block"], {"transactions": []}
+
+
+@expect_violation("outcome_unknown")
+def lose_outcome_without_closure(history: History) -> Change:
+    event, _ = find_ack(history)
+    generation = event["query"].value["request"]["book_generation"]
+    error = Variant("OutcomeUnknown", {"book_generation": generation})
+    return event, {"response": Variant("Request", Variant("Err", error))}
+
+
+@expect_violation("acks")
+def execute_request_of_closed_generation(history: History) -> Change:
+    error_name = "OutcomeUnknown"
+    event, _ = find_response(
+        history, "Request", lambda row: row.name == "Err" and row.value.name == error_name
+    )
+    ack = {"log_height": get_header(list_chain(history, "OrderLog")[-1])["height"], "results": []}
+    return event, {"response": Variant("Request", Variant("Ok", ack))}
+
+
 def list_undetected_mutations(history: History) -> Iterator[str]:
     for checker_name in CHECKERS.keys() - {name for name, _ in MUTATIONS}:
         yield f"{checker_name} has no mutation"
     for checker_name, mutation in MUTATIONS:
-        with patch.dict(*mutation(history)):
+        # No derived value depends on the HTTP and WebSocket events.
+        changes_chains = not checker_name.startswith(("gateway", "adapter"))
+        derived_values = {} if changes_chains else history.derived_values
+        with (
+            patch.dict(*mutation(history)),
+            patch.object(history, "derived_values", derived_values),
+        ):
             if next(CHECKERS[checker_name](history), None) is None:
                 yield f"{checker_name} does not detect {mutation.__name__}"

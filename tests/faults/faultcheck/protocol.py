@@ -14,6 +14,8 @@ from .codec import Struct, encode_value
 
 SECOND_US = 1_000_000
 UNLOCK_MARKET = 65_535
+GENERATION_SIZE = 2**40  # The log heights, and the adapter's trade IDs, of one book generation.
+REQUEST_BATCH_DOMAIN = 5
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 DIGEST_DOMAINS = {
     "GenesisHeader": 2,
@@ -122,6 +124,17 @@ def split_receipts(body: bytes) -> list[bytes]:
         receipts.append(body[offset + 2 : end])
         offset = end
     return receipts
+
+
+@cache
+def select_receipts(body: bytes, market: int) -> list[tuple[int, bytes]]:
+    """Return the receipts of market, each with its index in the batch."""
+    prefix = encode_varint(market)
+    return [row for row in enumerate(split_receipts(body)) if row[1].startswith(prefix)]
+
+
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
 
 
 def iterate_varints(data: bytes) -> Iterator[int]:

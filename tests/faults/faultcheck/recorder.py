@@ -12,10 +12,14 @@ from .cluster import Cluster, Node
 from .codec import Struct, Variant, decode_value, encode_value
 from .connection import CONNECTION_ERRORS, QueryChannel, open_connection
 from .history import HistoryWriter, get_time_us
+from .log_filter import LogFilter
+from .protocol import GENERATION_SIZE
 
 QUERY_TIMEOUT_S = 2.0
 STREAM_SILENCE_TIMEOUT_S = 3.0
 LIVENESS_TIMEOUT_S = 120.0
+POLL_INTERVAL_S = 0.03
+CLOSED_LOG_FOLLOW_S = 30
 STATUS_QUERIES_PER_S = 100
 ERROR_RESPONSE_INDEX = 0
 # A response with a block or a BlockExtract starts with its index, then epoch, view and height.
@@ -30,6 +34,10 @@ def log_progress(message: str) -> None:
     print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
 
 
+def get_response_height(response: bytes) -> int:
+    return int.from_bytes(response[HEIGHT_BYTES], "little")
+
+
 class Recorder:
     """The connections to every node, with each node's last status."""
 
@@ -39,6 +47,9 @@ class Recorder:
         self.channels = {node: QueryChannel(node, cluster.chain_id) for node in cluster.nodes}
         self.statuses: dict[Node, Struct] = {}
         self.stream_ids = count()
+        self.log_filter = LogFilter()
+        self.streamed_heights: dict[int, int] = {}  # The highest log height, by book generation.
+        self.streamed_byte_count = 0
         self.tasks: set[asyncio.Task[None]] = set()
         self.task_errors: list[BaseException] = []
 
@@ -103,6 +114,16 @@ class Recorder:
         chains = [status[chain] for status in self.statuses.values() if status[chain]]
         return max((int(status["height"]) for status in chains), default=0)
 
+    def get_book_generation(self) -> int:
+        return max((int(row["book_generation"]) for row in self.statuses.values()), default=0)
+
+    def filter_log_block(self, response: bytes) -> bytes:
+        height = get_response_height(response)
+        if height > self.streamed_heights.get(height // GENERATION_SIZE, 0):
+            self.streamed_heights[height // GENERATION_SIZE] = height
+            self.streamed_byte_count += len(response)
+        return self.log_filter.filter_response(response)
+
     async def read_stream(self, node: Node, name: str, fields: Struct, item_limit: int) -> int:
         """Record up to item_limit items of one subscription, and return the height to resume at."""
         stream = {"node": node.name, "stream_id": next(self.stream_ids)}
@@ -115,11 +136,16 @@ class Recorder:
                 for _ in range(item_limit):
                     async with asyncio.timeout(STREAM_SILENCE_TIMEOUT_S):
                         _, response = await connection.read_response()
+                    is_error = response[0] == ERROR_RESPONSE_INDEX
+                    if name == "OrderLog" and not is_error:
+                        response = self.filter_log_block(response)
                     self.writer.record_event("item", **stream, response=response)
-                    if response[0] == ERROR_RESPONSE_INDEX:
+                    if is_error:
                         break
                     if "from_height" in fields:
-                        next_height = int.from_bytes(response[HEIGHT_BYTES], "little") + 1
+                        if get_response_height(response) != next_height:
+                            break
+                        next_height += 1
         except CONNECTION_ERRORS:
             pass
         return next_height
@@ -133,20 +159,38 @@ class Recorder:
                 fields = fields | {"from_height": next_height}
             await asyncio.sleep(0.05)
 
-    async def wait_until(self, name: str, list_pending: Callable[[], list[str]]) -> None:
+    async def follow_order_log(self, first_height: int) -> None:
+        """Follow the log of the current book generation, and then of each later one."""
+        for generation in count(first_height // GENERATION_SIZE):
+            fields = {"from_height": max(first_height, generation * GENERATION_SIZE + 1)}
+            task = self.start_task(self.follow_stream(self.cluster.matchers, "OrderLog", fields))
+            while self.get_book_generation() <= generation:
+                await asyncio.sleep(0.1)
+            asyncio.get_running_loop().call_later(CLOSED_LOG_FOLLOW_S, task.cancel)
+
+    async def wait_until(
+        self,
+        name: str,
+        list_pending: Callable[[], list[str]],
+        timeout_s: float = LIVENESS_TIMEOUT_S,
+    ) -> None:
         """Wait until list_pending returns nothing, or raise LivenessError at the deadline."""
         start = time.monotonic()
-        while (pending := list_pending()) and time.monotonic() - start < LIVENESS_TIMEOUT_S:
+        while (pending := list_pending()) and time.monotonic() - start < timeout_s:
             if self.task_errors:
                 raise self.task_errors[0]
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(POLL_INTERVAL_S)
         elapsed_s = round(time.monotonic() - start, 1)
         self.writer.record_event("wait", name=name, elapsed_s=elapsed_s, pending=pending)
         log_progress(f"  {name}: {pending or 'ok'} after {elapsed_s} s")
         if pending:
             raise LivenessError(name)
 
-    async def wait_for_tasks(self, name: str, tasks: dict[str, asyncio.Task[None]]) -> None:
-        await self.wait_until(name, lambda: [key for key, task in tasks.items() if not task.done()])
+    async def wait_for_tasks(
+        self, name: str, tasks: dict[str, asyncio.Task[None]], timeout_s: float = LIVENESS_TIMEOUT_S
+    ) -> None:
+        await self.wait_until(
+            name, lambda: [key for key, task in tasks.items() if not task.done()], timeout_s
+        )
         for task in tasks.values():
             task.result()

@@ -3,6 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
+from . import service_mutations  # noqa: F401  The import registers its mutations.
 from .chain import TIERS, iterate_receipts, list_chain
 from .checks import CHECKERS
 from .codec import Variant
@@ -20,6 +21,13 @@ def count_coverage(history: History) -> Counter[str]:
         if name == "Error" or (name == "Request" and value.name == "Err"):
             name += " " + (value if name == "Error" else value.value).name
         counts[f"response: {name}"] += 1
+    for event in history.events["http"]:
+        error = event["body"].get("code", "") if isinstance(event["body"], dict) else ""
+        counts[f"http: {event['name']} {error or event['status']}"] += 1
+    for event in history.events["message"]:
+        kind = event["body"].get("type", "")
+        kind = event["body"]["data"]["status"] if kind == "fill" else kind
+        counts[f"websocket: {event['topic'].split(':')[0]} {kind}".strip()] += 1
     for tier in TIERS:
         counts[f"blocks: {tier}"] = len(list_chain(history, tier))
     for block in list_chain(history, "Settlement"):
@@ -47,7 +55,7 @@ def report_violations(name: str, violations: list[str]) -> bool:
 
 
 def check_history(directory: Path, *, runs_mutations: bool) -> bool:
-    """Return whether every promise holds. The mutations need a history with a rotation."""
+    """Return whether every promise holds. The mutations need a rotation and a closure."""
     history = History(directory)
     if not history.events["setup"]:
         return report_violations("liveness", list(CHECKERS["liveness"](history)))

@@ -2,26 +2,36 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
+from .adapter_client import AdapterClient
 from .client import ExchangeClient
 from .cluster import Node
 from .codec import Struct, Variant
-from .recorder import LivenessError, Recorder, log_progress
+from .gateway_client import GatewayClient
+from .http_recorder import HttpRecorder
+from .protocol import GENERATION_SIZE
+from .recorder import LIVENESS_TIMEOUT_S, LivenessError, Recorder, log_progress
 from .workload import Workload
 
 PROGRESS_ACK_COUNT = 20
 PROGRESS_TRANSACTION_COUNT = 2
 FINAL_READ_NODE_LIMIT = 50
+MIN_ARCHIVE_BYTES_PER_S = 5_000_000  # Sets the timeout only for a log of more than 600 MB.
 
 
 class Session:
     """One recording. Every node must be up at its start and at its end."""
 
-    def __init__(self, recorder: Recorder, request_rate: float) -> None:
-        self.recorder, self.cluster = recorder, recorder.cluster
+    def __init__(self, recorder: Recorder, request_rate: float, binary: Path, output: Path) -> None:
+        self.recorder, self.cluster, self.binary = recorder, recorder.cluster, binary
         self.client = ExchangeClient(recorder)
         self.workload = Workload(self.client, request_rate)
         self.active_matchers: list[Node] = []
+        self.http = HttpRecorder(recorder)
+        self.gateway_client: GatewayClient | None = None
+        self.adapter_client = AdapterClient(self.workload, self.http, binary, output / "adapter")
+        self.reads_from_genesis = False
 
     async def record_history(self, inject_faults: Callable[[], Awaitable[None]]) -> None:
         recorder = self.recorder
@@ -29,7 +39,7 @@ class Session:
             recorder.connect_nodes()
             await self.wait_for_recovery("start")
             await self.wait_for_task("setup", self.workload.set_up)
-            self.workload.start_clients()
+            await self.wait_for_task("clients", self.start_clients)
             await self.wait_for_progress("first trades")
             log_progress("recording")
             await inject_faults()
@@ -40,6 +50,14 @@ class Session:
             log_progress("a liveness deadline passed; checking the partial history")
         finally:
             await recorder.stop_tasks()
+            await self.http.session.close()
+
+    async def start_clients(self) -> None:
+        self.workload.start_clients()
+        if self.cluster.gateways:
+            self.gateway_client = GatewayClient(self.workload, self.http)
+            self.gateway_client.start_clients()
+            await self.adapter_client.start_clients()
 
     async def wait_for_task(self, name: str, run_task: Callable[[], Awaitable[None]]) -> None:
         async def await_task() -> None:
@@ -101,6 +119,20 @@ class Session:
         while (await self.client.read_ledger())["next_batch_sequence"] < sequence:
             await asyncio.sleep(0.2)
 
+    async def start_rotation(self, *options: str) -> asyncio.subprocess.Process:
+        name = "close epoch" if options else "rotate"
+        self.recorder.writer.record_event("fault", name=name, nodes=[])
+        log_progress(f"  {name}")
+        command = "admin", "rotate-matchers", "--directory", str(self.cluster.directory), *options
+        return await asyncio.create_subprocess_exec(
+            self.binary, *command, stdout=asyncio.subprocess.DEVNULL
+        )
+
+    async def wait_for_rotation(self, process: asyncio.subprocess.Process) -> None:
+        await self.recorder.wait_until(
+            "rotation", lambda: [] if process.returncode == 0 else [f"status {process.returncode}"]
+        )
+
     async def finish_recording(self) -> None:
         recorder = self.recorder
         self.workload.is_stopping = True
@@ -109,13 +141,48 @@ class Session:
         nodes = self.cluster.nodes
         tasks = {node.name: recorder.start_task(self.read_accounts(node)) for node in nodes}
         await recorder.wait_for_tasks("every node answers a final read", tasks)
-        heights = {"Blocks": self.client.height, "OrderLog": self.client.log_height}
-        tasks = {}
-        for node in [node for node in nodes if node.is_archive]:
+        if self.gateway_client:
+            await self.read_gateways(self.gateway_client)
+        ranges = self.list_ranges()
+        await self.read_archives(ranges)
+        recorder.writer.record_event("end", ranges=ranges)
+
+    async def read_gateways(self, gateway_client: GatewayClient) -> None:
+        recorder, height = self.recorder, self.client.height
+        tasks = {
+            node.name: recorder.start_task(gateway_client.read_history(node, height))
+            for node in self.cluster.gateways
+        }
+        await recorder.wait_for_tasks("every gateway serves and streams every fill", tasks)
+        await self.wait_for_task(
+            "the adapter resolves every order", self.adapter_client.read_history
+        )
+
+    def list_ranges(self) -> dict[str, list[tuple[int, int]]]:
+        """Return the first and last heights of what an archive must hold, by subscription."""
+        client, first_heights = self.client, self.workload.first_heights
+        if self.reads_from_genesis:
+            first_heights = dict.fromkeys(first_heights, 1)
+        log_ends = self.recorder.streamed_heights | {
+            client.log_height // GENERATION_SIZE: client.log_height
+        }
+        log_ranges = [
+            (max(first_heights["OrderLog"], generation * GENERATION_SIZE + 1), last_height)
+            for generation, last_height in sorted(log_ends.items())
+        ]
+        return {"Blocks": [(first_heights["Blocks"], client.height)], "OrderLog": log_ranges}
+
+    async def read_archives(
+        self, ranges: dict[str, list[tuple[int, int]]], nodes: list[Node] | None = None
+    ) -> None:
+        recorder, tasks = self.recorder, {}
+        for node in nodes or [node for node in self.cluster.nodes if node.is_archive]:
             name = "Blocks" if node.role == "validator" else "OrderLog"
-            tasks[node.name] = recorder.start_task(self.read_archive(node, name, heights[name]))
-        await recorder.wait_for_tasks("every archive serves the whole history", tasks)
-        recorder.writer.record_event("end", heights=heights)
+            for first_height, last_height in ranges[name]:
+                task = recorder.start_task(self.read_archive(node, name, first_height, last_height))
+                tasks[f"{node.name} from height {first_height}"] = task
+        timeout_s = max(LIVENESS_TIMEOUT_S, recorder.streamed_byte_count / MIN_ARCHIVE_BYTES_PER_S)
+        await recorder.wait_for_tasks("every archive serves the whole history", tasks, timeout_s)
 
     async def wait_for_resolution(self) -> None:
         """Wait until no account has pending funds, and advance the client's heights."""
@@ -146,8 +213,10 @@ class Session:
             view = await self.recorder.read_view([node], "GetAccount", fields)
             self.client.height = max(self.client.height, view["height"])
 
-    async def read_archive(self, node: Node, name: str, last_height: int) -> None:
-        height = self.workload.first_heights[name]
+    async def read_archive(self, node: Node, name: str, height: int, last_height: int) -> None:
+        self.recorder.writer.record_event(
+            "archive", node=node.name, name=name, first_height=height, last_height=last_height
+        )
         while height <= last_height:
             item_limit = last_height + 1 - height
             fields = {"from_height": height}

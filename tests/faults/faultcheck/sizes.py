@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Cluster
-from .testbed import run_command, write_hosts_file
+from .testbed import GATEWAY_COUNT, run_command, write_hosts_file
 
 TRACE_SECONDS = 600
 SMALL_FAULTS = (
@@ -16,6 +16,11 @@ SMALL_FAULTS = (
     "wipe_minority",
     "roll_back_minority",
     "rotate_and_kill_minority",
+    "schedule_and_kill_minority",
+    "close_epoch_in_partition",
+    "corrupt_archives",
+    "wipe_archives_in_turn",
+    "rebuild_gateway_indexes",
 )
 FULL_FAULTS = (
     *SMALL_FAULTS,
@@ -31,6 +36,8 @@ FULL_FAULTS = (
     "restart_in_turn",
     "mix_faults",
     "rotate_and_kill_all",
+    "schedule_and_kill_all",
+    "close_epoch_without_quorum",
 )
 
 
@@ -70,10 +77,11 @@ def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
         options += ["--trace", output / "trace.csv"]
     run_command(
         *(binary, "cluster", "init", "--directory", output / "cluster", *options),
-        *("--hosts", output / "hosts", "--base-port", 7000, "--gateways", 0),
+        *("--hosts", output / "hosts", "--base-port", 7000, "--gateways", GATEWAY_COUNT),
         *("--matchers", size.matcher_count, "--standby-matchers", size.standby_count),
         *("--validators", size.validator_count, "--archive-validators", 3),
         *("--settlement-interval-ms", size.settlement_interval_ms, "--order-log-interval-ms", 30),
         *("--checkpoint-interval-ms", 3000, "--receipt-ttl-ms", 20_000),
+        *("--prepared-epochs", 32),
     )
     return Cluster(output / "cluster")

@@ -16,6 +16,7 @@ from .cluster import Cluster, Node
 from .recorder import Recorder
 
 ROUTER_ADDRESS = "10.213.0.1"
+GATEWAY_COUNT = 2
 STORAGE_ERROR_STATUS = 74
 
 
@@ -44,6 +45,7 @@ def get_namespace_prefix(node: Node) -> list[str]:
 def write_hosts_file(path: Path, matcher_count: int, validator_count: int) -> None:
     lines = [f"10.213.1.{index + 1} matchers=1\n" for index in range(matcher_count)]
     lines += [f"10.213.2.{index + 1} validators=1\n" for index in range(validator_count)]
+    lines += [f"10.213.3.{index + 1} gateways=1\n" for index in range(GATEWAY_COUNT)]
     path.write_text("".join(lines))
 
 
@@ -67,6 +69,15 @@ def create_network(cluster: Cluster) -> None:
         run_ip_commands(node_commands, *get_namespace_prefix(node))
 
 
+def corrupt_file(path: Path, generator: random.Random) -> None:
+    with path.open("r+b") as file:
+        file.seek(generator.randint(0, path.stat().st_size))
+        if generator.random() < 0.3:
+            file.truncate()
+        else:
+            file.write(generator.randbytes(64))
+
+
 class Testbed:
     """Starts, stops and damages nodes, and records their starts and exits."""
 
@@ -77,6 +88,14 @@ class Testbed:
 
     def get_path(self, node: Node, name: str) -> Path:
         return self.cluster.directory / "nodes" / node.name / name
+
+    def replace_epoch_key(self, node: Node, epoch: int) -> None:
+        self.get_path(node, f"keys/epoch-{epoch}.key").unlink()
+        run_command(
+            *(self.binary, "admin", "create-member", "--epoch", epoch),
+            *("--config", self.get_path(node, "config.toml")),
+            *("--peer-address", node.peer_address, "--client-address", node.client_address),
+        )
 
     def count_state_syncs(self) -> int:
         logs = (self.get_path(node, "node.log").read_text() for node in self.cluster.nodes)
@@ -166,12 +185,11 @@ class Testbed:
         """Truncate or overwrite part of about half of the vote, block and snapshot files."""
         for path in sorted(self.get_path(node, "data").glob("*/*")):
             if path.suffix in (".votes", ".blocks", ".snapshot") and generator.random() < 0.5:
-                with path.open("r+b") as file:
-                    file.seek(generator.randint(0, path.stat().st_size))
-                    if generator.random() < 0.3:
-                        file.truncate()
-                    else:
-                        file.write(generator.randbytes(64))
+                corrupt_file(path, generator)
+
+    def corrupt_blocks(self, node: Node, generator: random.Random) -> None:
+        for path in sorted(self.get_path(node, "data").glob("*/*.blocks")):
+            corrupt_file(path, generator)
 
     async def mount_small_disk(self, node: Node) -> None:
         """Move the data of a stopped node to a tmpfs."""

@@ -2,7 +2,8 @@
 
 The workload lists its own assets and markets, and opens its own accounts, so the history explains
 every atom of those assets whatever else runs on the cluster. Traders lock far more than they can
-spend. Short-lock accounts only send ioc buys, across the deadline of their lock.
+spend. Short-lock accounts only send ioc buys, across the deadline of their lock. One
+more account is funded for the adapter.
 """
 
 import asyncio
@@ -22,6 +23,8 @@ MARKET_COUNT = 2
 TRADER_COUNT = 8
 SHORT_LOCK_ACCOUNT_COUNT = 2
 TASKS_PER_TRADER = 3
+BASE_ATOMS_PER_LOT = 1000
+QUOTE_ATOMS_PER_TICK_LOT = 7
 LOCKED_ATOMS = 10**14
 LONG_LOCK_US = 10**15
 TIMES_IN_FORCE = ("Gtc", "Gtc", "Gtc", "Ioc", "Fok", "PostOnly")
@@ -38,6 +41,7 @@ class Workload:
         self.assets: list[int] = []
         self.markets: list[int] = []
         self.accounts: list[Account] = []
+        self.adapter_account: Account
         self.deposit_sequences = [count() for _ in range(MARKET_COUNT + 1)]
         self.recent_orders: dict[Account, deque[Struct]] = {}
         self.sent_requests: deque[Struct] = deque(maxlen=int(40 * request_rate))
@@ -60,9 +64,11 @@ class Workload:
         )
         self.follow_streams()
         await self.list_markets(ledger["next_governance_nonce"])
-        account_count = TRADER_COUNT + SHORT_LOCK_ACCOUNT_COUNT
+        account_count = TRADER_COUNT + SHORT_LOCK_ACCOUNT_COUNT + 1
         self.accounts = await asyncio.gather(*(self.open_account() for _ in range(account_count)))
-        await asyncio.gather(*map(self.lock_trader_funds, self.accounts[:TRADER_COUNT]))
+        self.adapter_account = self.accounts[-1]
+        traders = [*self.accounts[:TRADER_COUNT], self.adapter_account]
+        await asyncio.gather(*map(self.lock_trader_funds, traders))
         await self.wait_for_matchers()
 
     def follow_streams(self) -> None:
@@ -71,11 +77,11 @@ class Workload:
             (cluster.validators, "Blocks", blocks),
             (cluster.validators, "Blocks", blocks),
             (cluster.matchers, "Blocks", blocks),
-            (cluster.matchers, "OrderLog", {"from_height": self.first_heights["OrderLog"]}),
             (cluster.nodes, "MarketBlocks", blocks | {"market": self.markets[0]}),
             (cluster.matchers, "CertifiedReceipts", {"market": self.markets[0]}),
         ):
             self.recorder.start_task(self.recorder.follow_stream(nodes, name, fields))
+        self.recorder.start_task(self.recorder.follow_order_log(self.first_heights["OrderLog"]))
 
     async def list_markets(self, first_nonce: int) -> None:
         nonces = count(first_nonce)
@@ -87,8 +93,8 @@ class Workload:
             market = {
                 "base_asset": base_asset,
                 "quote_asset": self.assets[0],
-                "base_atoms_per_lot": 1000,
-                "quote_atoms_per_tick_lot": 7,
+                "base_atoms_per_lot": BASE_ATOMS_PER_LOT,
+                "quote_atoms_per_tick_lot": QUOTE_ATOMS_PER_TICK_LOT,
                 "max_price_ticks": 10_000,
                 "max_quantity_lots": 1000,
                 "fee_rates": {"maker_ppm": 200, "taker_ppm": 500},
@@ -103,6 +109,7 @@ class Workload:
 
     async def open_account(self) -> Account:
         key = SigningKey.generate()
+        self.recorder.log_filter.public_keys.append(bytes(key.verify_key))
         for asset in self.assets:
             await self.deposit_funds(key, asset, 10 * LOCKED_ATOMS)
         selector = Variant("OwnerKey", bytes(key.verify_key))
@@ -136,7 +143,7 @@ class Workload:
             for _ in range(TASKS_PER_TRADER):
                 self.start_loop(partial(self.send_actions, account), self.request_delay_s)
             self.start_loop(partial(self.move_funds, account), 0.5)
-        for account in self.accounts[TRADER_COUNT:]:
+        for account in self.accounts[TRADER_COUNT:-1]:
             self.start_loop(partial(self.trade_across_deadline, account), 0.1)
         self.start_loop(self.repeat_old_request, 0.05)
         for _ in range(4):
@@ -236,5 +243,6 @@ class Workload:
             "max_level_count": 5000,
         }
         name = self.random.choice(("GetAccount",) * 4 + ("GetLedger", "GetOrder", "GetOrderBook"))
-        nodes = client.cluster.matchers if "Order" in name else client.cluster.nodes
+        cluster = client.cluster
+        nodes = cluster.matchers + cluster.gateways if "Order" in name else cluster.nodes
         await self.recorder.send_query(self.recorder.choose_node(nodes), name, fields)

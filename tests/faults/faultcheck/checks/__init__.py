@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..history import History
-from . import blocks, certificates, ledger, recovery, streams, trading
+from . import adapter, blocks, certificates, closures, gateway, ledger, recovery, streams, trading
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "agreement": blocks.check_agreement,
@@ -14,6 +14,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "batch_certificates": certificates.check_batch_certificates,
     "stream_order": streams.check_stream_order,
     "extracts": streams.check_extracts,
+    "archives": streams.check_archives,
     "receipt_outcomes": ledger.check_receipt_outcomes,
     "transactions": ledger.check_transactions,
     "balances": ledger.check_balances,
@@ -22,6 +23,17 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "expiry": trading.check_expiry,
     "fills": trading.check_fills,
     "book_views": trading.check_book_views,
+    "closures": closures.check_closures,
+    "outcome_unknown": closures.check_outcome_unknown,
+    "gateway_streams": gateway.check_gateway_streams,
+    "gateway_pages": gateway.check_gateway_pages,
+    "gateway_statuses": gateway.check_gateway_statuses,
+    "gateway_requests": gateway.check_gateway_requests,
+    "gateway_books": gateway.check_gateway_books,
+    "gateway_balances": gateway.check_gateway_balances,
+    "adapter_trades": adapter.check_adapter_trades,
+    "adapter_quantities": adapter.check_adapter_quantities,
+    "adapter_orders": adapter.check_adapter_orders,
     "monotonic_reads": recovery.check_monotonic_reads,
     "catch_up": recovery.check_catch_up,
     "exits": recovery.check_exits,

@@ -7,6 +7,7 @@ from ..chain import (
     TIERS,
     get_content,
     get_header,
+    get_last_generation,
     index_blocks,
     iterate_receipts,
     list_block_copies,
@@ -14,9 +15,8 @@ from ..chain import (
 )
 from ..codec import Struct
 from ..history import History
-from ..protocol import compute_digest, compute_hash, compute_merkle_root, split_receipts
-
-REQUEST_BATCH_DOMAIN = 5
+from ..log_filter import get_payload_digest
+from ..protocol import GENERATION_SIZE, compute_digest, compute_merkle_root, split_receipts
 
 
 def iterate_digest_claims(history: History) -> Iterator[tuple[str, str, int, bytes]]:
@@ -55,18 +55,22 @@ def check_hash_chain(history: History) -> Iterator[str]:
     for tier, stream_name in (("Settlement", "Blocks"), ("OrderLog", "OrderLog")):
         headers = [get_header(block) for block in list_chain(history, tier)]
         for parent, child in pairwise(headers):
-            if child["parent_digest"] != compute_digest("BlockHeader", parent):
+            starts_generation = child["height"] % GENERATION_SIZE == 1
+            parent_digest = compute_digest("BlockHeader", parent)
+            if child["parent_digest"] != parent_digest and not starts_generation:
                 yield f"{tier} block {child['height']} does not extend its parent"
+        heights = {header["height"] for header in headers}
         for end in history.events["end"]:
-            if not headers or headers[-1]["height"] < end["heights"][stream_name]:
-                yield f"{tier} has a gap below height {end['heights'][stream_name]}"
+            for _, last_height in end["ranges"][stream_name]:
+                if last_height not in heights:
+                    yield f"{tier} has a gap below height {last_height}"
 
 
 def compute_payload_digests(block: Struct, tier: str) -> list[bytes]:
     if tier == "Settlement":
         return [compute_digest("BatchHeader", batch["header"]) for batch in block["payloads"]]
     return [
-        compute_hash(REQUEST_BATCH_DOMAIN, value)
+        get_payload_digest(value)
         if name == "Requests"
         else compute_digest("BlockHeader", get_header(value))
         for name, value in block["payloads"]
@@ -101,7 +105,9 @@ def check_at_most_once(history: History) -> Iterator[str]:
     """Batch, receipt and fill sequences advance by one, so nothing repeats, is lost or moves."""
     next_values = {"batch_sequence": history.setup["ledger"]["next_batch_sequence"]}
     for market in history.setup["markets"]:
-        next_values |= {f"sequence of market {market}": 0, f"fill_sequence of market {market}": 1}
+        next_values[f"sequence of market {market}"] = 0
+        for generation in range(get_last_generation(history) + 1):
+            next_values[f"fill_sequence of {generation}-{market}"] = 1
     for block in list_chain(history, "Settlement"):
         steps = [
             ("batch_sequence", row["header"]["batch_sequence"], 1) for row in block["payloads"]
@@ -109,7 +115,7 @@ def check_at_most_once(history: History) -> Iterator[str]:
         for receipt in iterate_receipts(block, None):
             steps.append((f"sequence of market {receipt['market']}", receipt["sequence"], 1))
             if not receipt["unlock"]:
-                name = f"fill_sequence of market {receipt['market']}"
+                name = f"fill_sequence of {receipt['book_generation']}-{receipt['market']}"
                 steps.append((name, receipt["first_fill_sequence"], receipt["fill_count"]))
         for name, value, step in steps:
             if value != next_values.get(name, value):

@@ -3,7 +3,15 @@
 from collections.abc import Iterator
 from itertools import islice
 
-from ..chain import TIERS, get_content, get_header, iterate_effects, list_block_copies, list_chain
+from ..chain import (
+    TIERS,
+    get_content,
+    get_header,
+    iterate_effects,
+    list_block_copies,
+    list_chain,
+    list_proposals,
+)
 from ..codec import Struct, Variant, encode_value
 from ..history import History
 from ..protocol import (
@@ -23,8 +31,7 @@ def collect_matcher_sets(history: History) -> dict[int, Struct]:
     sets = [epoch["matcher_set"] for epoch in ledger["epochs"]]
     sets += [history.genesis["matchers"], ledger["scheduled_set"]]
     for block in list_chain(history, "Settlement"):
-        operations = [row["proposal"]["operation"] for row in iterate_effects(block, "Governance")]
-        sets += [value for name, value in operations if name == "ScheduleMatchers"]
+        sets += list_proposals(block, "ScheduleMatchers")
     return {matcher_set["epoch"]: matcher_set for matcher_set in sets if matcher_set}
 
 
@@ -67,6 +74,14 @@ def verify_matcher_certificate(
     return verify_aggregate(matcher_set["members"], message, certificate)
 
 
+def is_closed(history: History, epoch: int) -> bool:
+    """Return whether governance closed epoch. The `closures` checker covers the timing."""
+    blocks = list_chain(history, "Settlement")
+    return any(
+        row["epoch"] == epoch for block in blocks for row in list_proposals(block, "CloseEpoch")
+    )
+
+
 def check_batch_certificates(history: History) -> Iterator[str]:
     """Each batch is certified by its epoch's set. That epoch is active, or its seal lists it."""
     sets, sealed_digests, parent_digest = collect_matcher_sets(history), set(), None
@@ -100,3 +115,5 @@ def check_batch_certificates(history: History) -> Iterator[str]:
                 yield f"{label}: a run has no valid certificate of epoch {epoch}"
         if next(headers, None):
             yield f"{label}: a batch is in no certified run"
+        if active_epoch < get_content(block)["matcher_epoch"] and is_closed(history, active_epoch):
+            active_epoch += 1

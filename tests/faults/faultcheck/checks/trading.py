@@ -1,46 +1,66 @@
 """Promises about requests and fills, against the matching model."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import zip_longest
 
-from ..chain import get_header, iterate_receipts, list_chain
+from ..chain import get_header, get_last_generation, iterate_receipts, list_chain, list_final_fills
 from ..codec import Struct, Variant
-from ..history import History
+from ..history import History, cache_in_history
 from ..matching_model import MatchingModel, compute_final_model, replay_order_log
-from ..protocol import UNLOCK_MARKET
+from ..protocol import GENERATION_SIZE, UNLOCK_MARKET
 
 
+@cache_in_history
 def list_receipts(history: History, market: int) -> list[Struct]:
     blocks = list_chain(history, "Settlement")
     return [receipt for block in blocks for receipt in iterate_receipts(block, [market])]
 
 
-def resolve_unlocks(ack: Struct, unlocks: dict[int, object]) -> Struct:
-    """Replace each receipt_sequence in ack by the content of that receipt."""
-    results = [
-        Variant("Ok", Variant("UnlockIssued", {"unlock": unlocks.get(fields["receipt_sequence"])}))
-        if name == "UnlockIssued"
-        else result
-        for result in ack["results"]
-        for name, fields in [result.value]
-    ]
-    return ack | {"results": results}
+class AckComparer:
+    """Compares acks with the model. Only the end of a closed generation's log may be unrecorded."""
+
+    def __init__(self, history: History) -> None:
+        self.model = compute_final_model(history)
+        # A generation below this one may lack log blocks and unlock receipts.
+        self.complete_generation = get_last_generation(history) + (not history.events["end"])
+        self.unlocks = {
+            (row["book_generation"], row["sequence"]): row["unlock"]
+            for row in list_receipts(history, UNLOCK_MARKET)
+        }
+
+    def is_result_correct(self, generation: int, actual: Variant, expected: Variant) -> bool:
+        if not actual.value.name == expected.value.name == "UnlockIssued":
+            return actual == expected
+        unlock = self.unlocks.get((generation, actual.value.value["receipt_sequence"]))
+        if unlock is None:
+            return generation < self.complete_generation
+        return bool(unlock == expected.value.value["unlock"])
+
+    def iterate_errors(self, node: str, key: tuple[int, int], ack: Struct) -> Iterator[str]:
+        expected, generation = self.model.acks.get(key), ack["log_height"] // GENERATION_SIZE
+        if expected:
+            pairs = zip(ack["results"], expected["results"], strict=False)
+            is_correct = (
+                ack["log_height"] == expected["log_height"]
+                and len(ack["results"]) == len(expected["results"])
+                and all(self.is_result_correct(generation, *pair) for pair in pairs)
+            )
+        else:
+            is_unrecorded = not self.model.has_applied(ack["log_height"])
+            is_correct = is_unrecorded and generation < self.complete_generation
+        if not is_correct:
+            yield f"{node}, (account, request_id) {key}: {ack}, expected {expected}"
 
 
 def check_acks(history: History) -> Iterator[str]:
     """Every ack, a retry's too, is the result of the request's one execution in the log."""
-    model, is_complete = compute_final_model(history), bool(history.events["end"])
-    unlocks = {row["sequence"]: row["unlock"] for row in list_receipts(history, UNLOCK_MARKET)}
+    comparer = AckComparer(history)
     for event, result in history.list_responses("Request"):
         request = event["query"].value["request"]
-        key = request["account"], request["request_id"]
-        label, expected = f"{event['node']}, (account, request_id) {key}", model.acks.get(key)
         if result.name == "Ok":
-            ack = resolve_unlocks(result.value, unlocks)
-            is_unrecorded = ack["log_height"] > model.height or "'unlock': None" in repr(ack)
-            if ack != expected and (is_complete or not is_unrecorded):
-                yield f"{label}: {ack}, expected {expected}"
+            key = request["account"], request["request_id"]
+            yield from comparer.iterate_errors(event["node"], key, result.value)
 
 
 def check_expiry(history: History) -> Iterator[str]:
@@ -63,19 +83,25 @@ def check_expiry(history: History) -> Iterator[str]:
 
 
 def check_fills(history: History) -> Iterator[str]:
-    """The chain holds exactly the fills and unlocks that the log implies, in match order."""
-    model = compute_final_model(history)
+    """The chain holds exactly the fills and unlocks that the log implies, in match order.
+
+    Of a closed generation, it holds a prefix. The others are void.
+    """
+    model, last_generation = compute_final_model(history), get_last_generation(history)
     accounts = {account for account, _ in model.acks}
-    unlocks = [receipt["unlock"] for receipt in list_receipts(history, UNLOCK_MARKET)]
-    comparisons: dict[str, tuple[Sequence[object], Sequence[object]]] = {}
-    comparisons["unlock"] = [row for row in unlocks if row[0] in accounts], model.unlocks
-    for market, book in model.books.items():
-        fills = [fill for receipt in list_receipts(history, market) for fill in receipt["fills"]]
-        comparisons[f"market {market}, fill"] = fills, book.fills
-    for label, sequences in comparisons.items():
-        for number, (actual, expected) in enumerate(zip_longest(*sequences), 1):
-            if actual != expected and (history.events["end"] or (actual and expected)):
-                yield f"{label} {number}: {actual}, expected {expected}"
+    contents: dict[tuple[int, int], list[object]] = defaultdict(list)
+    for row in list_final_fills(history):
+        contents[row.book_generation, row.market].append(row.fill)
+    for receipt in list_receipts(history, UNLOCK_MARKET):
+        if receipt["unlock"][0] in accounts:
+            contents[receipt["book_generation"], UNLOCK_MARKET].append(receipt["unlock"])
+    for key in sorted({*contents, *model.receipt_contents}):
+        pairs = zip_longest(contents[key], model.receipt_contents.get(key, []))
+        for number, (actual, expected) in enumerate(pairs, 1):
+            is_void = not actual and key[0] < last_generation
+            is_known = history.events["end"] or (actual and expected)
+            if actual != expected and is_known and not is_void:
+                yield f"{key[0]}-{key[1]}-{number}: {actual}, expected {expected}"
                 break
 
 
