@@ -81,9 +81,7 @@ would be wrong, because the lock may have been extended in between.
   replica's thread. Decoding them in a job would fix it.
 - Per-key budgets do not bind an unknown peer, which can make new keys. Many addresses can still take
   the unregistered slots, and one can take the 32 subscriptions. `GetCertificates` has no budget.
-- An archive does not scrub while it runs, and does not repair a block before its snapshot. It logs an
-  error and stops confirming.
-- Low disk space on a validator only raises an alert. Transactions are free, so they can fill blocks.
+- Transactions are free, so they can fill blocks, also while low disk space stops new orders.
 - `cancel_all` closes up to `max_open_orders_per_account` orders at once. Placing them paid for it, but
   many accounts together can delay one block. Each account also gets one full failed scan per block.
 - `GetAccount` on a validator scans the speculative writes, but weighs as little as a request.

@@ -126,12 +126,15 @@ impl Simulation {
     pub(super) fn create_replica_config(&self, node: NodeId) -> ReplicaConfig {
         let mut config =
             ReplicaConfig { role: self.nodes[node].role, ..self.scenario.replica.clone() };
+        let create_address = |peer: &NodeId| PeerAddress {
+            node_key: self.nodes[*peer].key,
+            address: format!("node-{peer}:1"),
+        };
+        if node == self.archives[&Tier::OrderLog][0] {
+            config.followers.extend(self.operator.archive_followers.iter().map(create_address));
+        }
         let chains = [&mut config.settlement, &mut config.order_log];
         for (chain, archives) in chains.into_iter().zip(self.archives.values()) {
-            let create_address = |archive: &NodeId| PeerAddress {
-                node_key: self.nodes[*archive].key,
-                address: format!("archive-{archive}:1"),
-            };
             chain.is_archive = archives.contains(&node);
             chain.archives = archives.iter().map(create_address).collect();
             chain.required_archive_count = archives.len();

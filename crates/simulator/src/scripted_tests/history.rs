@@ -62,6 +62,30 @@ fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
 }
 
 #[test]
+fn a_standby_keeps_a_closed_generation_until_the_archive_lists_it_as_a_follower() {
+    run_script(false, |simulation| {
+        let standby = simulation.add_matchers()[0];
+        simulation.deploy_node(standby);
+        simulation.wait_for_pruning();
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(3 * SECOND_US);
+        let height = simulation.get_log_height();
+        simulation.wait_until(|it| it.has_block(standby, Tier::OrderLog, height));
+        simulation.destroy_nodes(&FIRST_SET);
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.deploy_node(ARCHIVE);
+        simulation.advance_time(3 * SECOND_US);
+        let later_height = simulation.get_log_height();
+        simulation.advance_time(SECOND_US);
+        simulation.wait_until(|it| !it.has_block(standby, Tier::OrderLog, later_height));
+        assert!(simulation.has_block(standby, Tier::OrderLog, height));
+        assert!(!simulation.has_block(ARCHIVE, Tier::OrderLog, height));
+    });
+}
+
+#[test]
 fn running_archives_repair_each_others_blocks_below_their_snapshots() {
     run_script(false, |simulation| {
         let second_archive = simulation.add_matchers()[0];

@@ -40,6 +40,8 @@ enum Step {
 pub(crate) struct Operator {
     /// The time at which the last step completed.
     pub progress_at_us: u64,
+    /// The `followers` in the configuration of the first order log archive.
+    pub archive_followers: BTreeSet<NodeId>,
     steps: VecDeque<Step>,
     proposal: Option<GovernanceProposal>,
     /// Every set that was proposed, with its members' nodes.
@@ -71,8 +73,15 @@ impl Operator {
                 RetireNodes,
             ]);
         }
-        let (proposed_sets, destroyed_nodes) = Default::default();
-        Self { progress_at_us: 0, steps, proposal: None, proposed_sets, destroyed_nodes }
+        let (proposed_sets, destroyed_nodes, archive_followers) = Default::default();
+        Self {
+            progress_at_us: 0,
+            archive_followers,
+            steps,
+            proposal: None,
+            proposed_sets,
+            destroyed_nodes,
+        }
     }
 
     pub fn record_proposed_set(&mut self, committee: TestCommittee, members: Vec<NodeId>) {
@@ -117,16 +126,30 @@ impl Simulation {
     }
 
     /// After a forced closure, the operator restarts the stopped matchers that hold a block which
-    /// the archive lacks, as `docs/governance.md` says.
+    /// the archive lacks, as `docs/governance.md` says. It adds a holder that was in no epoch's set
+    /// to the archive's `followers`.
     pub fn restart_block_holders(&mut self) {
         let (tier, archive) = (Tier::OrderLog, self.archives[&Tier::OrderLog][0]);
         let missing_height = self.find_unarchived_height(archive, tier, BlockHeight(u64::MAX));
-        if let Some(height) = missing_height.filter(|it| self.is_in_closed_generation(*it)) {
-            let holders = self.list_block_holders(tier, height);
-            if !holders.iter().any(|holder| self.nodes[*holder].is_deployed) {
-                self.coverage.record_path("epoch.block_holder_restarted");
-                self.deploy_members(&holders);
-            }
+        let Some(height) = missing_height.filter(|it| self.is_in_closed_generation(*it)) else {
+            return;
+        };
+        let holders = self.list_block_holders(tier, height);
+        let is_known = |holder: &&NodeId| {
+            let mut sets = self.checkers.ledger.get_epochs().iter().map(|view| &view.matcher_set);
+            self.is_archive(**holder)
+                || self.operator.archive_followers.contains(holder)
+                || sets.any(|set| set.find_member(&self.nodes[**holder].key).is_some())
+        };
+        let known_holders: Vec<_> = holders.iter().filter(is_known).copied().collect();
+        if known_holders.is_empty() {
+            self.coverage.record_path("epoch.block_holder_listed");
+            self.operator.archive_followers.extend(holders);
+            self.retire_node(archive);
+            self.deploy_node(archive);
+        } else if !known_holders.iter().any(|holder| self.nodes[*holder].is_deployed) {
+            self.coverage.record_path("epoch.block_holder_restarted");
+            self.deploy_members(&known_holders);
         }
     }
 
