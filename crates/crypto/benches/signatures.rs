@@ -31,14 +31,12 @@ fn measure_ed25519() {
     let mut checks: Vec<_> = (0..1_024).map(sign).collect();
     let signer = NativeCrypto.create_ed25519_signer(&create_seed(0));
     measure_operation("ed25519 sign", 1, || signer.sign_message(&checks[0].message));
-    for size in [1, 6, 8, 32, 256, 1_024] {
-        measure_operation(&format!("ed25519 verify, batches of {size}"), 1_024, || {
-            assert!(
-                checks
-                    .chunks(size)
-                    .all(|batch| NativeCrypto.find_invalid_ed25519(batch).is_empty())
-            );
-        });
+    for size in [1, 6, 8, 32, 128, 256, 1_024] {
+        for backend in [Ed25519Backend::Commonware, Ed25519Backend::Zebra] {
+            let is_valid = |batch| backend.find_invalid_signatures(batch).is_empty();
+            let name = format!("ed25519 verify, {backend:?}, batches of {size}");
+            measure_operation(&name, 1_024, || assert!(checks.chunks(size).all(is_valid)));
+        }
     }
     for interval in [1_024, 128, 2] {
         checks.iter_mut().step_by(interval).for_each(|check| check.message = create_message(1));

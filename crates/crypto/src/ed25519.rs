@@ -1,6 +1,8 @@
 //! Ed25519 under ZIP-215, so that single and batch verification accept the same signatures.
 //!
-//! The library prefixes each message with its namespace's length. With the empty namespace that
+//! Two libraries implement that rule, and [`Ed25519Backend`] selects the faster for the CPU.
+//!
+//! Commonware prefixes each message with its namespace's length. With the empty namespace that
 //! prefix is the leading 0 of a [`SigningMessage`], so the signatures are plain RFC 8032 ones.
 
 use std::sync::LazyLock;
@@ -20,6 +22,15 @@ const NAMESPACE: &[u8] = b"";
 const BATCH_SIZES: [usize; 2] = [1_024, 32];
 /// Smaller batches are slower than single verification.
 const MIN_BATCH_SIZE: usize = 6;
+
+/// The batch verifier. Both give the same result for any input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ed25519Backend {
+    /// Uses AVX-512 IFMA or NEON, and is slow without them.
+    Commonware,
+    /// Uses AVX2. See `journal/matcher-throughput.md`.
+    Zebra,
+}
 
 pub struct Signer(SigningKey);
 
@@ -74,13 +85,33 @@ pub fn verify_signature(check: &Ed25519Check) -> bool {
     public_key.verify(NAMESPACE, get_body(&check.message), &convert_bytes(&check.signature.0))
 }
 
-pub fn find_invalid_signatures(checks: &[Ed25519Check]) -> Vec<usize> {
-    let mut invalid_indexes = Vec::new();
-    collect_invalid_indexes(checks, 0, &BATCH_SIZES, &mut invalid_indexes);
-    invalid_indexes
+impl Ed25519Backend {
+    pub fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !is_x86_feature_detected!("avx512ifma") {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
+
+    /// Returns the ascending indexes of the invalid checks.
+    pub fn find_invalid_signatures(self, checks: &[Ed25519Check]) -> Vec<usize> {
+        let mut invalid_indexes = Vec::new();
+        collect_invalid_indexes(self, checks, 0, &BATCH_SIZES, &mut invalid_indexes);
+        invalid_indexes
+    }
+
+    fn verify_batch(self, checks: &[Ed25519Check]) -> bool {
+        let rng = ChaCha20Rng::from_seed(derive_coefficient_seed(checks));
+        match self {
+            Self::Commonware => verify_with_commonware(checks, rng),
+            Self::Zebra => verify_with_zebra(checks, rng),
+        }
+    }
 }
 
 fn collect_invalid_indexes(
+    backend: Ed25519Backend,
     checks: &[Ed25519Check],
     first_index: usize,
     batch_sizes: &[usize],
@@ -94,18 +125,26 @@ fn collect_invalid_indexes(
     for (batch, index) in checks.chunks(batch_size).zip((first_index..).step_by(batch_size)) {
         // A batch that fits the next size is verified there, so that no batch is verified twice.
         let min_size = smaller_sizes.first().map_or(MIN_BATCH_SIZE, |size| size + 1);
-        if batch.len() < min_size || !verify_batch(batch) {
-            collect_invalid_indexes(batch, index, smaller_sizes, invalid_indexes);
+        if batch.len() < min_size || !backend.verify_batch(batch) {
+            collect_invalid_indexes(backend, batch, index, smaller_sizes, invalid_indexes);
         }
     }
 }
 
-fn verify_batch(checks: &[Ed25519Check]) -> bool {
+fn verify_with_zebra(checks: &[Ed25519Check], rng: ChaCha20Rng) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for Ed25519Check { public_key, message, signature } in checks {
+        verifier.queue((public_key.0.into(), signature.0.into(), message.as_bytes()));
+    }
+    verifier.verify(rng).is_ok()
+}
+
+fn verify_with_commonware(checks: &[Ed25519Check], mut rng: ChaCha20Rng) -> bool {
     let items: Vec<(VerifyingKey, Signature)> = (checks.iter())
         .map(|check| (convert_bytes(&check.public_key.0), convert_bytes(&check.signature.0)))
         .collect();
     VerifyingKey::verify_batch(
-        &mut ChaCha20Rng::from_seed(derive_coefficient_seed(checks)),
+        &mut rng,
         &items,
         |index, (public_key, signature)| {
             let message = get_body(&checks[index].message);

@@ -14,7 +14,7 @@ mod provider;
 mod registration;
 
 pub use committee::*;
-pub use ed25519::has_small_order;
+pub use ed25519::{Ed25519Backend, has_small_order};
 #[cfg(feature = "test-crypto")]
 pub use fake::FakeCrypto;
 pub use native::*;

@@ -34,7 +34,7 @@ impl CryptoProvider for NativeCrypto {
     }
 
     fn find_invalid_ed25519(&self, checks: &[Ed25519Check]) -> Vec<usize> {
-        ed25519::find_invalid_signatures(checks)
+        ed25519::Ed25519Backend::detect().find_invalid_signatures(checks)
     }
 
     fn create_bls_signer(&self, seed: &SecretSeed) -> Arc<dyn BlsSigner> {

@@ -28,7 +28,7 @@ fn add_to_s(check: &mut Ed25519Check, addend: Scalar) {
     check.signature.0[32..].copy_from_slice((s + addend).as_bytes());
 }
 
-/// Asserts that all three verifiers agree, and returns the number of valid checks.
+/// Asserts that all verifiers agree, and returns the number of valid checks.
 fn count_valid_checks(checks: &[Ed25519Check]) -> usize {
     let is_valid_for_oracle = |check: &Ed25519Check| {
         VerificationKey::try_from(check.public_key.0).is_ok_and(|key| {
@@ -40,7 +40,9 @@ fn count_valid_checks(checks: &[Ed25519Check]) -> usize {
         assert_eq!(NativeCrypto.verify_ed25519(check), is_valid_for_oracle(check), "check {index}");
         invalid_indexes.extend((!is_valid_for_oracle(check)).then_some(index));
     }
-    assert_eq!(NativeCrypto.find_invalid_ed25519(checks), invalid_indexes);
+    for backend in [Ed25519Backend::Commonware, Ed25519Backend::Zebra] {
+        assert_eq!(backend.find_invalid_signatures(checks), invalid_indexes, "{backend:?}");
+    }
     checks.len() - invalid_indexes.len()
 }
 
