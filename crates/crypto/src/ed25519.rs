@@ -1,8 +1,6 @@
 //! Ed25519 under ZIP-215, so that single and batch verification accept the same signatures.
 //!
-//! Two libraries implement that rule, and [`Ed25519Backend`] selects the faster for the CPU.
-//!
-//! Commonware prefixes each message with its namespace's length. With the empty namespace that
+//! The library prefixes each message with its namespace's length. With the empty namespace that
 //! prefix is the leading 0 of a [`SigningMessage`], so the signatures are plain RFC 8032 ones.
 
 use std::sync::LazyLock;
@@ -20,16 +18,14 @@ use crate::{Ed25519Check, Ed25519Signer, SecretSeed};
 const NAMESPACE: &[u8] = b"";
 /// A failed batch is split into batches of the next size, and finally verified singly.
 const BATCH_SIZES: [usize; 2] = [1_024, 32];
-/// Smaller batches are slower than single verification.
-const MIN_BATCH_SIZE: usize = 6;
 
 /// The batch verifier. Both give the same result for any input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ed25519Backend {
     /// Uses AVX-512 IFMA or NEON, and is slow without them.
     Commonware,
-    /// Uses AVX2. See `journal/matcher-throughput.md`.
-    Zebra,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
 }
 
 pub struct Signer(SigningKey);
@@ -86,12 +82,23 @@ pub fn verify_signature(check: &Ed25519Check) -> bool {
 }
 
 impl Ed25519Backend {
+    pub const ALL: &[Self] = &[
+        Self::Commonware,
+        #[cfg(target_arch = "x86_64")]
+        Self::Avx2,
+    ];
+
     pub fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Zebra;
+        if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
+            return Self::Avx2;
         }
         Self::Commonware
+    }
+
+    /// Smaller batches are slower than single verification.
+    fn get_min_batch_size(self) -> usize {
+        if self == Self::Commonware { 6 } else { 10 }
     }
 
     /// Returns the ascending indexes of the invalid checks.
@@ -101,11 +108,13 @@ impl Ed25519Backend {
         invalid_indexes
     }
 
-    fn verify_batch(self, checks: &[Ed25519Check]) -> bool {
+    /// Returns whether all of `checks`, which is not empty, are valid.
+    pub fn verify_batch(self, checks: &[Ed25519Check]) -> bool {
         let rng = ChaCha20Rng::from_seed(derive_coefficient_seed(checks));
         match self {
             Self::Commonware => verify_with_commonware(checks, rng),
-            Self::Zebra => verify_with_zebra(checks, rng),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => crate::ed25519_avx2::verify_batch(checks, rng),
         }
     }
 }
@@ -124,19 +133,11 @@ fn collect_invalid_indexes(
     };
     for (batch, index) in checks.chunks(batch_size).zip((first_index..).step_by(batch_size)) {
         // A batch that fits the next size is verified there, so that no batch is verified twice.
-        let min_size = smaller_sizes.first().map_or(MIN_BATCH_SIZE, |size| size + 1);
+        let min_size = smaller_sizes.first().map_or(backend.get_min_batch_size(), |size| size + 1);
         if batch.len() < min_size || !backend.verify_batch(batch) {
             collect_invalid_indexes(backend, batch, index, smaller_sizes, invalid_indexes);
         }
     }
-}
-
-fn verify_with_zebra(checks: &[Ed25519Check], rng: ChaCha20Rng) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for Ed25519Check { public_key, message, signature } in checks {
-        verifier.queue((public_key.0.into(), signature.0.into(), message.as_bytes()));
-    }
-    verifier.verify(rng).is_ok()
 }
 
 fn verify_with_commonware(checks: &[Ed25519Check], mut rng: ChaCha20Rng) -> bool {

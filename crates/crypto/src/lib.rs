@@ -6,6 +6,8 @@ mod aggregation;
 mod bls;
 mod committee;
 mod ed25519;
+#[cfg(target_arch = "x86_64")]
+mod ed25519_avx2;
 #[cfg(feature = "test-crypto")]
 mod fake;
 mod native;

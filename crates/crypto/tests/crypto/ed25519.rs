@@ -40,8 +40,14 @@ fn count_valid_checks(checks: &[Ed25519Check]) -> usize {
         assert_eq!(NativeCrypto.verify_ed25519(check), is_valid_for_oracle(check), "check {index}");
         invalid_indexes.extend((!is_valid_for_oracle(check)).then_some(index));
     }
-    for backend in [Ed25519Backend::Commonware, Ed25519Backend::Zebra] {
+    for backend in Ed25519Backend::ALL {
         assert_eq!(backend.find_invalid_signatures(checks), invalid_indexes, "{backend:?}");
+        // The single checks after a failed batch would hide a false rejection.
+        assert_eq!(backend.verify_batch(checks), invalid_indexes.is_empty(), "{backend:?}");
+        for (index, check) in checks.chunks(1).enumerate() {
+            let expected = !invalid_indexes.contains(&index);
+            assert_eq!(backend.verify_batch(check), expected, "{backend:?}, check {index}");
+        }
     }
     checks.len() - invalid_indexes.len()
 }
@@ -94,6 +100,24 @@ fn anyone_can_sign_for_a_small_order_key_so_registration_refuses_it() {
         assert!(!NativeCrypto.is_valid_ed25519_key(&Ed25519PublicKey(key)));
     }
     assert!(NativeCrypto.is_valid_ed25519_key(&create_check(&NativeCrypto, 0).public_key));
+}
+
+#[test]
+fn batches_of_each_window_width_merge_repeated_keys() {
+    let mut checks: Vec<_> = (0..600).map(|index| create_check(&NativeCrypto, index)).collect();
+    for (index, check) in checks.iter_mut().enumerate().step_by(3) {
+        let signer = NativeCrypto.create_ed25519_signer(&create_seed(index % 7));
+        (check.public_key, check.signature) =
+            (signer.get_public_key(), signer.sign_message(&check.message));
+    }
+    for length in [2, 3, 30, 100, 300, 600] {
+        for backend in Ed25519Backend::ALL {
+            assert!(backend.verify_batch(&checks[..length]), "{backend:?}, length {length}");
+            add_to_s(&mut checks[length / 2], Scalar::ONE);
+            assert!(!backend.verify_batch(&checks[..length]), "{backend:?}, length {length}");
+            add_to_s(&mut checks[length / 2], -Scalar::ONE);
+        }
+    }
 }
 
 #[test]
