@@ -19,8 +19,8 @@ use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, Market,
-    MarketId, MarketStatus, Receipt, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
-    Transaction,
+    MarketId, MarketStatus, Receipt, ReceiptBatch, Request, RequestResult, SettlementBlock,
+    Timestamp, Transaction,
 };
 pub use clearing::BookEvent;
 use clearing::Clearing;
@@ -114,13 +114,18 @@ impl MatchingEngine {
 
         let mut results = Vec::with_capacity(payloads.len());
         let mut expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
+        let (requests, mut end_index) = (list_requests(payloads), 0);
         for payload in payloads {
             self.close_due_orders(&mut expiry_budget);
             results.push(match payload {
                 LogPayload::Settlement(block) => {
                     self.apply_settlement(block).map(|()| Vec::new())?
                 }
-                LogPayload::Requests(batch) => self.execute_requests(batch.get_requests()),
+                LogPayload::Requests(batch) => {
+                    let start_index = end_index;
+                    end_index += batch.get_requests().len();
+                    self.execute_requests(&requests, start_index..end_index)
+                }
             });
         }
         self.close_due_orders(&mut expiry_budget);
@@ -194,6 +199,14 @@ impl MatchingEngine {
             }
         }
     }
+}
+
+fn list_requests(payloads: &[LogPayload]) -> Vec<&Request> {
+    let signed_requests = payloads.iter().flat_map(|payload| match payload {
+        LogPayload::Settlement(_) => &[],
+        LogPayload::Requests(batch) => batch.get_requests(),
+    });
+    signed_requests.map(|signed| &signed.request).collect()
 }
 
 /// Returns `None` if a receipt is malformed.

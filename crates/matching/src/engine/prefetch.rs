@@ -3,7 +3,7 @@
 //! An action touches about 15 cache lines at random, in dependency chains of up to three. Each
 //! stage loads one link of every chain, for a request's first action. No result depends on it.
 
-use bexley_types::{AccountId, Action, NewOrder, Request, SignedRequest};
+use bexley_types::{AccountId, Action, NewOrder, Request};
 
 use super::{MatchingEngine, funds::get_paid_asset};
 use crate::book::{Order, OrderHint, OrderSlot};
@@ -15,12 +15,12 @@ const STAGES: [(usize, usize); 4] = [(8, 14), (8, 6), (1, 4), (1, 2)];
 
 impl MatchingEngine {
     /// Precedes the execution of `requests[index]`.
-    pub(super) fn advance_prefetch_pipeline(&self, requests: &[SignedRequest], index: usize) {
+    pub(super) fn advance_prefetch_pipeline(&self, requests: &[&Request], index: usize) {
         for (stage, (group_length, lookahead)) in STAGES.into_iter().enumerate() {
             if index.is_multiple_of(group_length) {
                 let start = if index == 0 { 0 } else { index + lookahead };
-                for signed in requests.iter().take(index + lookahead + group_length).skip(start) {
-                    self.run_prefetch_stage(stage, &signed.request);
+                for request in requests.iter().take(index + lookahead + group_length).skip(start) {
+                    self.run_prefetch_stage(stage, request);
                 }
             }
         }

@@ -3,12 +3,12 @@
 //! A request executes only while `log_time <= expires_at`, and its result is retained past that,
 //! so it executes at most once. A `RequestError` records nothing.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, ops::Range};
 
 use bexley_ledger::{KeyRole, Ledger};
 use bexley_types::{
     Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
-    RequestAck, RequestError, RequestResult, SignedRequest, Timestamp,
+    RequestAck, RequestError, RequestResult, Timestamp,
 };
 
 use super::MatchingEngine;
@@ -58,12 +58,17 @@ impl MatchingEngine {
         self.admit_request(request, now.max(self.clearing.get_log_time())).map(|_| ())
     }
 
-    pub(super) fn execute_requests(&mut self, requests: &[SignedRequest]) -> Vec<RequestResult> {
+    /// `requests` are the whole block's, so that prefetching continues across its small batches.
+    pub(super) fn execute_requests(
+        &mut self,
+        requests: &[&Request],
+        indexes: Range<usize>,
+    ) -> Vec<RequestResult> {
         let execute_at_index = |index| {
             self.advance_prefetch_pipeline(requests, index);
-            self.execute_request(&requests[index].request)
+            self.execute_request(requests[index])
         };
-        (0..requests.len()).map(execute_at_index).collect()
+        indexes.map(execute_at_index).collect()
     }
 
     fn execute_request(&mut self, request: &Request) -> RequestResult {
