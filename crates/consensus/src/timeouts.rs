@@ -1,7 +1,8 @@
 //! Timeouts that follow the observed duration of a vote round.
 //!
 //! A nullified view multiplies the view timeout by 1.5 and the widening delay by 1.2, so the
-//! timeout eventually outlasts every widening step. Finalized views undo the backoff.
+//! timeout eventually outlasts every widening step. Finalized views undo the backoff. A leader can
+//! slow its own rounds, so the samples of one term at most double the timeout.
 
 use bexley_types::{MILLISECOND_US, SECOND_US};
 
@@ -21,6 +22,8 @@ pub(crate) struct Timeouts {
     median_round_us: u64,
     /// The second-largest sample, so that one pause of this process changes nothing.
     slow_round_us: u64,
+    /// The limit on the samples of the current term.
+    max_sample_us: u64,
     /// The backoff level times `FINALIZED_VIEWS_PER_LEVEL`.
     backoff_points: u32,
 }
@@ -35,14 +38,19 @@ impl Timeouts {
             samples_us: [round_us; SAMPLE_COUNT],
             median_round_us: round_us,
             slow_round_us: round_us,
+            max_sample_us: MAX_TIMEOUT_US / 4,
             backoff_points: 0,
         }
+    }
+
+    pub fn record_term_start(&mut self) {
+        self.max_sample_us = (self.get_base_timeout_us() / 2).min(MAX_TIMEOUT_US / 4);
     }
 
     /// Records the time from a proposal to its notarization.
     pub fn record_round(&mut self, round_us: u64) {
         self.samples_us.rotate_left(1);
-        self.samples_us[SAMPLE_COUNT - 1] = round_us.min(MAX_TIMEOUT_US / 4);
+        self.samples_us[SAMPLE_COUNT - 1] = round_us.min(self.max_sample_us);
         let mut sorted_us = self.samples_us;
         sorted_us.sort_unstable();
         self.median_round_us = sorted_us[SAMPLE_COUNT / 2];
@@ -63,9 +71,13 @@ impl Timeouts {
         (0..level).fold(duration_us, |duration_us, _| duration_us + duration_us / growth_divisor)
     }
 
+    fn get_base_timeout_us(&self) -> u64 {
+        self.min_timeout_us.max(4 * self.slow_round_us)
+    }
+
     /// The time allowed for a view, beyond the block interval.
     pub fn get_view_timeout_us(&self) -> u64 {
-        self.apply_backoff(self.min_timeout_us.max(4 * self.slow_round_us), 2).min(MAX_TIMEOUT_US)
+        self.apply_backoff(self.get_base_timeout_us(), 2).min(MAX_TIMEOUT_US)
     }
 
     /// The view timeout by which a recovering node judges that views stall. It has a low cap,

@@ -66,6 +66,9 @@ impl Consensus {
         self.peers.record_view_entry();
         self.recovery.request_review();
         self.update_term();
+        if self.term.is_first_block() {
+            self.timeouts.record_term_start();
+        }
     }
 
     pub(super) fn update_term(&mut self) {

@@ -44,6 +44,19 @@ fn corrupt_vote(message: &mut Message, byte_index: usize) {
     }
 }
 
+fn corrupt_certificate(_: MemberIndex, message: &mut Message) -> bool {
+    if let Message::Broadcast {
+        content:
+            Broadcast::Certificate(certificate)
+            | Broadcast::Proposal(Proposal { parent_certificate: Some(certificate), .. }),
+        ..
+    } = message
+    {
+        certificate.vote = Vote::Nullify(View(certificate.vote.get_view().0 + 1_000));
+    }
+    true
+}
+
 #[test]
 fn one_bad_share_loses_no_view() {
     for (tier, member_count) in SHAPES.into_iter().chain([(Tier::Settlement, 1_000)]) {
@@ -82,18 +95,7 @@ fn stays_live_with_f_members_of_each_faulty_behavior() {
             }
             true
         },
-        |_, message| {
-            if let Message::Broadcast {
-                content:
-                    Broadcast::Certificate(certificate)
-                    | Broadcast::Proposal(Proposal { parent_certificate: Some(certificate), .. }),
-                ..
-            } = message
-            {
-                certificate.vote = Vote::Nullify(View(certificate.vote.get_view().0 + 1_000));
-            }
-            true
-        },
+        corrupt_certificate,
     ];
     for (variant, (tier, member_count)) in list_variant_shapes() {
         for (seed, behavior) in (0..).zip(behaviors) {
@@ -165,6 +167,25 @@ fn mutated_messages_cause_no_panic_and_no_fork() {
             });
             cluster.start_stopped_nodes();
             cluster.wait_for_blocks(50);
+        }
+    }
+}
+
+/// Such a leader's certificates spread only by synchronization, which slows each of its rounds.
+#[test]
+fn successive_leaders_with_slow_rounds_raise_the_timeout_gradually() {
+    for variant in [Variant::Default, Variant::PipelinedVotes] {
+        for seed in 0..12 {
+            let mut cluster = Cluster::create_stopped(Tier::Settlement, 23, seed)
+                .with_variant(variant)
+                .start_voting();
+            corrupt_members(&mut cluster, compute_fault_limit(23), corrupt_certificate);
+            let height = cluster.get_height();
+            cluster.wait_for_blocks(200);
+            assert!(
+                cluster.find_longest_gap_us(height) < 10 * SECOND_US,
+                "{variant:?}, seed {seed}"
+            );
         }
     }
 }
