@@ -96,7 +96,23 @@ class Finalize:
     digest: Bytes32
 
 
-Vote = Notarize | Nullify | Finalize
+@dataclass(frozen=True)
+class BlockReference:
+    view: U64
+    height: U64
+    digest: Bytes32
+
+
+@dataclass(frozen=True)
+class Pipelined:
+    """Notarizes `block` and finalizes `parent`."""
+
+    VARIANT_INDEX: ClassVar[int] = 3
+    block: BlockReference
+    parent: BlockReference
+
+
+Vote = Notarize | Nullify | Finalize | Pipelined
 
 
 @dataclass(frozen=True)
