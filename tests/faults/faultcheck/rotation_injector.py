@@ -105,8 +105,8 @@ class Injector(NodeInjector):
         nodes = self.random.sample(active, get_fault_limit(len(active)) + 1)
         await self.testbed.kill_nodes(self.record_fault("kill", nodes))
         await self.hold_fault()
-        members = [node.name for node in self.cluster.matchers if node not in nodes]
-        await self.session.wait_for_rotation(await self.start_closure("--members", *members))
+        options = [f"--members={node.name}" for node in self.cluster.matchers if node not in nodes]
+        await self.session.wait_for_rotation(await self.start_closure(*options))
         await self.testbed.start_nodes(nodes)
 
 
