@@ -72,13 +72,32 @@ pub(crate) struct AccountRecord {
     pub locked: Vec<AssetAmount>,
 }
 
-/// Has the encoding of an `AccountRecord`.
-#[derive(BorshSerialize)]
 pub(crate) struct BorrowedRecord<'a> {
     pub credentials: &'a Credentials,
     pub lock: LockStatus,
     pub available: &'a [AssetAmount],
     pub locked: &'a [AssetAmount],
+}
+
+impl BorrowedRecord<'_> {
+    /// Appends the Borsh encoding of an `AccountRecord`. Constant-length copies make it several
+    /// times faster than the derived code.
+    #[inline]
+    pub fn append_encoding(&self, output: &mut Vec<u8>) {
+        let Credentials { owner_key, next_nonce, trading_keys } = self.credentials;
+        output.extend_from_slice(&owner_key.0);
+        output.extend_from_slice(&next_nonce.to_le_bytes());
+        match trading_keys.0 {
+            None => output.push(0),
+            Some(_) => trading_keys.serialize(output).expect("writing to a Vec cannot fail"),
+        }
+        output.extend_from_slice(&self.lock.deadline.0.to_le_bytes());
+        output.extend_from_slice(&self.lock.generation.to_le_bytes());
+        for amounts in [self.available, self.locked] {
+            output.extend_from_slice(&(amounts.len() as u32).to_le_bytes());
+            amounts.iter().for_each(|entry| output.extend_from_slice(&entry.encode()));
+        }
+    }
 }
 
 impl From<BorrowedRecord<'_>> for AccountRecord {

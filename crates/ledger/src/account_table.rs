@@ -20,11 +20,17 @@ pub(crate) struct AssetAmount {
     pub amount: Amount,
 }
 
-impl BorshSerialize for AssetAmount {
+impl AssetAmount {
     #[inline]
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+    pub fn encode(self) -> [u8; size_of::<Self>()] {
         let bits = u128::from(self.asset.0) | u128::from(self.amount.0) << u16::BITS;
-        writer.write_all(&bits.to_le_bytes()[..size_of::<Self>()])
+        *bits.to_le_bytes().first_chunk().expect("10 bytes fit in 16")
+    }
+}
+
+impl BorshSerialize for AssetAmount {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.encode())
     }
 }
 

@@ -100,7 +100,7 @@ impl GenesisLedgerBuilder {
             .map(|(asset, supply)| AssetView { asset, supply, next_deposit_sequence: 0 })
             .collect();
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
-        let globals: Chunk = Chunk::Genesis { listings, account_count: self.account_count };
+        let globals = Chunk::Genesis { listings, account_count: self.account_count };
         std::iter::once(globals.encode()).chain(self.account_chunks)
     }
 }

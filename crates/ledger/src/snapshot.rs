@@ -10,13 +10,13 @@ use bexley_crypto::{SharedCrypto, has_small_order};
 use bexley_types::{
     AccountId, BlockHeight, ChainId, GenesisHeader, LedgerTime,
     client_protocol::{AccountView, AssetView},
-    decode_value, encode_value,
+    decode_value, encode_value, prefetch_address,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Ledger, MAX_ASSET_COUNT, ReplayRecord, SnapshotError,
-    account_record::AccountRecord,
+    account_record::{AccountRecord, BorrowedRecord},
     account_store::AccountStore,
     account_table::AssetAmount,
     epochs::EpochRegistry,
@@ -31,7 +31,7 @@ const EMPTY_RECORD_BYTES: u64 = 61;
 const CHUNK_TAG: &[u8] = b"ledger/1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Chunk<R = AccountRecord> {
+pub(crate) enum Chunk {
     /// The globals that the genesis header, which hashes this chunk, does not determine.
     Genesis {
         listings: Listings,
@@ -43,7 +43,7 @@ pub(crate) enum Chunk<R = AccountRecord> {
     },
     Accounts {
         first_account: AccountId,
-        records: Vec<R>,
+        records: Vec<AccountRecord>,
     },
     Epochs {
         bytes: Vec<u8>,
@@ -51,21 +51,34 @@ pub(crate) enum Chunk<R = AccountRecord> {
     },
 }
 
-impl<R: BorshSerialize> Chunk<R> {
+impl Chunk {
     pub fn encode(&self) -> Vec<u8> {
-        let length = borsh::object_length(self).expect("a chunk has an encoding");
-        let mut bytes = Vec::with_capacity(CHUNK_TAG.len() + length);
-        bytes.extend_from_slice(CHUNK_TAG);
+        let mut bytes = CHUNK_TAG.to_vec();
         self.serialize(&mut bytes).expect("writing to a Vec cannot fail");
         bytes
     }
 }
 
+/// Equals the encoding of a `Chunk::Accounts` with `records`.
+fn encode_accounts(first_account: AccountId, records: &[BorrowedRecord<'_>]) -> Vec<u8> {
+    let mut bytes = Chunk::Accounts { first_account, records: Vec::new() }.encode();
+    bytes.truncate(bytes.len() - size_of::<u32>());
+    bytes.extend_from_slice(&(records.len() as u32).to_le_bytes());
+    let amount_count: usize = records.iter().map(|it| it.available.len() + it.locked.len()).sum();
+    bytes.reserve_exact(compute_record_bytes(records.len() as u64, amount_count as u64) as usize);
+    records.iter().for_each(|record| record.append_encoding(&mut bytes));
+    bytes
+}
+
+/// Excludes trading keys.
+fn compute_record_bytes(record_count: u64, amount_count: u64) -> u64 {
+    record_count * EMPTY_RECORD_BYTES + amount_count * size_of::<AssetAmount>() as u64
+}
+
 impl Ledger {
     /// Returns about the total length of `into_chunks`, without trading keys and globals.
     pub fn estimate_snapshot_bytes(&self) -> u64 {
-        u64::from(self.accounts.get_count()) * EMPTY_RECORD_BYTES
-            + self.accounts.get_amount_count() * size_of::<AssetAmount>() as u64
+        compute_record_bytes(self.accounts.get_count().into(), self.accounts.get_amount_count())
     }
 
     /// Encodes the finalized state, and releases the accounts as it goes. All the work, including
@@ -92,12 +105,12 @@ impl Ledger {
             let ids = (first_account.0..).take(ACCOUNTS_PER_CHUNK as usize).map(AccountId);
             let mut records = Vec::with_capacity(ACCOUNTS_PER_CHUNK as usize);
             records.extend(ids.map_while(|account| accounts.get_record(account)));
-            Chunk::Accounts { first_account, records }.encode()
+            records.iter().for_each(|record| prefetch_address(record.locked.as_ptr()));
+            encode_accounts(first_account, &records)
         });
         let registry = self.globals.epoch_registry.clone();
         let epoch_chunks = std::iter::once(registry).flat_map(|registry| split_registry(&registry));
-        let globals: Chunk =
-            Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
+        let globals = Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
         (std::iter::once(globals).map(|chunk| chunk.encode()))
             .chain(account_chunks)
             .chain(epoch_chunks.map(|chunk| chunk.encode()))
@@ -123,7 +136,7 @@ pub fn decode_account_from_chunk(
     account: AccountId,
     ledger_clock: LedgerTime,
 ) -> Option<AccountView> {
-    let Chunk::<AccountRecord>::Accounts { first_account, records } =
+    let Chunk::Accounts { first_account, records } =
         decode_value(chunk.strip_prefix(CHUNK_TAG)?).ok()?
     else {
         return None;

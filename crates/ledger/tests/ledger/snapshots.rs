@@ -51,6 +51,20 @@ fn restored_index_finds_every_owner() {
 }
 
 #[test]
+fn the_estimate_counts_every_account_and_amount() {
+    let mut chain = create_large_chain(600);
+    let mut remainders = Vec::new();
+    for _ in 0..2 {
+        let chunks = encode_state(&chain.ledger);
+        let account_bytes: usize = chunks[1..=3].iter().map(Vec::len).sum();
+        remainders.push(account_bytes as u64 - chain.ledger.estimate_snapshot_bytes());
+        settle_receipts(&mut chain, &[create_trade(0)]);
+    }
+    // Only the three chunks' headers are not counted.
+    assert_eq!(remainders, [3 * 17; 2]);
+}
+
+#[test]
 fn snapshot_in_progress_is_isolated_from_later_blocks() {
     let mut chain = create_large_chain(600);
     let expected = encode_state(&chain.ledger);

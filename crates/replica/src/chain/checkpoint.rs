@@ -94,6 +94,9 @@ pub(super) struct Checkpoints {
     /// Starts at a random value, so that members store different checkpoints.
     checkpoint_count: usize,
     pub captured_height: Option<BlockHeight>,
+    /// No job runs during a replay, so a captured state would duplicate each account that changes.
+    /// While this is set, a captured state is not scanned, and is dropped once it is published.
+    pub skips_published: bool,
     active: Option<ActiveScan>,
     /// Only the newest waits, so a long replay holds at most two captured states.
     queued: Option<(BlockHeader, CapturedState)>,
@@ -113,6 +116,7 @@ impl Checkpoints {
             stride: 1,
             checkpoint_count,
             captured_height: None,
+            skips_published: false,
             active: None,
             queued: None,
         }
@@ -171,7 +175,7 @@ impl<A: Application> Chain<A> {
     }
 
     pub(super) fn poll_snapshot_scan(&mut self, context: &mut Context<'_>) {
-        if self.checkpoints.active.is_none() {
+        if self.checkpoints.active.is_none() && !self.checkpoints.skips_published {
             self.checkpoints.active = self.start_queued_scan(context);
         }
         if let Some(ActiveScan { schedule, scan, .. }) = &mut self.checkpoints.active
@@ -207,9 +211,11 @@ impl<A: Application> Chain<A> {
     }
 
     pub(super) fn check_published_checkpoint(&mut self) {
-        if let Some(published) = self.committed.get_header().checkpoints.published
-            && self.checkpoints.get_root(published.height).is_some_and(|own| own != published.root)
-        {
+        let Some(published) = self.committed.get_header().checkpoints.published else { return };
+        if self.checkpoints.skips_published {
+            self.checkpoints.queued.take_if(|(header, _)| header.height == published.height);
+        }
+        if self.checkpoints.get_root(published.height).is_some_and(|own| own != published.root) {
             self.mark_diverged("this node's snapshot differs from the published checkpoint");
         }
     }

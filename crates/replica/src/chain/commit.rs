@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime, Payload,
-    SECOND_US, VoteCertificate, decode_value, encode_value,
+    SECOND_US, Tier, VoteCertificate, decode_value, encode_value,
 };
 
 use super::{Application, Chain, CommitSource, CompleteBlock, ancestors::decode_header};
@@ -131,6 +131,7 @@ impl<A: Application> Chain<A> {
     }
 
     pub(super) fn replay_stored_blocks(&mut self, context: &mut Context<'_>) {
+        self.checkpoints.skips_published = A::TIER == Tier::Settlement && !self.config.is_archive;
         while !self.is_diverged {
             let encoded = context.environment.store.read_block(A::TIER, self.get_height().next());
             let finalized = encoded
@@ -138,9 +139,11 @@ impl<A: Application> Chain<A> {
                 .filter(|next| {
                     next.block.get_header().parent_digest == self.committed.get_digest()
                 });
-            let Some(finalized) = finalized else { return };
+            let Some(finalized) = finalized else { break };
             self.commit_block(context, Arc::new(finalized), CommitSource::Replay);
         }
+        self.checkpoints.skips_published = false;
+        self.poll_snapshot_scan(context);
     }
 
     fn commit_block(

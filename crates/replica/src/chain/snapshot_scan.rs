@@ -111,7 +111,7 @@ impl ScanSchedule {
     }
 
     /// The first slice is due at the start. The result is at least `scanned_bytes`.
-    pub(super) fn compute_job_end(&self, now: MonotonicTime, scanned_bytes: u64) -> u64 {
+    fn compute_job_end(&self, now: MonotonicTime, scanned_bytes: u64) -> u64 {
         let max_bytes = scanned_bytes + MAX_SLICES_PER_JOB * self.slice_bytes;
         let elapsed_us = now.get_us_since(self.started_at);
         if elapsed_us >= self.duration_us {

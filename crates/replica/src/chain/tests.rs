@@ -6,8 +6,9 @@ use bexley_types::{
 use super::{
     checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
     pool::{BlockPool, BranchError},
+    snapshot_scan::ScanSchedule,
 };
-use crate::tests::Fixture;
+use crate::tests::{Fixture, START};
 
 const ROOT: Digest = Digest([7; 32]);
 
@@ -83,4 +84,41 @@ fn a_flood_of_proposals_evicts_no_block_of_the_vote_log() {
     assert!(pool.collect_branch(&committed, create_block(1).get_digest()).is_ok());
     let evicted = pool.collect_branch(&committed, create_block(2).get_digest());
     assert!(matches!(evicted, Err(BranchError::Incomplete(_))));
+}
+
+const SLICE_BYTES: u64 = 512 << 10;
+
+/// Returns the start time and the length of each job of a scan with a 20 s delay. A job takes 1 ms.
+fn list_scan_jobs(elapsed_us: u64, estimated_bytes: u64, total_bytes: u64) -> Vec<(u64, u64)> {
+    let (mut fixture, mut jobs, mut scanned_bytes) = (Fixture::new(), Vec::new(), 0);
+    let mut schedule =
+        ScanSchedule::new(START, (elapsed_us, 20 * SECOND_US), estimated_bytes, SLICE_BYTES);
+    while scanned_bytes < total_bytes {
+        if let Some(end_bytes) = schedule.poll_slice(&mut fixture.create_context(), scanned_bytes) {
+            jobs.push((fixture.now.get_us_since(START), end_bytes - scanned_bytes));
+            scanned_bytes = end_bytes;
+        }
+        fixture.now = fixture.now.add_us(1_000);
+    }
+    jobs
+}
+
+#[test]
+fn a_large_scan_is_spread_over_the_delay_in_short_jobs() {
+    let jobs = list_scan_jobs(0, 200 << 20, 200 << 20);
+    assert!(jobs.iter().all(|(_, job_bytes)| *job_bytes < 2 * SLICE_BYTES));
+    assert!((13 * SECOND_US..16 * SECOND_US).contains(&jobs[jobs.len() - 1].0));
+}
+
+#[test]
+fn a_small_late_or_underestimated_scan_ends_in_time() {
+    assert_eq!(list_scan_jobs(0, 1_000, 1_000), [(0, SLICE_BYTES)]);
+    for (elapsed_us, estimated_bytes, total_bytes, max_end_us) in [
+        (0, 4 << 20, 4 << 20, SECOND_US / 2),
+        (16 * SECOND_US, 200 << 20, 200 << 20, 25_000),
+        (0, 1_000, 900 << 20, 17 * SECOND_US),
+    ] {
+        let jobs = list_scan_jobs(elapsed_us, estimated_bytes, total_bytes);
+        assert!(jobs[jobs.len() - 1].0 < max_end_us, "total_bytes {total_bytes}");
+    }
 }

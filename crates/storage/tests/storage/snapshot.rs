@@ -38,6 +38,26 @@ fn writes_replaces_lists_and_deletes_snapshots() {
 }
 
 #[test]
+fn a_writer_shows_its_snapshot_only_when_finished_and_leaves_no_file_if_dropped() {
+    let directory = tempdir().unwrap();
+    let store = TestNode::open(directory.path()).store;
+    // The lengths are unaligned, and make the write buffer grow while it holds a remainder.
+    let chunks: Vec<_> =
+        (1..40).map(|index| create_payload(index, 18_563 * index as usize)).collect();
+    let mut writers = [(); 2].map(|()| store.create_snapshot_writer(ID));
+    for chunk in &chunks {
+        writers.iter_mut().for_each(|writer| writer.append_chunk(chunk.clone()));
+    }
+    assert!(store.list_snapshots(ID.tier).is_empty());
+    let [finished, dropped] = writers;
+    drop(dropped);
+    let manifest = finished.finish_snapshot(&*store);
+    assert_eq!(store.read_snapshot_manifest(ID), Some(manifest));
+    assert!((0..).map_while(|index| store.read_snapshot_chunk(ID, index)).eq(chunks));
+    assert_eq!(fs::read_dir(directory.path().join("snapshots")).unwrap().count(), 1);
+}
+
+#[test]
 fn serves_but_never_lists_or_deletes_the_genesis_snapshot() {
     let directory = tempdir().unwrap();
     let path = directory.path().join("genesis.snapshot");
