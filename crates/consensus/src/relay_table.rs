@@ -55,7 +55,7 @@ impl RelayTable {
         let current = self.get_relay(row_index);
         let start = grid.get_column_index(current.unwrap_or(self.own_index)) % row.len();
         row.rotate_left(start);
-        row.retain(|member| Some(*member) != current);
+        row.retain(|member| Some(*member) != current && *member != self.own_index);
         row.sort_by_key(|member| std::cmp::Reverse(peers.get_liveness(*member)));
         row
     }
@@ -64,14 +64,14 @@ impl RelayTable {
         let row = &grid.list_rows()[row_index];
         let neighbor = row[grid.get_column_index(self.own_index) % row.len()];
         let relay = match self.get_relay(row_index) {
-            None if peers.is_present(neighbor) => neighbor,
+            None if neighbor != self.own_index && peers.is_present(neighbor) => neighbor,
             _ => self.list_substitutes(grid, peers, row_index)[0],
         };
         self.set_relay(row_index, relay);
         relay
     }
 
-    /// Returns the relay of each other row. One that is silent since before `silence_limit` is
+    /// Returns the relay of each row. One that is silent since before `silence_limit` is
     /// replaced, so that its row hears the leader even if quorums form without that row.
     pub fn select_relays(
         &mut self,
@@ -79,7 +79,6 @@ impl RelayTable {
         peers: &Peers,
         silence_limit: MonotonicTime,
     ) -> Vec<MemberIndex> {
-        let own_row_index = grid.get_row_index(self.own_index);
         let is_usable = |route: &RowRoute| {
             peers.is_reachable(route.relay)
                 && route.rejected_sum_count < MAX_REJECTED_SUMS
@@ -89,10 +88,7 @@ impl RelayTable {
             Some(route) => route.relay,
             None => self.replace_relay(grid, peers, row_index),
         };
-        (0..grid.list_rows().len())
-            .filter(|index| *index != own_row_index)
-            .map(select_relay)
-            .collect()
+        (0..grid.list_rows().len()).map(select_relay).collect()
     }
 
     /// Returns, for each row that has a relay, another present member with a persistent link.

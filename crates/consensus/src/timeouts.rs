@@ -94,6 +94,6 @@ impl Timeouts {
 
     /// The longest time that a relay holds a share.
     pub fn get_relay_delay_us(&self) -> u64 {
-        (self.median_round_us / 16).max(MILLISECOND_US)
+        (self.median_round_us / 3).max(MILLISECOND_US)
     }
 }

@@ -31,6 +31,10 @@ impl Consensus {
         content: &Broadcast,
         extra_routes: Vec<Route>,
     ) -> BTreeSet<MemberIndex> {
+        if self.grid.is_mesh() {
+            self.send_content(BTreeSet::from_iter(self.list_own_row()), Hop::Direct, content);
+            return BTreeSet::new();
+        }
         let silence_limit = MonotonicTime(self.now.0.saturating_sub(self.get_view_duration_us()));
         let mut relays = BTreeSet::from_iter(self.relay_table.select_relays(
             &self.grid,
@@ -40,7 +44,7 @@ impl Consensus {
         if self.config.uses_two_relays {
             relays.extend(self.relay_table.list_second_relays(&self.grid, &self.peers));
         }
-        let mut members = BTreeSet::from_iter(self.list_own_row());
+        let mut members = BTreeSet::new();
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
         }
@@ -169,7 +173,7 @@ impl Consensus {
         let pool = &self.pools[&get_pool_key(&vote)];
         let (contributions, _) = pool.select_disjoint(vote, self.get_member_count());
         for used in contributions.iter().rev() {
-            if !self.is_in_own_row(used.sender) {
+            if used.sender != self.config.member_index {
                 self.relay_table.set_relay(self.grid.get_row_index(used.sender), used.sender);
             }
         }
@@ -237,7 +241,7 @@ impl Consensus {
         };
         let rows = self.grid.list_rows().iter().enumerate();
         let relays: Vec<_> = rows
-            .filter(|(_, row)| !self.is_in_own_row(row[0]) && is_incomplete(row))
+            .filter(|(_, row)| is_incomplete(row))
             .map(|(row_index, _)| {
                 self.relay_table.list_substitutes(&self.grid, &self.peers, row_index)
             })

@@ -12,11 +12,15 @@ use crate::{
     vote_pool::{Contribution, RelayTask, find_invalid_senders, sum_contributions, verify_total},
 };
 
+/// Of the row's present members. A root that receives more sums than these is slower, not faster
+/// (journal/latency-under-load.md).
+const SUM_THRESHOLD_PERCENTS: [usize; 2] = [70, 85];
+
 impl Consensus {
     pub(super) fn handle_broadcast(&mut self, sender: MemberIndex, hop: Hop, content: Broadcast) {
         let is_routed_correctly = match hop {
             Hop::Direct => true,
-            Hop::ToRelay => !self.is_in_own_row(sender),
+            Hop::ToRelay => !self.grid.is_mesh(),
             Hop::FromRelay => self.is_in_own_row(sender) && !self.grid.is_mesh(),
         };
         // In a mesh nothing is forwarded, and a node that lags receives many views at once.
@@ -26,10 +30,8 @@ impl Consensus {
         }
         let requested_vote = get_requested_vote(&content).filter(|_| !self.grid.is_mesh());
         if hop == Hop::ToRelay {
-            self.send_message(
-                self.list_own_row(),
-                Message::Broadcast { hop: Hop::FromRelay, content },
-            );
+            let members = self.list_own_row().into_iter().filter(|member| *member != sender);
+            self.send_message(members, Message::Broadcast { hop: Hop::FromRelay, content });
         }
         match requested_vote {
             Some(vote) if hop == Hop::ToRelay => self.start_relay_task(sender, vote),
@@ -48,7 +50,10 @@ impl Consensus {
                         .all(|certificate| self.queue_certificate(sender, certificate))
                     && (hop != Hop::ToRelay || self.admit_proposal_relay(&proposal.block))
             }
-            Broadcast::Certificate(certificate) => self.queue_certificate(sender, certificate),
+            Broadcast::Certificate(certificate) => {
+                self.end_relay_task(sender, &certificate.vote);
+                self.queue_certificate(sender, certificate)
+            }
             Broadcast::NullifyRequest { view, certificate } => {
                 let is_outdated = !self.chain.needs_certificate(&Vote::Nullify(*view));
                 if is_outdated && !self.grid.is_mesh() {
@@ -80,6 +85,14 @@ impl Consensus {
         }
     }
 
+    /// `root` claims a certificate of `vote`. A task without a sum goes on, because a root replaces a
+    /// silent relay.
+    fn end_relay_task(&mut self, root: MemberIndex, vote: &Vote) {
+        if let Some(pool) = self.pools.get_mut(&get_pool_key(vote)) {
+            pool.relay_tasks.retain(|task_root, task| *task_root != root || task.sent_count == 0);
+        }
+    }
+
     pub(super) fn handle_vote(&mut self, sender: MemberIndex, signed: SignedVote) {
         match (self.config.committee.get_tier(), signed.signature) {
             (Tier::Settlement, VoteSignature::Bls(_))
@@ -107,8 +120,8 @@ impl Consensus {
         self.schedule_sums(&signed.vote);
     }
 
-    /// A sum is due at once when it reaches three quarters of the row's present members, and
-    /// again when it has them all. Otherwise it is due after the relay delay.
+    /// A sum is due at once when it passes one of `SUM_THRESHOLD_PERCENTS`, and otherwise after the
+    /// relay delay.
     fn schedule_sums(&mut self, vote: &Vote) {
         let pool = self.pools.get_mut(&get_pool_key(vote));
         let Some(pool) = pool.filter(|pool| !pool.relay_tasks.is_empty()) else { return };
@@ -117,12 +130,18 @@ impl Consensus {
             pool.votes.get(member).is_some_and(|signed| signed.vote == *vote)
         };
         let share_count = row.iter().filter(has_voted).count();
-        let expected_count = row.iter().filter(|member| self.peers.is_present(**member)).count();
-        let early_count = (expected_count * 3).div_ceil(4);
-        let tasks = pool.relay_tasks.values_mut();
-        for task in tasks.filter(|task| task.vote == *vote && task.sent_count < share_count) {
+        let tasks = pool.relay_tasks.iter_mut();
+        for (root, task) in
+            tasks.filter(|(_, task)| task.vote == *vote && task.sent_count < share_count)
+        {
+            let is_expected =
+                |member: &&MemberIndex| *member != root && self.peers.is_present(**member);
+            let expected_count = row.iter().filter(is_expected).count();
+            let mut thresholds = SUM_THRESHOLD_PERCENTS
+                .iter()
+                .map(|percent| (expected_count * percent).div_ceil(100));
             let is_due = share_count >= expected_count
-                || (task.sent_count < early_count && share_count >= early_count);
+                || thresholds.any(|count| (task.sent_count + 1..=share_count).contains(&count));
             let delay_us = if is_due { 0 } else { self.timeouts.get_relay_delay_us() };
             task.send_at = task.send_at.min(self.now.add_us(delay_us));
         }
