@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn rotates_back_and_forth_with_the_same_book() {
@@ -49,4 +49,26 @@ fn forces_a_rotation_after_the_quorum_is_lost() {
     test.place_order(0, "sell", 5);
     let expected_id = json!({ "book_generation": 1, "market": 0, "fill_sequence": 1 });
     assert_eq!(test.buy_and_prove()["fill_id"], expected_id);
+}
+
+#[test]
+fn forces_a_rotation_onto_wiped_members_with_prepared_keys() {
+    let test = TestCluster::start("--standby-matchers 4 --prepared-epochs 1");
+    test.call("cluster stop --kill --node matcher-4,matcher-5,matcher-6");
+    for name in ["matcher-4", "matcher-5", "matcher-6"] {
+        let node = test.cluster.find_node(name).unwrap();
+        std::fs::remove_dir_all(test.cluster.load_node_config(node).unwrap().data_directory)
+            .unwrap();
+        test.call(&format!("cluster start --node {name}"));
+        let log_path = test.cluster.get_node_directory(node).join("node.log");
+        wait_until("the key is usable", || {
+            std::fs::read_to_string(&log_path).unwrap().contains("the vote log is complete")
+        });
+    }
+    assert_eq!(
+        test.call("admin rotate-matchers --force --drain-period-ms 0")["book_generation"],
+        1
+    );
+    test.place_order(0, "sell", 5);
+    assert_eq!(test.buy_and_prove()["epoch"], 1);
 }
