@@ -1,12 +1,12 @@
-//! The rolling restart of `docs/operations.md`, under `bench` load.
+//! Restarts under `bench` load: the rolling restart of `docs/operations.md`, and a crash.
 
-use std::{fs, thread};
+use std::{fs, thread, time::Duration};
 
 use serde_json::json;
 
 use crate::{
     examples::{ROLLING_RESTART, run_script},
-    support::{TestCluster, Workspace},
+    support::{TestCluster, Workspace, wait_until},
 };
 
 /// `bench` cannot end early, so the load is one segment after another until the restart is done.
@@ -38,15 +38,60 @@ fn replay_segment(test: &TestCluster, index: u64) -> u64 {
     bench["fill_count"].as_u64().unwrap()
 }
 
-#[test]
-fn restarts_every_node_under_load_with_no_failed_order() {
+fn start_cluster(options: &str) -> TestCluster {
     let workspace = Workspace::new();
     workspace.run_json(
         "workload generate --profile fill-heavy --rate 200 --seconds 600 --accounts 4 --markets 2 \
          --output trace.csv",
     );
-    let test =
-        TestCluster::start_in(workspace, "--trace trace.csv --standby-matchers 1 --gateways 1");
+    TestCluster::start_in(workspace, &format!("--trace trace.csv {options}"))
+}
+
+/// Requires that no order fails during `restart_nodes`, and that the audit finds every fill.
+fn run_under_load(test: &TestCluster, restart_nodes: impl FnOnce() + Send) {
+    let fill_count: u64 = thread::scope(|scope| {
+        let restart = scope.spawn(restart_nodes);
+        let indexes = (0..).take_while(|_| !restart.is_finished());
+        indexes.map(|index| replay_segment(test, index)).sum()
+    });
+    let audit = test.call("audit --rematch");
+    assert_eq!((&audit["passed"], &audit["fill_count"]), (&json!(true), &json!(fill_count)));
+}
+
+#[test]
+fn a_matcher_killed_just_before_a_snapshot_replays_only_the_blocks_after_its_last_one() {
+    let test = start_cluster("--checkpoint-interval-ms 3000");
+    let workspace: &Workspace = &test;
+    let node_directory = test.get_path("net/nodes/matcher-3");
+    let find_snapshot_height = || {
+        let entries = fs::read_dir(node_directory.join("data/snapshots")).unwrap();
+        let parse_height = |name: String| -> Option<u64> {
+            name.strip_prefix("order_log-")?.strip_suffix(".snapshot")?.parse().ok()
+        };
+        entries.filter_map(|entry| parse_height(entry.ok()?.file_name().into_string().ok()?)).max()
+    };
+    run_under_load(&test, || {
+        workspace.run_text("market fills --market 0 --from-sequence 1 --count 1 --directory net");
+        let old_height = find_snapshot_height();
+        wait_until("matcher-3 writes a snapshot", || find_snapshot_height() > old_height);
+        thread::sleep(Duration::from_millis(2_700));
+        workspace.run_text("cluster stop --node matcher-3 --kill --directory net");
+        let expected_text =
+            format!("OrderLog snapshot_height={} ", find_snapshot_height().unwrap());
+        run_script(
+            workspace,
+            "export BEXLEY_DIRECTORY=net
+             bexley cluster start --node matcher-3
+             wait_until check_json '[.nodes[] | select(.is_voting)] | length == 8' cluster status",
+        );
+        let log = fs::read_to_string(node_directory.join("node.log")).unwrap();
+        assert!(log.contains(&expected_text), "expected {expected_text:?} in {log}");
+    });
+}
+
+#[test]
+fn restarts_every_node_under_load_with_no_failed_order() {
+    let test = start_cluster("--standby-matchers 1 --gateways 1");
     let read_pid_files = || -> Vec<_> {
         let directories =
             test.cluster.manifest.nodes.iter().map(|node| test.cluster.get_node_directory(node));
@@ -62,12 +107,6 @@ fn restarts_every_node_under_load_with_no_failed_order() {
          {ROLLING_RESTART}"
     );
     let workspace: &Workspace = &test;
-    let fill_count: u64 = thread::scope(|scope| {
-        let restart = scope.spawn(|| run_script(workspace, &script));
-        let indexes = (0..).take_while(|_| !restart.is_finished());
-        indexes.map(|index| replay_segment(&test, index)).sum()
-    });
+    run_under_load(&test, || run_script(workspace, &script));
     assert!(old_pid_files.iter().zip(read_pid_files()).all(|(old, new)| *old != new));
-    let audit = test.call("audit --rematch");
-    assert_eq!((&audit["passed"], &audit["fill_count"]), (&json!(true), &json!(fill_count)));
 }

@@ -165,10 +165,13 @@ impl<A: Application> Chain<A> {
             state_sync: None,
         };
         chain.start_due_checkpoint(context);
+        let snapshot_height = chain.get_height();
         chain.replay_stored_blocks(context);
         if chain.config.is_archive {
             chain.stored_end = context.environment.store.get_durable_end(A::TIER);
         }
+        let height = chain.get_height();
+        tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
         chain.restore_records(records);
         chain
     }
