@@ -2,6 +2,9 @@
 
 pub mod cluster;
 pub mod exchange;
+pub mod gateway;
+#[path = "../../crates/gateway/tests/gateway/cluster.rs"]
+pub mod gateway_cluster;
 pub mod memory;
 pub mod scenario;
 pub mod signing;

@@ -123,7 +123,9 @@ impl Scenario {
         if !runs_all_nodes {
             self.merge_history(recipient, &mut frames);
         }
-        self.run_cluster(frames, tick_count, |index| runs_all_nodes || index == recipient.into());
+        self.run_cluster(frames, tick_count, |index| {
+            runs_all_nodes || index == usize::from(recipient)
+        });
     }
 
     fn merge_history(&self, recipient: u8, frames: &mut Vec<RoutedFrame>) {

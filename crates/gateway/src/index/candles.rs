@@ -51,9 +51,9 @@ impl CandleRecord {
             high_ticks: self.high_ticks.max(later.high_ticks),
             low_ticks: self.low_ticks.min(later.low_ticks),
             close_ticks: later.close_ticks,
-            volume_lots: self.volume_lots + later.volume_lots,
-            turnover_tick_lots: self.turnover_tick_lots + later.turnover_tick_lots,
-            fill_count: self.fill_count + later.fill_count,
+            volume_lots: self.volume_lots.saturating_add(later.volume_lots),
+            turnover_tick_lots: self.turnover_tick_lots.saturating_add(later.turnover_tick_lots),
+            fill_count: self.fill_count.saturating_add(later.fill_count),
             ..self
         }
     }

@@ -155,7 +155,7 @@ impl BookSnapshot {
 impl From<CandleRecord> for Candle {
     fn from(record: CandleRecord) -> Self {
         Self {
-            start_time_us: Uint64(record.start_s * SECOND_US),
+            start_time_us: Uint64(record.start_s.saturating_mul(SECOND_US)),
             open_ticks: Uint64(record.open_ticks),
             high_ticks: Uint64(record.high_ticks),
             low_ticks: Uint64(record.low_ticks),

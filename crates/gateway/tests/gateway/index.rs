@@ -195,3 +195,19 @@ fn pruning_deletes_segments_and_a_damaged_record_is_an_error() {
     fs::write(last_path, bytes).unwrap();
     assert!(matches!(index.find_fill(fills[599].id), Err(IndexError::Checksum { .. })));
 }
+
+#[test]
+fn a_stored_candle_with_extreme_values_does_not_overflow() {
+    let record = CandleRecord {
+        start_s: u64::MAX,
+        open_ticks: 1,
+        high_ticks: 1,
+        low_ticks: 1,
+        close_ticks: 1,
+        volume_lots: u128::MAX,
+        turnover_tick_lots: u128::MAX,
+        fill_count: u64::MAX,
+    };
+    let candle = bexley_gateway::model::Candle::from(record.merge_later(record));
+    assert_eq!((candle.start_time_us.0, candle.fill_count.0), (u64::MAX, u64::MAX));
+}
