@@ -37,6 +37,11 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 10011297 | Views take 5, 10, then 19 s. | Byzantine votes reached one node only. It formed each notarization after nullifying the view, stayed a view ahead, and its waits raised its timeout. | In a mesh, a node broadcasts the notarization of a view that it abandoned. |
 | 10128103 | A new generation never starts. | The scheduled members asked only the destroyed set for the blocks with a sealed backlog. | Archives are sync peers while no epoch is active. |
 | 686 | Trading does not resume after a total power loss. | Final blocks more than 16 ahead existed only in vote logs, and nobody asked for them. | After 2 s without a commit, parents are fetched at any distance. |
+| 10079222 | An order log archive that was down during two rotations never catches up. | The new members had loaded snapshots, and the old set was shut down with the only copies. | A scheduled member counts only once it holds every block that the archives have not confirmed. |
+| 1193, under the strict `History` check | A node prunes a block of a closed generation that no archive has. | An archive confirmed one end height, which passed over the closed generation once it gave up the search. | It confirms exactly the heights that it holds, and never stops asking for the rest. |
+
+[History retention](history-retention.md) has the design of the last two fixes. They replace the 30 s search
+and the deletion of the anchor snapshot in the earlier rows.
 
 The first four rows came from the first 600 seeds with faults. I inferred the causes of seeds 357
 and of the "sealed" reports from the code, not from a trace; the failures went away with the fixes.
@@ -52,8 +57,12 @@ No seed has shown two conflicting final blocks, a wrong balance or a receipt set
 | A Byzantine peer that returns one block per history request is asked forever. | Each request leaves it with probability 1/4. |
 | After certificate checks moved to jobs, a node could resume from its log while a job held the proof that the log is old. | Recovery waits for such a job. |
 | A matcher that has not seen a seal trusts a tip forged with the retired keys, and waits forever for its snapshot. | It forgets the tip when it learns of the seal. |
+| An archive repairs a damaged block only at a restart, never one below its snapshot, and `audit` passes over the hole. | A paced scrub, insertion of fetched blocks, and an audit of each archive by itself. |
+| An archive that refills a gap discards every block above it. Two archives with different gaps lose history. | It leaves the gap to the repair, and resumes its replay. |
+| A forced rotation onto more than `f` once-wiped members with prepared keys never trades. | They prove their vote log's age by the validators' views. |
+| Validators with full disks stop, and nothing slows admission first. | Matchers accept only cancels while more than `f` validators report low space. |
 
-The first two have direct tests. The last three have none.
+The first two and the last four have direct tests. The other three have none.
 
 ### Missed, and found by the black-box check or the review
 
@@ -66,7 +75,7 @@ The first two have direct tests. The last three have none.
 For the prepared keys I considered a fresh-nonce query to the old set. A member that had signed
 the seal, lost its disk and recovered could answer it falsely. A nonce in the order log needs no
 new message and no such assumption. It does not help after a forced closure, whose epoch can start
-while the old log still runs.
+while the old log still runs, so a query to the validators has since replaced it.
 
 ## Changes to the checks
 
@@ -77,6 +86,14 @@ while the old log still runs.
 - The simulated operator closes a sealed epoch whose next batch has no certificate on any honest
   node that has run without a restart, as `docs/ledger.md` says.
 - The view count changed for cost, as above, not for a failing seed.
+
+- After the review below, `History` is strict again. The pruning check has no exemption. An archive may lack only
+  a closed generation's block whose every honest copy is destroyed, and a stopped disk counts as a copy.
+- The lost backlog rule now ignores only a holder that lost its disk. No seed is known to reach it, so two scripted
+  tests do: one where a restarted archive holds the certificates, and one where nobody does.
+- The test of seed 10024970 asserted that the seed damages a disk, which stopped being true when the schedule moved.
+  A scripted test replaces it, and fails with `NoConflict` when `can_vote_in` is disabled. Nobody else has reviewed
+  these three changes.
 
 ### Model review of the first two changes
 
@@ -128,8 +145,9 @@ average). The runs of 100,000 seeds used separate machines.
 | `754ebcd` | 1,000 validators, 12 matchers | 4 | 0 |
 | `ed3bec4` | Chosen by the seed | 103,700 | 3 (10011297, 10024970, 10128103, fixed afterwards) |
 | `ed3bec4` | 1,000 validators, 12 matchers | 11, and one unfinished after 200 s | 0 |
-| The code of `f9c546a` | Chosen by the seed | 102,400 | 1 (10079222, **open**) |
+| The code of `f9c546a` | Chosen by the seed | 102,400 | 1 (10079222, fixed afterwards) |
 | The code of `f9c546a` | 1,000 validators, 12 matchers | 6, and two unfinished when the machines were released | 0 |
+| With the history retention fixes and the strict `History` check | Chosen by the seed | 4,500 | 0 |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
@@ -137,12 +155,7 @@ log, and within the first 9 seeds for the others.
 
 ## Known gaps
 
-- **Seed 10079222 fails.** An order log archive is down at height 52 during two rotations, and the first set
-  is then shut down for good. The new members answer its history requests with no blocks, so it never
-  catches up. The handover does not wait for an archive to hold the old set's log.
-- Two replica fixes, for seeds 686 and 10128103, have no direct test.
-- An archive cannot tell that the last blocks of a closed generation are damaged, and does not
-  fetch them again.
-- A running archive that finds a damaged block refills it only after a restart.
-- After a forced closure, a member that lost its vote log needs a fresh key.
+- An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
+- More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
+  fresh keys.
 - Settlement checkpoints, and so pruning, pause until a new generation's first batch.
