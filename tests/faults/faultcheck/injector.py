@@ -150,6 +150,14 @@ class NodeInjector:
         await self.hold_fault()
         self.testbed.heal_network()
 
+    async def partition_gateways_from_validators(self) -> None:
+        """Let the gateways' order log run ahead of their settlement chain."""
+        gateways = self.record_fault("partition from validators", self.cluster.gateways)
+        self.testbed.drop_packets(gateways, self.cluster.validators)
+        self.testbed.drop_packets(self.cluster.validators, gateways)
+        await self.hold_minority_fault()
+        self.testbed.heal_network()
+
     async def partition_tiers_past_ttl(self) -> None:
         self.partition_nodes(self.cluster.matchers)
         await self.hold_past_receipt_ttl()

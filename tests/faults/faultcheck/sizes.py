@@ -21,6 +21,7 @@ SMALL_FAULTS = (
     "corrupt_archives",
     "wipe_archives_in_turn",
     "rebuild_gateway_indexes",
+    "partition_gateways_from_validators",
 )
 FULL_FAULTS = (
     *SMALL_FAULTS,
