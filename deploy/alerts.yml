@@ -66,7 +66,7 @@ groups:
           description: "Check its peer connections and its clock."
 
       - alert: BexleyNodeLagging
-        expr: histogram_quantile(0.99, rate(bexley_apply_lag_seconds_bucket[5m])) > 1
+        expr: histogram_quantile(0.99, rate(bexley_apply_lag_seconds_bucket[1m])) > 1
         for: 5m
         labels: { severity: warning }
         annotations:

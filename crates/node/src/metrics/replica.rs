@@ -10,7 +10,9 @@ use super::{NodeMetrics, registry::MetricRegistry};
 const HELP: &str = "Reported by the replica; see docs/monitoring.md";
 
 /// These start at 0, because Prometheus sees no increase in a series' first sample.
-const ALERTING_COUNTERS: [&str; 4] = [
+const ALERTING_COUNTERS: [&str; 6] = [
+    "settlement_views_skipped_total",
+    "order_log_views_skipped_total",
     "receipts_rejected_total",
     "receipts_expired_total",
     "batches_refused_total",

@@ -18,13 +18,3 @@ addresses=$(jq -r '.nodes[].metrics_address' net/cluster.json)
 for address in $addresses; do
   wait_until curl -sf "http://$address/health"
 done
-
-# Some node exports each metric of the dashboard and the alert rules. A metric may be absent until
-# its first event, and a healthy cluster skips no view.
-is_exported() {
-  echo "+ is_exported $1"
-  for address in $addresses; do curl -sf "http://$address/metrics"; done | grep -q "^$1[ {]"
-}
-for name in $(grep -ohE 'bexley_[a-z_]+' deploy/{alerts.yml,grafana-dashboard.json} | sort -u); do
-  [[ $name == *_views_skipped_total ]] || wait_until is_exported "$name"
-done

@@ -104,6 +104,10 @@ wait_until has_proven_balance 2 9996
 # include benchmarking.md: proof balance
 # include benchmarking.md: audit --genesis
 check_json '.passed and .fill_count == 1 and .rematched_receipt_count == 1' audit --rematch
+for kind in fills actions; do
+  bexley export "$kind" --output "$kind.csv"
+  (($(wc -l <"$kind.csv") > 1))
+done
 
 # include governance.md: close-epoch
 pass_proposals close

@@ -39,6 +39,19 @@ bexley() {
   "$BEXLEY" "$@"
 }
 
+# Usage: run_example SED_SCRIPT <EXAMPLE. The script sets the example's sizes and placeholders.
+run_example() {
+  local commands
+  commands=$(sed -E "$1")
+  echo "$commands"
+  eval "$commands" </dev/null
+}
+
+# The rest of the script builds or computes, and must not delay another script's cluster.
+lower_priority() {
+  renice -n 19 -p $$
+}
+
 # The script's timeout ends a wait that would otherwise hang.
 wait_until() {
   until "$@"; do sleep 0.3; done

@@ -1,0 +1,16 @@
+cd "$CHECKOUT"
+export BENCH_RATE=500 BENCH_SECONDS=3 BENCH_ACCOUNTS=1000 BENCH_MARKETS=4 BENCH_CLIENTS=50
+run_example 's/--example query_load/& -- --fills 5000000 --seconds 1 --rounds 1/' <<'EXAMPLE'
+# include gateway.md: gateway-benchmark
+EXAMPLE
+
+lower_priority
+run_example 's/--example replay_record/& -- 100000000/' <<'EXAMPLE'
+# include ledger.md: cargo run
+EXAMPLE
+run_example "s#DIRECTORY#$TMPDIR#" <<'EXAMPLE'
+# include storage.md: cargo run
+EXAMPLE
+run_example "s/--(rate|accounts) [0-9]+/--\1 2000/g; s/--prefault-mib [0-9]+//; s#/tmp/#$TMPDIR/#" <<'EXAMPLE'
+# include trading-rules.md: cargo run
+EXAMPLE
