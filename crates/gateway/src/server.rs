@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
-//! | `gateway` | HTTP, WebSocket and the feeds |
+//! | `gateway-fills`, `gateway-orders` | Encode and publish the feeds |
+//! | `gateway` | HTTP and WebSocket connections |
 
 use std::{
     io,
@@ -27,7 +28,7 @@ use hyper_util::{
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{self, Runtime},
-    sync::{Semaphore, broadcast, mpsc, oneshot},
+    sync::{Semaphore, broadcast},
 };
 use tower_layer::Layer;
 
@@ -35,7 +36,7 @@ use crate::{
     Backend, GatewayError,
     api::{ClientAddress, create_router},
     backend::NodeBackend,
-    feeds::{Feeds, follow_order_log, follow_settlement},
+    feeds::{FeedThreads, Feeds},
     index::{Index, IndexError},
     model::DemoKey,
     state::{GatewayState, SharedState},
@@ -43,8 +44,6 @@ use crate::{
 
 /// A new format gets a new name, and is rebuilt from the archives.
 const INDEX_DIRECTORY: &str = "index-v2";
-/// Three seconds at peak load, which covers a slow sync or a compaction stall.
-const MAX_STAGED_BLOCK_COUNT: usize = 128;
 const MAX_WORKER_COUNT: usize = 8;
 const MAX_READER_THREAD_COUNT: usize = 16;
 const LISTEN_BACKLOG: u32 = 4_096;
@@ -84,7 +83,7 @@ pub fn run_gateway(
 
 /// Dropping it closes its connections and its index, and must happen outside a Tokio runtime.
 pub struct Gateway {
-    _index_threads: IndexThreads,
+    _feed_threads: FeedThreads,
     runtime: Runtime,
     state: SharedState,
     address: SocketAddr,
@@ -104,13 +103,12 @@ impl Gateway {
         let (listener, address) = bind_listener(settings.http_address)
             .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
         let state = create_state(backend, settings, index_directory)?;
-        runtime.spawn(follow_order_log(state.clone(), events.resubscribe()));
         runtime.spawn(clean_rate_limiter(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(listener, router, settings.max_http_connections));
-        let _index_threads = IndexThreads::spawn(state.clone(), events, on_failure)?;
+        let _feed_threads = FeedThreads::spawn(state.clone(), events, on_failure)?;
         tracing::info!(%address, "the gateway is listening");
-        Ok(Self { _index_threads, runtime, state, address })
+        Ok(Self { _feed_threads, runtime, state, address })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -119,50 +117,6 @@ impl Gateway {
 
     pub fn get_index(&self) -> &Index {
         &self.state.index
-    }
-}
-
-struct IndexThreads {
-    stop_sender: Option<oneshot::Sender<()>>,
-    threads: Vec<thread::JoinHandle<()>>,
-}
-
-impl IndexThreads {
-    fn spawn(
-        state: SharedState,
-        events: broadcast::Receiver<Event>,
-        on_failure: impl FnOnce(IndexError) + Send + 'static,
-    ) -> io::Result<Self> {
-        let (runtime, (stop_sender, stop_signal)) =
-            (runtime::Handle::current(), oneshot::channel());
-        let (writer, mut staged_blocks) = mpsc::channel(MAX_STAGED_BLOCK_COUNT);
-        let writer_state = state.clone();
-        let write_blocks = move || {
-            std::iter::from_fn(|| staged_blocks.blocking_recv())
-                .try_for_each(|()| writer_state.index.write_staged_block())
-                .unwrap_or_else(on_failure);
-        };
-        let stage_blocks = async move {
-            tokio::select! {
-                () = follow_settlement(&state, events, writer) => {}
-                _ = stop_signal => {}
-            }
-        };
-        let create_builder = |name: &str| thread::Builder::new().name(name.into());
-        let threads = vec![
-            create_builder("gateway-index").spawn(write_blocks)?,
-            create_builder("gateway-stage").spawn(move || runtime.block_on(stage_blocks))?,
-        ];
-        Ok(Self { stop_sender: Some(stop_sender), threads })
-    }
-}
-
-impl Drop for IndexThreads {
-    fn drop(&mut self) {
-        self.stop_sender = None;
-        for thread in self.threads.drain(..) {
-            let _ = thread.join();
-        }
     }
 }
 

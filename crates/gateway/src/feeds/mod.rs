@@ -14,13 +14,13 @@ mod orders;
 mod protocol;
 mod replay;
 mod settlement;
+mod threads;
 mod throughput;
 
 pub use connection::serve_connection;
-pub use order_log::follow_order_log;
 use parking_lot::Mutex;
 pub use protocol::{ClientMessage, MessageBody, ServerMessage};
-pub use settlement::follow_settlement;
+pub use threads::FeedThreads;
 
 #[derive(Default)]
 pub struct Feeds {

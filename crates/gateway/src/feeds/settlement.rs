@@ -13,26 +13,23 @@ use tokio::sync::{
     mpsc,
 };
 
-use super::fill_publisher::{IndexedBlock, follow_fills, get_batch_id};
+use super::fill_publisher::{IndexedBlock, get_batch_id};
 use crate::{
     index::BlockEntries,
     state::{GatewayState, SharedState},
 };
 
-const PUBLISHER_QUEUE_CAPACITY: usize = 16;
 /// History calls get `syncing` while the index is further behind the follower.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 200;
 
 /// It blocks on the disk, so it needs its own thread. `writer` gets one message per staged block.
 pub async fn follow_settlement(
-    state: &SharedState,
+    state: SharedState,
     mut events: Receiver<Event>,
+    publisher: mpsc::Sender<IndexedBlock>,
     writer: mpsc::Sender<()>,
 ) {
-    let (publisher, blocks) = mpsc::channel(PUBLISHER_QUEUE_CAPACITY);
-    let book_generation = state.index.get_book_generation();
-    tokio::spawn(follow_fills(state.clone(), book_generation, events.resubscribe(), blocks));
-    let indexer = Indexer { state, publisher, writer };
+    let indexer = Indexer { state: &state, publisher, writer };
     loop {
         match events.recv().await {
             Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await,
