@@ -24,9 +24,8 @@ done
 cd "$TMPDIR"
 "$BEXLEY" admin init-node --directory node --name alpha --role validator
 root=$TMPDIR/root
-mkdir -p "$root"/{etc/systemd/system,usr/local/bin,usr/lib/systemd}
+mkdir -p "$root"/{etc/systemd/system,usr/local/bin}
 touch "$root"/etc/{passwd,group}
-cp -r /usr/lib/systemd/system "$root/usr/lib/systemd"
 run_example "s/sudo //; s# /(etc|usr|var)/# $root/\1/#g; s#\\\$\(command -v bexley\)#$BEXLEY#
   s#^useradd#& --prefix $root#; s/-R bexley:/-R $UID/; s#^systemctl#& --root $root#; s/--now//" <<'EXAMPLE'
 # include configuration.md: systemctl
@@ -34,7 +33,10 @@ EXAMPLE
 grep '^bexley:' "$root/etc/passwd"
 grep -Fx 'data_directory = "/var/lib/bexley/alpha"' "$root/etc/bexley/alpha/config.toml"
 test -L "$root/etc/systemd/system/multi-user.target.wants/bexley@alpha.service"
-systemd-analyze verify --root "$root" --recursive-errors=no bexley@alpha.service
+sed "s#^ExecStart=#&$root#" deploy/bexley@.service >bexley@.service
+# An unknown key is only a warning, which names the unit.
+warnings=$(systemd-analyze verify ./bexley@alpha.service 2>&1)
+[[ $warnings != *bexley@* ]]
 
 cd "$CHECKOUT"
 python3 -m venv "$TMPDIR/venv"
