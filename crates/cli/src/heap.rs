@@ -50,9 +50,8 @@ mod prefault {
     /// A smaller process is left alone, because prefaulting would multiply its memory.
     const MIN_RESIDENT_BYTES: usize = 128 * MIB;
 
-    /// The block length and the total length of a validator's headroom in mimalloc's small and
-    /// medium pages. Each exceeds what a checkpoint allocates in `SMALL_HEADROOM_INTERVAL`.
-    const SMALL_HEADROOM: [(usize, usize); 2] = [(PAGE_BYTES, 4 * MIB), (8 * PAGE_BYTES, 8 * MIB)];
+    /// In mimalloc's small pages. It exceeds what a checkpoint allocates in one interval.
+    const SMALL_HEADROOM_BYTES: usize = 4 * MIB;
     const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
 
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
@@ -70,20 +69,16 @@ mod prefault {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         wait_for_large_heap();
         loop {
-            for (block_bytes, total_bytes) in SMALL_HEADROOM {
-                // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
-                let blocks = (0..total_bytes / block_bytes).map(|_| touch_new_block(block_bytes));
-                drop(black_box(blocks.collect::<Vec<_>>()));
-            }
+            // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
+            let blocks = (0..SMALL_HEADROOM_BYTES / PAGE_BYTES).map(|_| touch_new_page());
+            drop(black_box(blocks.collect::<Vec<_>>()));
             thread::sleep(SMALL_HEADROOM_INTERVAL);
         }
     }
 
-    fn touch_new_block(block_bytes: usize) -> Vec<u8> {
-        let mut block = Vec::with_capacity(block_bytes);
-        for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
-            byte.write(0);
-        }
+    fn touch_new_page() -> Vec<u8> {
+        let mut block = Vec::with_capacity(PAGE_BYTES);
+        block.push(0);
         block
     }
 

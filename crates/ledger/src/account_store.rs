@@ -229,6 +229,12 @@ impl AccountStore {
         self.locks.prefetch_element(account.0 as usize);
     }
 
+    /// Goes between the other two stages. It has an effect only while a snapshot shares the row.
+    #[inline]
+    pub fn prefetch_overlay_lock(&self, account: AccountId) {
+        self.locks.prefetch_overlay_element(account.0 as usize);
+    }
+
     /// It stalls unless `prefetch_lock` ran earlier.
     #[inline]
     pub fn prefetch_locked_amounts(&self, account: AccountId, assets: [AssetId; 2]) {

@@ -13,6 +13,8 @@ use crate::prefetch_address;
 
 /// An overlay grows by small blocks, whose memory any other allocation can reuse afterwards.
 const BLOCK_LENGTH: usize = 64;
+/// Each larger step would leave megabytes mapped in another of the allocator's size classes.
+const MAX_DOUBLED_BYTES: usize = 8 << 10;
 const NO_INDEX: u16 = u16::MAX;
 
 #[derive(Clone)]
@@ -43,15 +45,24 @@ impl<T> Overlay<T> {
     }
 }
 
-#[derive(Clone)]
 struct Segment<T> {
     base: Arc<Vec<T>>,
     overlay: Option<Overlay<T>>,
+    /// Empty, or the next overlay's `indexes`. Otherwise the first block after a clone would
+    /// allocate them for every segment at once, and wait for their page faults.
+    spare_indexes: Vec<u16>,
+}
+
+impl<T: Clone> Clone for Segment<T> {
+    fn clone(&self) -> Self {
+        Self { base: self.base.clone(), overlay: self.overlay.clone(), spare_indexes: Vec::new() }
+    }
 }
 
 impl<T: Clone> Segment<T> {
-    fn new(elements: Vec<T>) -> Self {
-        Self { base: Arc::new(elements), overlay: None }
+    fn with_capacity(capacity: usize) -> Self {
+        let base = Arc::new(Vec::with_capacity(capacity));
+        Self { base, overlay: None, spare_indexes: vec![NO_INDEX; capacity] }
     }
 
     /// Copies the segment if it is shared, and moves the overlay back.
@@ -63,6 +74,8 @@ impl<T: Clone> Segment<T> {
                     std::mem::swap(element, newer);
                 }
             }
+            self.spare_indexes = overlay.indexes;
+            self.spare_indexes.fill(NO_INDEX);
         }
         base
     }
@@ -72,9 +85,10 @@ impl<T: Clone> Segment<T> {
         if self.base.is_unique() {
             return &mut self.merge_overlay()[offset];
         }
-        let overlay = self.overlay.get_or_insert_with(|| Overlay {
-            indexes: vec![NO_INDEX; self.base.len()],
-            blocks: Vec::new(),
+        let overlay = self.overlay.get_or_insert_with(|| {
+            let mut indexes = std::mem::take(&mut self.spare_indexes);
+            indexes.resize(self.base.len(), NO_INDEX);
+            Overlay { indexes, blocks: Vec::new() }
         });
         if overlay.indexes[offset] == NO_INDEX {
             overlay.insert(offset, self.base[offset].clone());
@@ -118,9 +132,14 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
     pub fn push(&mut self, element: T) {
         if self.length.is_multiple_of(SEGMENT_LENGTH) {
             // Only the first segment grows gradually, so that a small vector stays small.
-            self.segments.push(Segment::new(Vec::with_capacity(SEGMENT_LENGTH.min(self.length))));
+            self.segments.push(Segment::with_capacity(SEGMENT_LENGTH.min(self.length)));
         }
-        self.segments[self.length / SEGMENT_LENGTH].merge_overlay().push(element);
+        let elements = self.segments[self.length / SEGMENT_LENGTH].merge_overlay();
+        if elements.len() == elements.capacity() && size_of_val(&elements[..]) >= MAX_DOUBLED_BYTES
+        {
+            elements.reserve_exact(SEGMENT_LENGTH - elements.len());
+        }
+        elements.push(element);
         self.length += 1;
     }
 
@@ -135,7 +154,7 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
     /// Ends the sharing of the segment before that of `index`. It must not be accessed again.
     pub fn release_previous_segment(&mut self, index: usize) {
         if let Some(segment_index) = (index / SEGMENT_LENGTH).checked_sub(1) {
-            self.segments[segment_index] = Segment::new(Vec::new());
+            self.segments[segment_index] = Segment::with_capacity(0);
         }
     }
 
@@ -147,6 +166,16 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
             }
             self[index].clone()
         })
+    }
+
+    /// Starts loading an element that is in an overlay. It stalls unless `prefetch_element` ran
+    /// earlier.
+    #[inline]
+    pub fn prefetch_overlay_element(&self, index: usize) {
+        let overlay = self.segments.get(index / SEGMENT_LENGTH).and_then(|it| it.overlay.as_ref());
+        if let Some(element) = overlay.and_then(|overlay| overlay.get(index % SEGMENT_LENGTH)) {
+            prefetch_address(element);
+        }
     }
 
     /// Starts loading an element. It accepts any index and never stalls.

@@ -121,6 +121,10 @@ impl Settlement<'_> {
 
     fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
         let (accounts, markets) = (self.writes.get_accounts(), &self.globals.listings.markets);
+        for fill in &group.fills {
+            accounts.prefetch_overlay_lock(fill.maker_account);
+            accounts.prefetch_overlay_lock(fill.taker_account);
+        }
         for DecodedReceipt { receipt, fill_range, .. } in &group.receipts {
             let market =
                 receipt.as_ref().and_then(|receipt| markets.get(usize::from(receipt.market.0)));
