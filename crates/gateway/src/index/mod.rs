@@ -11,6 +11,8 @@ mod fill_reads;
 mod pruning;
 mod reads;
 mod records;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::{

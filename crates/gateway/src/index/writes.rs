@@ -15,7 +15,7 @@ use super::{
     Writer, create_candle_key, create_fill_key, create_receipt_key, create_run_key,
 };
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Index {
     /// `entries` must be those of the block after `get_staged_height`. The caller bounds the number
