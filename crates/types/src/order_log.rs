@@ -20,6 +20,19 @@ pub enum LogPayload {
     Requests(RequestBatch),
 }
 
+impl LogPayload {
+    pub fn is_settlement(&self) -> bool {
+        matches!(self, Self::Settlement(_))
+    }
+
+    pub fn get_requests(&self) -> &[SignedRequest] {
+        match self {
+            Self::Settlement(_) => &[],
+            Self::Requests(batch) => batch.get_requests(),
+        }
+    }
+}
+
 impl Payload for LogPayload {
     fn get_digest(&self) -> Digest {
         match self {

@@ -96,10 +96,7 @@ fn verify_signatures(block: &OrderLogBlock, committee: &Committee) -> Result<()>
     committee
         .verify_finality(header, &block.proof)
         .with_context(|| format!("order log block {height} is not final"))?;
-    let requests = block.payloads.iter().flat_map(|payload| match payload {
-        LogPayload::Requests(batch) => batch.get_requests(),
-        LogPayload::Settlement(_) => &[],
-    });
+    let requests = block.payloads.iter().flat_map(LogPayload::get_requests);
     let checks = requests.map(|signed| Ed25519Check {
         public_key: signed.request.public_key,
         message: signed.request.create_signing_message(committee.get_chain_id()),

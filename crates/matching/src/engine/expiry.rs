@@ -48,13 +48,14 @@ impl MatchingEngine {
         self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
     }
 
-    pub(super) fn close_due_orders(&mut self, budget: &mut usize) {
-        while *budget > 0
+    pub(super) fn close_due_orders(&mut self) {
+        while self.expiry_budget > 0
             && let Some(work) = self.find_due_work()
         {
-            *budget -= match work {
-                DueWork::Account(account) => self.close_due_account(account, *budget).max(1),
-                DueWork::Market(market) => self.close_market_orders(market, *budget),
+            let budget = self.expiry_budget;
+            self.expiry_budget -= match work {
+                DueWork::Account(account) => self.close_due_account(account, budget).max(1),
+                DueWork::Market(market) => self.close_market_orders(market, budget),
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
                     1

@@ -19,8 +19,8 @@ use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, Market,
-    MarketId, MarketStatus, Receipt, ReceiptBatch, Request, RequestResult, SettlementBlock,
-    Timestamp, Transaction,
+    MarketId, MarketStatus, Receipt, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
+    Transaction,
 };
 pub use clearing::BookEvent;
 use clearing::Clearing;
@@ -49,6 +49,8 @@ pub struct MatchingEngine {
     log_height: BlockHeight,
     /// The markets whose books are empty or being emptied.
     halted_markets: Vec<MarketId>,
+    /// How many more orders the current block may expire.
+    expiry_budget: usize,
 }
 
 impl MatchingEngine {
@@ -76,6 +78,7 @@ impl MatchingEngine {
             retained_results: RetentionLog::default(),
             log_height,
             halted_markets: Vec::new(),
+            expiry_budget: 0,
             clearing: Clearing {
                 batcher: Batcher::new(&ledger),
                 ledger,
@@ -105,6 +108,17 @@ impl MatchingEngine {
         block: &Block,
         payloads: &[LogPayload],
     ) -> Result<LogBlockResult, BlockError> {
+        let mut result = self.execute_block_requests(block, payloads);
+        result.events.extend(self.apply_block_settlement(payloads)?);
+        Ok(result)
+    }
+
+    /// The first half of `execute_block`. It comes first so that no ack waits for the second.
+    pub fn execute_block_requests(
+        &mut self,
+        block: &Block,
+        payloads: &[LogPayload],
+    ) -> LogBlockResult {
         let header = block.get_header();
         self.log_height = header.height;
         let template = &mut self.clearing.template;
@@ -113,34 +127,48 @@ impl MatchingEngine {
         template.log_time = header.timestamp.max(template.log_time);
 
         let mut results = Vec::with_capacity(payloads.len());
-        let mut expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
-        let (requests, mut end_index) = (list_requests(payloads), 0);
+        self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
+        let requests: Vec<_> =
+            payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
+        let mut end_index = 0;
         for payload in payloads {
-            self.close_due_orders(&mut expiry_budget);
-            results.push(match payload {
-                LogPayload::Settlement(block) => {
-                    self.apply_settlement(block).map(|()| Vec::new())?
-                }
-                LogPayload::Requests(batch) => {
-                    let start_index = end_index;
-                    end_index += batch.get_requests().len();
-                    self.execute_requests(&requests, start_index..end_index)
-                }
-            });
+            self.close_due_orders();
+            let start_index = end_index;
+            end_index += payload.get_requests().len();
+            results.push(self.execute_requests(&requests, start_index..end_index));
         }
-        self.close_due_orders(&mut expiry_budget);
-        Ok(self.finish_block(header.ends_epoch(), results))
+        self.close_due_orders();
+        let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
+        self.finish_block(closes_batch, results)
+    }
+
+    /// The second half of `execute_block`. It issues no receipt.
+    pub fn apply_block_settlement(
+        &mut self,
+        payloads: &[LogPayload],
+    ) -> Result<Vec<BookEvent>, BlockError> {
+        for payload in payloads {
+            if let LogPayload::Settlement(block) = payload {
+                self.apply_settlement(block)?;
+                self.close_due_orders();
+            }
+        }
+        Ok(self.take_events())
+    }
+
+    fn take_events(&mut self) -> Vec<BookEvent> {
+        self.clearing.events.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     fn finish_block(
         &mut self,
-        ends_epoch: bool,
+        closes_batch: bool,
         results: Vec<Vec<RequestResult>>,
     ) -> LogBlockResult {
         let log_time = self.clearing.get_log_time();
         let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
         let clearing = &mut self.clearing;
-        if ends_epoch || is_close_due {
+        if closes_batch || is_close_due {
             clearing.batcher.close_batch(&clearing.template);
         }
         self.retained_results.free_expired_segments(log_time);
@@ -149,8 +177,8 @@ impl MatchingEngine {
         LogBlockResult {
             results,
             closed_batches: std::mem::take(&mut clearing.batcher.newly_closed),
-            events: clearing.events.as_mut().map(std::mem::take).unwrap_or_default(),
             fill_count: std::mem::take(&mut clearing.block_fill_count),
+            events: self.take_events(),
         }
     }
 
@@ -161,7 +189,6 @@ impl MatchingEngine {
 
     fn apply_settlement(&mut self, settlement: &SettlementBlock) -> Result<(), BlockError> {
         let clearing = &mut self.clearing;
-        clearing.batcher.close_batch(&clearing.template);
         clearing.ledger.apply_finalized_block(settlement)?;
 
         // Whatever a receipt's outcome, `locked` now reflects it.
@@ -199,14 +226,6 @@ impl MatchingEngine {
             }
         }
     }
-}
-
-fn list_requests(payloads: &[LogPayload]) -> Vec<&Request> {
-    let signed_requests = payloads.iter().flat_map(|payload| match payload {
-        LogPayload::Settlement(_) => &[],
-        LogPayload::Requests(batch) => batch.get_requests(),
-    });
-    signed_requests.map(|signed| &signed.request).collect()
 }
 
 /// Returns `None` if a receipt is malformed.

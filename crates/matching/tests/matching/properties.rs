@@ -47,7 +47,9 @@ impl Comparison {
     fn compare_results(&mut self) -> Result<(), String> {
         let (block, payloads, result) = self.traffic.exchange.history.last().unwrap();
         self.reference.advance_time(block.get_header().timestamp);
-        for (payload, results) in payloads.iter().zip(&result.results) {
+        let mut steps: Vec<_> = payloads.iter().zip(&result.results).collect();
+        steps.sort_by_key(|(payload, _)| payload.is_settlement());
+        for (payload, results) in steps {
             let requests = match payload {
                 LogPayload::Requests(batch) => batch.get_requests(),
                 LogPayload::Settlement(block) => {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_matching::{AdmissionRule, EngineRestorer, LogBlockResult, MatchingEngine};
+use bexley_matching::{AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine};
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader,
     LogPayload, MAX_PAYLOADS_PER_BLOCK, MonotonicTime, OrderLogBlock, OrderLogContent, Payload,
@@ -86,9 +86,18 @@ impl EngineSummary {
 
 pub(super) struct BlockExecution {
     engine: Box<MatchingEngine>,
-    block: Block,
-    started_at: MonotonicTime,
-    result: Result<LogBlockResult, bexley_ledger::BlockError>,
+    finalized: Arc<OrderLogBlock>,
+    step: ExecutionStep,
+}
+
+/// A block with a settlement payload takes two jobs, and its acks leave between them.
+enum ExecutionStep {
+    Requests {
+        result: LogBlockResult,
+        started_at: MonotonicTime,
+    },
+    /// Holds the events of both steps.
+    Settlement(Result<Vec<BookEvent>, bexley_ledger::BlockError>),
 }
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
@@ -150,6 +159,22 @@ impl OrderLogApplication {
         self.engine = Some(engine);
         let next_height = self.summary.position.settlement_height.next();
         self.settlement_blocks = self.settlement_blocks.split_off(&next_height);
+    }
+
+    /// Returns the block's events so far.
+    fn deliver_results(
+        &mut self,
+        context: &mut Context<'_>,
+        header: &BlockHeader,
+        result: LogBlockResult,
+        started_at: MonotonicTime,
+    ) -> Vec<BookEvent> {
+        for (digest, results) in header.payload_digests.iter().zip(result.results) {
+            self.ingress.complete_batch(context, digest, results);
+        }
+        self.closed_batches.extend(result.closed_batches);
+        context.record_duration("stage_match_seconds", context.now.get_us_since(started_at));
+        result.events
     }
 
     fn select_payloads(
@@ -300,8 +325,7 @@ impl Application for OrderLogApplication {
         {
             return None;
         }
-        let settlement_count =
-            payloads.iter().filter(|p| matches!(p, LogPayload::Settlement(_))).count();
+        let settlement_count = payloads.iter().filter(|payload| payload.is_settlement()).count();
         header.payload_digests = payloads.iter().map(Payload::get_digest).collect();
         header.content = BlockContent::OrderLog(OrderLogContent {
             settlement_height: BlockHeight(
@@ -373,8 +397,12 @@ impl Application for OrderLogApplication {
         }
         let (finalized, started_at) = (finalized.clone(), context.now);
         start_execution::<Self>(context, JobPriority::Execution, move || {
-            let result = engine.execute_block(&finalized.block, &finalized.payloads);
-            BlockExecution { engine, block: finalized.block.clone(), started_at, result }
+            let result = engine.execute_block_requests(&finalized.block, &finalized.payloads);
+            BlockExecution {
+                engine,
+                finalized,
+                step: ExecutionStep::Requests { result, started_at },
+            }
         });
         Ok(())
     }
@@ -395,17 +423,30 @@ impl Application for OrderLogApplication {
         context: &mut Context<'_>,
         execution: BlockExecution,
     ) -> Result<(), String> {
-        self.accept_engine(execution.engine);
-        let result = execution.result.map_err(|error| error.to_string())?;
-        let header = execution.block.get_header();
-        for (digest, results) in header.payload_digests.iter().zip(result.results) {
-            self.ingress.complete_batch(context, digest, results);
-        }
-        self.closed_batches.extend(result.closed_batches);
-        context
-            .record_duration("stage_match_seconds", context.now.get_us_since(execution.started_at));
+        let BlockExecution { mut engine, finalized, step } = execution;
+        let header = finalized.block.get_header();
+        let events = match step {
+            ExecutionStep::Requests { result, started_at } => {
+                let mut events = self.deliver_results(context, header, result, started_at);
+                if finalized.payloads.iter().any(LogPayload::is_settlement) {
+                    start_execution::<Self>(context, JobPriority::Execution, move || {
+                        let result = engine.apply_block_settlement(&finalized.payloads);
+                        let step = ExecutionStep::Settlement(result.map(|later_events| {
+                            events.extend(later_events);
+                            events
+                        }));
+                        BlockExecution { engine, finalized, step }
+                    });
+                    return Ok(());
+                }
+                Ok(events)
+            }
+            ExecutionStep::Settlement(events) => events,
+        };
+        self.accept_engine(engine);
+        let book_events = events.map_err(|error| error.to_string())?.into();
         let (height, position) = (header.height, self.summary.position);
-        let event = Event::OrderLogExecuted { height, position, book_events: result.events.into() };
+        let event = Event::OrderLogExecuted { height, position, book_events };
         if !self.is_retired(header.epoch) {
             context.outputs.push(Output::Publish(event));
         }
