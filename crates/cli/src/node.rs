@@ -4,7 +4,9 @@ use std::{io, path::PathBuf, process, thread};
 
 use anyhow::Result;
 use bexley_gateway::run_gateway;
-use bexley_node::{NodeConfig, NodeOptions, init_logging, start_node};
+use bexley_node::{
+    NodeConfig, NodeOptions, NodeRole, init_logging, shorten_time_slice, start_node,
+};
 use clap::Args;
 
 use crate::cluster::initial_data::install_initial_data;
@@ -31,6 +33,9 @@ impl NodeCommand {
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
         install_initial_data(&self.config, &config.data_directory)?;
+        if config.role == NodeRole::Matcher {
+            shorten_time_slice();
+        }
         let node = start_node(config.clone(), options)?;
         crate::heap::start_prefaulting(node.clone(), config.role);
         match &config.gateway {

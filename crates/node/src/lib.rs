@@ -21,6 +21,7 @@ mod logging;
 mod metrics;
 mod options;
 mod process;
+mod scheduling;
 mod start;
 mod status;
 
@@ -30,4 +31,5 @@ pub use genesis::read_genesis;
 pub use handle::{ListenAddresses, NodeHandle};
 pub use logging::init_logging;
 pub use options::NodeOptions;
+pub use scheduling::shorten_time_slice;
 pub use start::start_node;

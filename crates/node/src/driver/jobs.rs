@@ -10,7 +10,7 @@ use bexley_replica::{Input, Job, JobPriority};
 use prometheus::Histogram;
 
 use super::thread_pool::ThreadPool;
-use crate::{NodeError, context::NodeContext};
+use crate::{NodeError, NodeRole, context::NodeContext};
 
 const READ_THREAD_COUNT: usize = 2;
 /// Each step of 3 halves a thread's share of a busy core. The replica thread stays at 0. A
@@ -37,13 +37,16 @@ impl JobRunner {
             let durations = context.metrics.job_duration.with_label_values(&[name]);
             (ThreadPool::new(name, max_thread_count, nice_increment), durations)
         };
+        // A matcher executes the order log on one thread, and every ack waits for it.
+        let is_validator = context.config.role == NodeRole::Validator;
+        let execution_nice_increment = if is_validator { EXECUTION_NICE_INCREMENT } else { 0 };
         Self {
             critical: create_pool(
                 "critical",
                 context.config.count_signature_threads(),
                 CRITICAL_NICE_INCREMENT,
             ),
-            execution: create_pool("execution", 1, EXECUTION_NICE_INCREMENT),
+            execution: create_pool("execution", 1, execution_nice_increment),
             deferred: create_pool("deferred", 1, DEFERRED_NICE_INCREMENT),
             read: create_pool("read", READ_THREAD_COUNT, 0),
             background: create_pool("background", 1, BACKGROUND_NICE_INCREMENT),

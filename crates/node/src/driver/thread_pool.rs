@@ -70,6 +70,7 @@ impl Drop for ThreadPool {
 
 impl PoolState {
     fn run_tasks(&self) {
+        crate::scheduling::restore_time_slice();
         // On Linux, the nice value belongs to the calling thread.
         if self.nice_increment != 0
             && let Err(error) = rustix::process::nice(self.nice_increment)

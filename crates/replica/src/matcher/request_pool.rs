@@ -19,10 +19,13 @@ const COMMITTED_DIGEST_COUNT: usize = 16_384;
 /// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
 /// signatures, unless a vote needs them.
 const JOB_SIGNATURE_TARGET: usize = 256;
-const MAX_JOB_DELAY_US: u64 = MILLISECOND_US;
+const MAX_JOB_DELAY_US: u64 = 2 * MILLISECOND_US;
 /// A leader proposes only checked batches, so it waits less.
 const MAX_LEADER_JOB_DELAY_US: u64 = 300;
-const MAX_JOB_COUNT: usize = 6;
+/// Two jobs leave cores free for voting and execution. Each further one needs a longer queue.
+const BASE_JOB_COUNT: usize = 2;
+const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 384;
+const MAX_JOB_COUNT: usize = 8;
 const INVALID_BATCHES_PER_SECOND: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -224,7 +227,7 @@ impl RequestPool {
 
     pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
         let max_delay_us = if is_leader { MAX_LEADER_JOB_DELAY_US } else { MAX_JOB_DELAY_US };
-        while !self.check_queue.is_empty() && self.job_count < MAX_JOB_COUNT {
+        while !self.check_queue.is_empty() && self.job_count < self.get_job_limit() {
             if self.queued_signature_count < JOB_SIGNATURE_TARGET
                 && !self.is_check_urgent
                 && !context.is_due(self.queued_at.add_us(max_delay_us))
@@ -240,6 +243,11 @@ impl RequestPool {
             });
         }
         self.is_check_urgent &= !self.check_queue.is_empty();
+    }
+
+    fn get_job_limit(&self) -> usize {
+        let extra_count = self.queued_signature_count / QUEUED_SIGNATURES_PER_EXTRA_JOB;
+        (BASE_JOB_COUNT + extra_count).min(MAX_JOB_COUNT)
     }
 
     fn take_queued_batches(&mut self) -> Vec<RequestBatch> {
