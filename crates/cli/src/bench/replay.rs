@@ -22,12 +22,12 @@ use super::{
     node_report::NodeReport,
     plan::{PlannedRequest, RequestPlanner, TraceSummary, summarize_trace},
     recorder::{Recorder, RequestOutcome},
-    signing::{AccountKeys, sign_requests},
+    signing::{AccountKeys, estimate_signing_time_us, sign_requests},
 };
 use crate::{cluster::Cluster, progress::create_progress_bar};
 
-/// The time for signing ahead, before the trace starts.
-const LEAD_TIME_US: u64 = SECOND_US;
+/// The least time for signing ahead, before the trace starts.
+const MIN_LEAD_TIME_US: u64 = SECOND_US;
 /// The sender sleeps at least this long, so that requests share wake-ups and writes. The delay
 /// counts as latency.
 const MIN_SLEEP: Duration = Duration::from_micros(500);
@@ -138,9 +138,10 @@ fn schedule_run(options: &BenchOptions, summary: &TraceSummary) -> Result<(RunSe
         options.warmup_seconds
     );
     let (now, instant) = (get_wall_time(), Instant::now());
+    let lead_time_us = MIN_LEAD_TIME_US + estimate_signing_time_us(summary.row_count);
     let start_time = options
         .start_at
-        .map_or(now.add_us(LEAD_TIME_US), |seconds| Timestamp(u64::from(seconds) * SECOND_US));
+        .map_or(now.add_us(lead_time_us), |seconds| Timestamp(u64::from(seconds) * SECOND_US));
     ensure!(
         start_time > now,
         "--start-at passed {} ms before bench was ready; choose a later time",

@@ -15,11 +15,27 @@ use super::{
     measurements::RunSettings,
     plan::{PlannedRequest, RequestPlanner},
 };
-use crate::{cluster::Cluster, progress::create_spinner};
+use crate::{
+    cluster::{Cluster, capacity::Machine},
+    progress::create_spinner,
+};
 
 const CHUNK_REQUEST_COUNT: usize = 256;
-/// With full chunks, this is 262,144 requests: about 100 MB, or 4 s at 60,000/s.
-const MAX_QUEUED_CHUNKS: usize = 1_024;
+const QUEUED_REQUEST_BYTES: u64 = 400;
+/// Signed requests take at most this part of the machine's memory.
+const MEMORY_DIVISOR: u64 = 8;
+/// On a slow core.
+const SIGNING_COST_US: u64 = 30;
+
+fn get_max_queued_request_count() -> u64 {
+    Machine::detect().memory_bytes / MEMORY_DIVISOR / QUEUED_REQUEST_BYTES
+}
+
+/// Returns the time that it takes to fill the queue, so that signing does not compete with the run.
+pub fn estimate_signing_time_us(row_count: u64) -> u64 {
+    let cost_us = SIGNING_COST_US.div_ceil(rayon::current_num_threads() as u64);
+    row_count.min(get_max_queued_request_count()) * cost_us
+}
 
 pub struct AccountKeys {
     chain_id: ChainId,
@@ -59,7 +75,8 @@ pub fn sign_requests(
     settings: RunSettings,
     book_generation: BookGeneration,
 ) -> impl Iterator<Item = Result<SignedChunk>> {
-    let (sender, chunks) = mpsc::sync_channel(MAX_QUEUED_CHUNKS);
+    let (sender, chunks) =
+        mpsc::sync_channel(get_max_queued_request_count() as usize / CHUNK_REQUEST_COUNT);
     thread::spawn(move || {
         // A random start keeps the IDs of different runs apart.
         let mut next_request_id = rand::random::<u64>() >> 1;
