@@ -5,8 +5,8 @@ use bexley_client::{
     get_wall_time,
 };
 use bexley_types::{
-    AccountId, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError, Side,
-    SignedRequest, Timestamp,
+    AccountId, Action, ActionError, BookGeneration, ClientOrderId, Epoch, MarketId, RequestError,
+    Side, SignedRequest, Timestamp,
 };
 use parking_lot::Mutex;
 
@@ -105,6 +105,46 @@ async fn sends_a_backlog_in_order_and_at_most_one_window_to_a_matcher_that_ignor
     assert!(!check_execution_order(&cluster).contains(&0));
     // The requests are cancels, which have the larger window.
     assert!(*ignored_count.lock() <= 16_384);
+}
+
+fn create_order_request(request_id: u64) -> SignedRequest {
+    let mut signed = create_request(0, request_id);
+    let (client_order_id, market) = (ClientOrderId(1), MarketId(0));
+    signed.request.actions =
+        vec![Action::Amend { client_order_id, market, price_ticks: 1, quantity_lots: 1 }];
+    signed
+}
+
+#[tokio::test]
+async fn moves_a_backlog_of_orders_in_order() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault([0], Fault::IgnoresCalls);
+    let options = ClientOptions { max_burst_duration: Duration::MAX, ..ClientOptions::default() };
+    let client = cluster.connect_with(options).await;
+    let outcomes: Vec<_> =
+        (0..10_000).map(|id| client.submit_request(create_order_request(id))).collect();
+    for outcome in outcomes {
+        assert!(limit_time(outcome).await.is_ok());
+    }
+    assert!(!check_execution_order(&cluster).contains(&0));
+}
+
+#[tokio::test]
+async fn refuses_orders_under_sustained_overload_long_before_they_expire() {
+    // Request 4,096 exceeds the window.
+    for (fault, index) in
+        [(Fault::RefusesRequests(RequestError::Overloaded), 0), (Fault::IgnoresCalls, 4_096)]
+    {
+        let cluster = MockCluster::start().await;
+        let max_burst_duration = Duration::from_millis(100);
+        let options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
+        let client = cluster.connect_with(options).await;
+        cluster.set_fault(MATCHERS, fault);
+        let mut outcomes: Vec<_> =
+            (0..=index).map(|id| client.submit_request(create_order_request(id))).collect();
+        let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
+        assert_eq!(limit_time(outcomes.pop().unwrap()).await, Err(refusal));
+    }
 }
 
 #[tokio::test]

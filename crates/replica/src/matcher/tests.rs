@@ -1,12 +1,14 @@
 use std::collections::BTreeSet;
 
 use bexley_types::{
-    AccountId, Action, BookGeneration, Digest, Ed25519PublicKey, MAX_REQUEST_LIFETIME_US, NodeKey,
-    Request, RequestBatch, RequestError, SignedRequest, Timestamp,
+    AccountId, Action, BookGeneration, ClientOrderId, Digest, Ed25519PublicKey,
+    MAX_REQUEST_LIFETIME_US, MarketId, NodeKey, Request, RequestBatch, RequestError, SignedRequest,
+    Timestamp,
     client_protocol::{CallError, Response},
 };
 
 use super::{
+    admission::{Admission, MIN_WINDOW_ACTION_COUNT, OVERLOAD_ACTION_COUNT, WaitingRequest},
     ingress::Ingress,
     request_pool::{CheckState, RequestPool},
 };
@@ -143,4 +145,62 @@ fn a_request_in_a_batch_is_not_refused() {
             ..
         })
     ));
+}
+
+/// Returns a request with `action_count` amends of order `id`, or with one cancel if that is 0.
+fn create_waiting(fixture: &Fixture, id: u64, action_count: usize) -> WaitingRequest {
+    let (client_order_id, market) = (ClientOrderId(id), MarketId(0));
+    let amend = Action::Amend { client_order_id, market, price_ticks: 1, quantity_lots: 1 };
+    let actions = match action_count {
+        0 => vec![Action::Cancel { client_order_id, market }],
+        _ => vec![amend; action_count],
+    };
+    let caller = Caller { connection_id: 0, call_id: id };
+    WaitingRequest { caller, signed: sign_request(fixture, actions), received_at: START }
+}
+
+fn take_released_ids(admission: &mut Admission) -> Vec<u64> {
+    admission.released.drain(..).map(|waiting| waiting.caller.call_id).collect()
+}
+
+#[test]
+fn a_cancel_overtakes_held_orders_except_those_that_it_names() {
+    let (fixture, mut admission) = (Fixture::new(), Admission::default());
+    for (id, action_count) in [(1, OVERLOAD_ACTION_COUNT), (2, 1), (3, 1), (3, 0), (1, 0), (4, 0)] {
+        admission.add_request(create_waiting(&fixture, id, action_count));
+    }
+    let signed = sign_request(&fixture, vec![CANCEL]);
+    admission.add_request(WaitingRequest { signed, ..create_waiting(&fixture, 5, 0) });
+    assert_eq!(take_released_ids(&mut admission), [1, 1, 4]);
+    admission.finish_actions(OVERLOAD_ACTION_COUNT);
+    assert_eq!(take_released_ids(&mut admission), [2, 3, 3, 5]);
+}
+
+/// Keeps a pipeline overloaded whose latency is `round_trip_us` plus 50 µs for each action in it.
+/// Returns its final action count.
+fn simulate_window(round_trip_us: u64) -> usize {
+    let (fixture, mut admission, mut now) = (Fixture::new(), Admission::default(), START);
+    let signed = create_waiting(&fixture, 1, 64).signed;
+    let (caller, mut pipeline) = (Caller { connection_id: 0, call_id: 0 }, Vec::new());
+    let mut request_count = 0;
+    for _ in 0..5_000 {
+        for _ in request_count..64 {
+            let signed = signed.clone();
+            admission.add_request(WaitingRequest { caller, signed, received_at: now });
+        }
+        pipeline.extend(admission.released.drain(..).map(|_| now));
+        let entered_at = pipeline.remove(0);
+        now = now.max(entered_at.add_us(round_trip_us)).add_us(64 * 50);
+        admission.record_batch(now, now.get_us_since(entered_at), 64);
+        admission.finish_actions(64);
+        request_count = 63;
+    }
+    (pipeline.len() + admission.released.len()) * 64
+}
+
+#[test]
+fn the_window_covers_the_round_trip_and_a_bounded_queue() {
+    let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
+    assert!((MIN_WINDOW_ACTION_COUNT..1_200).contains(&near_count), "{near_count}");
+    assert!((2_000..3_600).contains(&distant_count), "{distant_count}");
 }
