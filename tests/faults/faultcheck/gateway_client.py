@@ -79,7 +79,7 @@ class GatewayClient:
         """Return what node has claimed to know before the next call."""
         event = await self.send_get(node, "status", "status", {})
         status = event["body"] if event["status"] == 200 else {}
-        return {name: int(status.get(name, 0)) for name in ("indexed_height", "book_generation")}
+        return {"indexed_height": int(status.get("indexed_height", 0))}
 
     async def read_page(self, node: Node, topic: str, **query: Any) -> Struct:
         context = {"topic": topic} | await self.read_status(node)
@@ -93,8 +93,8 @@ class GatewayClient:
             query[direction] = self.random.choice(ids)
         await self.read_page(self.random.choice(self.gateways), topic, **query)
 
-    async def look_up_fill(self, node: Node, fill_id: str) -> Struct:
-        context = {"id": fill_id} | await self.read_status(node)
+    async def look_up_fill(self, node: Node, fill_id: str, *, is_last: bool = False) -> Struct:
+        context = {"id": fill_id, "is_last": is_last} | await self.read_status(node)
         return await self.send_get(node, "fill", f"fills/{fill_id}", context)
 
     async def look_up_random_fill(self) -> None:
@@ -151,7 +151,7 @@ class GatewayClient:
         while int(self.cursors["blocks"] or 0) < height:
             await asyncio.sleep(0.1)
         for fill_id in sorted(self.certified_ids):
-            await self.look_up_fill(node, fill_id)
+            await self.look_up_fill(node, fill_id, is_last=True)
         for market in self.workload.markets:
             path, context = f"markets/{market}/candles", {"market": market}
             await self.send_get(node, "candles", path, context, interval_s=60, limit=MAX_PAGE_SIZE)

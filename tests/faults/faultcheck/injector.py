@@ -238,7 +238,8 @@ class NodeInjector:
         nodes = self.record_fault("delete index", self.cluster.gateways)
         await self.testbed.kill_nodes(nodes)
         for node in nodes:
-            await self.testbed.delete_data(node, "data/index-v1")
+            [index_directory] = self.testbed.get_path(node, "data").glob("index-v*")
+            await self.testbed.delete_data(node, f"data/{index_directory.name}")
         await self.testbed.delete_data(self.random.choice(nodes))
         client = self.session.gateway_client
         assert client

@@ -73,10 +73,23 @@ def report_unsettled_fill_as_settled(history: History) -> Change:
 
 
 @expect_violation("gateway_statuses")
-def deny_settled_fill_after_closure(history: History) -> Change:
+def deny_indexed_fill(history: History) -> Change:
     fill_id = find_fill_message(history, "settled")["body"]["data"]["id"]
-    context = {"id": fill_id, "indexed_height": 0, "book_generation": 1}
-    return find_call(history, "fill"), {"status": 404, "context": context}
+    event = find_call(history, "fill")
+    return event, {"status": 404, "context": event["context"] | {"id": fill_id}}
+
+
+@expect_violation("gateway_void_fills")
+def answer_void_for_final_fill(history: History) -> Change:
+    return find_call(history, "fill", lambda row: row["body"]["height"]), {"status": 410}
+
+
+@expect_violation("gateway_void_fills")
+def omit_generation_started(history: History) -> Change:
+    events = [
+        row for row in history.events["message"] if row["body"].get("type") != "generation_started"
+    ]
+    return history.events, {"message": events}
 
 
 @expect_violation("gateway_requests")

@@ -28,6 +28,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "gateway_streams": gateway.check_gateway_streams,
     "gateway_pages": gateway.check_gateway_pages,
     "gateway_statuses": gateway.check_gateway_statuses,
+    "gateway_void_fills": gateway.check_gateway_void_fills,
     "gateway_requests": gateway.check_gateway_requests,
     "gateway_books": gateway.check_gateway_books,
     "gateway_balances": gateway.check_gateway_balances,

@@ -16,7 +16,7 @@ from ..codec import Struct, Variant
 from ..history import History
 from ..ledger_model import replay_ledger
 from ..matching_model import MatchingModel, replay_order_log
-from ..protocol import Fill, compute_digest
+from ..protocol import GENERATION_SIZE, Fill, compute_digest
 from .recovery import READY_BLOCK_AGE_US
 from .trading import AckComparer
 
@@ -160,15 +160,38 @@ def check_gateway_statuses(history: History) -> Iterator[str]:
         elif row:
             is_correct = fill["status"] == "certified" and parse_fill(fill) == row.fill
         else:
-            is_void = int(fill["id"].split("-")[0]) < last_generation
+            is_void = get_generation(fill["id"]) < last_generation
             is_correct = (is_void and not is_final) or not history.events["end"]
         if not is_correct:
             yield f"{node} showed {fill}, but the chain has {row}"
     for event in history.list_http_calls("fill", 404):
-        if row := rows.get(event["context"]["id"]):
-            implies_void = row.book_generation < event["context"]["book_generation"]
-            if implies_void or row.timestamp < compute_due_time(history, blocks, event):
-                yield f"{event['node']} did not find {row} after it reported {event['context']}"
+        row = rows.get(event["context"]["id"])
+        if row and row.timestamp < compute_due_time(history, blocks, event):
+            yield f"{event['node']} did not find {row} after it reported {event['context']}"
+
+
+def get_generation(fill_id: str) -> int:
+    return int(fill_id.split("-")[0])
+
+
+def check_gateway_void_fills(history: History) -> Iterator[str]:
+    """`fill_void` and `generation_started` identify every void fill, and no other."""
+    final_ids = {row.get_id() for row in list_final_fills(history)}
+    last_generation = get_last_generation(history) if history.events["end"] else GENERATION_SIZE
+    for event in history.list_http_calls("fill", None):
+        fill_id, is_reported_void = event["context"]["id"], event["status"] == 410
+        is_void = fill_id not in final_ids and get_generation(fill_id) < last_generation
+        is_due = event["context"].get("is_last") and event["status"] in (200, 404)
+        if (is_reported_void and not is_void) or (is_void and is_due and history.events["end"]):
+            yield f"{event['node']} answered {event['body']} for {fill_id}; is_void: {is_void}"
+    generations: dict[str, int] = defaultdict(lambda: history.setup["ledger"]["book_generation"])
+    for event in history.list_messages("trades:") + history.list_messages("fills:"):
+        message, topic = event["body"], event["topic"]
+        if message["type"] == "generation_started":
+            generations[topic] = max(generations[topic], message["data"]["book_generation"])
+        elif message.get("cursor") and get_generation(message["cursor"]) != generations[topic]:
+            yield f"{event['node']}, {message['cursor']} follows generation {generations[topic]}"
+            generations[topic] = get_generation(message["cursor"])
 
 
 def parse_result(result: Struct, expected: Variant | None) -> Variant:
