@@ -173,7 +173,9 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
     let fill_time_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);
     let log_time_us = look_up_order(state, first_id, log_height).await?.time_us.0;
-    state.gateway.wait_for_status(|status| status.indexed_height.0 >= account.height.0).await?;
+    // `pending` omits the fills up to this height, which the gateway's index may not have reached.
+    let height = account.log_settlement_height.0;
+    state.gateway.wait_for_status(|status| status.indexed_height.0 >= height).await?;
     read_new_fills(state).await?;
     records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {
         state.orders.update_record(*key, |record| {

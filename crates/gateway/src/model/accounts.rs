@@ -16,6 +16,8 @@ json_types! {
         pub height: Uint64,
         /// The order log height of the matchers' fields.
         pub log_height: Uint64,
+        /// The last settlement block that the matchers' fields reflect. It can be above `height`.
+        pub log_settlement_height: Uint64,
         pub owner_key: String,
         pub next_nonce: Uint64,
         /// On the ledger clock.
@@ -142,6 +144,7 @@ impl Account {
             account: view.account.0,
             height: Uint64(height.0),
             log_height: Uint64(position.log_height.0),
+            log_settlement_height: Uint64(position.settlement_height.0),
             owner_key: view.owner_key.to_string(),
             next_nonce: Uint64(view.next_nonce),
             lock_deadline_us: Uint64(view.lock_deadline.0),
