@@ -19,7 +19,8 @@ use crate::{
     state::{GatewayState, SharedState},
 };
 
-/// History calls get `syncing` while the index is further behind the follower.
+/// History calls get `syncing` from a start, or from a greater lag behind the follower, until the
+/// index has reached the follower.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 200;
 
 /// It blocks on the disk, so it needs its own thread. `writer` gets one message per staged block.
@@ -53,22 +54,27 @@ impl Indexer<'_> {
             self.catch_up(height).await;
             self.apply_block(block).await;
         }
-        self.update_synced();
+        self.update_synced().await;
     }
 
     /// Catches up after a start even if the validators make no block.
     async fn handle_progress(&self) {
         if !self.state.feeds.fills.is_synced() {
             self.catch_up(self.state.backend.get_status().settlement.height.next()).await;
-            self.update_synced();
+            self.update_synced().await;
         }
     }
 
-    fn update_synced(&self) {
-        let status = self.state.backend.get_status();
-        let lag = status.settlement.height.0.saturating_sub(self.state.index.get_height().0);
-        let feed = &self.state.feeds.fills;
-        feed.set_synced(lag <= MAX_SYNCED_LAG_BLOCKS && (status.is_ready || feed.is_synced()));
+    async fn update_synced(&self) {
+        let (status, index) = (self.state.backend.get_status(), &self.state.index);
+        let (height, feed) = (status.settlement.height, &self.state.feeds.fills);
+        if height.0.saturating_sub(index.get_staged_height().0) > MAX_SYNCED_LAG_BLOCKS {
+            feed.set_synced(false);
+        } else if !feed.is_synced() && status.is_ready && index.get_staged_height() >= height {
+            // Candles come from written blocks only, so the writer's queue must empty first.
+            drop(self.writer.reserve_many(self.writer.max_capacity()).await);
+            feed.set_synced(true);
+        }
     }
 
     /// Applies the blocks below `end_height`.
@@ -76,7 +82,7 @@ impl Indexer<'_> {
         let backend = &self.state.backend;
         let mut archived_blocks = None;
         for height in (self.state.index.get_staged_height().0 + 1..end_height.0).map(BlockHeight) {
-            self.update_synced();
+            self.update_synced().await;
             let block = if let Some(block) = backend.read_local_block(height) {
                 archived_blocks = None;
                 Arc::new(block)

@@ -29,6 +29,8 @@ pub struct ClusterState {
     pub is_publishing: bool,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
+    /// The archives supply no block from this height on.
+    pub archive_end_height: BlockHeight,
     engine: MatchingEngine,
     log_header: BlockHeader,
     blocks: Vec<Arc<SettlementBlock>>,
@@ -46,6 +48,7 @@ impl MockCluster {
             events: broadcast::Sender::new(1 << 16),
             is_publishing: true,
             first_local_height: BlockHeight(0),
+            archive_end_height: BlockHeight(u64::MAX),
             engine,
             log_header,
             blocks: Vec::new(),
@@ -215,7 +218,9 @@ impl Backend for MockCluster {
     }
 
     fn stream_archived_blocks(&self, height: BlockHeight) -> BoxStream<'_, Arc<SettlementBlock>> {
-        let blocks = self.lock().blocks[height.0 as usize - 1..].to_vec();
+        let state = self.lock();
+        let mut blocks = state.blocks[height.0 as usize - 1..].to_vec();
+        blocks.retain(|block| block.block.get_header().height < state.archive_end_height);
         stream::iter(blocks).chain(stream::pending()).boxed()
     }
 

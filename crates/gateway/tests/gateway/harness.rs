@@ -71,6 +71,12 @@ impl TestGateway {
     }
 
     pub fn restart_gateway(&mut self, deletes_index: bool) {
+        self.replace_gateway(deletes_index);
+        self.settle_fills();
+    }
+
+    /// Does not wait for the index.
+    pub fn replace_gateway(&mut self, deletes_index: bool) {
         self.gateway = None;
         if deletes_index {
             self.directory = TempDir::new().unwrap();
@@ -80,7 +86,6 @@ impl TestGateway {
         let gateway =
             Gateway::start(backend, events, &self.settings, directory, |error| panic!("{error}"));
         self.gateway = Some(gateway.unwrap());
-        self.settle_fills();
     }
 
     pub fn get_address(&self) -> SocketAddr {

@@ -146,3 +146,21 @@ fn a_pruned_fill_is_an_error_and_start_is_the_oldest_retained_fill() {
     }
     assert_eq!(gateway.get_json("/v1/status")["first_fill_height"], "3");
 }
+
+#[test]
+fn a_partly_rebuilt_index_answers_syncing() {
+    let mut gateway = TestGateway::start();
+    for _ in 0..3 {
+        gateway.make_trades(1);
+        gateway.settle_fills();
+    }
+    gateway.cluster.lock().first_local_height = BlockHeight(u64::MAX);
+    gateway.cluster.lock().archive_end_height = BlockHeight(4);
+    gateway.replace_gateway(true);
+    gateway.cluster.lock().commit_block(0, &[]);
+    wait_until("block 3 is indexed", || gateway.get_json("/v1/status")["indexed_height"] == "3");
+    assert_eq!(gateway.get_json("/v1/status")["is_ready"], false);
+    for path in ["/v1/fills/0-0-3", "/v1/accounts/1/fills"] {
+        assert_eq!(gateway.call(path, None, 503)["code"], "syncing");
+    }
+}
