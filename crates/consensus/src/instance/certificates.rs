@@ -8,8 +8,12 @@ use bexley_types::{
 use super::Consensus;
 use crate::{Broadcast, Hop, Message, Output, VotingRules, chain::Chain};
 
-/// The limit on delegated checks in progress, for urgent ones and for the others.
-const MAX_CHECK_COUNT: usize = 2;
+/// The limits on delegated checks in progress.
+const MAX_URGENT_CHECK_COUNT: usize = 2;
+const MAX_DEFERRED_CHECK_COUNT: usize = 1;
+/// A finalization further above the finalized view is urgent, so that a node that is short of CPU
+/// does not vote on new blocks ahead of applying final ones.
+const MAX_DEFERRED_VIEW_COUNT: u64 = 2;
 
 pub(super) struct CertificateCheck {
     sender: MemberIndex,
@@ -66,8 +70,8 @@ impl Consensus {
     }
 
     fn has_check_capacity(&self, is_urgent: bool) -> bool {
-        self.certificate_checks.iter().filter(|check| check.is_urgent == is_urgent).count()
-            < MAX_CHECK_COUNT
+        let limit = if is_urgent { MAX_URGENT_CHECK_COUNT } else { MAX_DEFERRED_CHECK_COUNT };
+        self.certificate_checks.iter().filter(|check| check.is_urgent == is_urgent).count() < limit
     }
 
     /// Returns whether a delegated check may prove that the vote log is old.
@@ -102,8 +106,9 @@ impl Consensus {
             self.apply_certificate_verdict(sender, certificate, is_valid);
             return true;
         }
+        let last_deferred_view = View(self.chain.get_finalized_view().0 + MAX_DEFERRED_VIEW_COUNT);
         let is_urgent = certificate.vote.get_finalized_block().is_none()
-            || certificate.vote.get_view() > self.chain.get_tip_view();
+            || certificate.vote.get_view() > self.chain.get_tip_view().min(last_deferred_view);
         // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
         if self.has_check_capacity(is_urgent)
             && self.certificate_checks.iter().all(|check| check.certificate != certificate)

@@ -7,6 +7,8 @@ use bexley_types::{Block, Digest, MILLISECOND_US, MemberIndex, MonotonicTime, No
 use super::{Application, Chain};
 use crate::{ChainMessage, context::Context};
 
+/// Two hops of the grid, unless a long block interval shows that the machines are slow.
+const TRANSIT_DELAY_US: u64 = 25 * MILLISECOND_US;
 const MAX_RETRY_DELAY_US: u64 = 400 * MILLISECOND_US;
 /// A payload's digest does not cover an embedded finality proof, so its size has its own limit.
 const MAX_PAYLOAD_OVERHEAD_BYTES: usize = 256 << 10;
@@ -37,8 +39,10 @@ impl Fetcher {
 
 impl<A: Application> Chain<A> {
     pub(super) fn poll_fetches(&mut self, context: &mut Context<'_>) {
-        // Data normally arrives by itself within a block interval, so the first pull waits.
-        let base_delay_us = self.config.min_block_interval_us.max(MILLISECOND_US);
+        // Data normally arrives by itself, so the first pull waits.
+        let interval_us = self.config.min_block_interval_us;
+        let base_delay_us =
+            interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US).max(interval_us / 3);
         let mut due_fetches = Vec::new();
         for (digest, fetch) in self.fetcher.fetches.iter_mut().filter(|(_, f)| f.is_required) {
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
