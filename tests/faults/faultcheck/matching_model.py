@@ -53,7 +53,9 @@ class MatchingModel:
         if self.height // GENERATION_SIZE != self.book_generation:
             self.start_generation(self.height // GENERATION_SIZE)
         self.log_ends[self.book_generation] = self.height
-        self.settlement_height = get_content(block)["settlement_height"]
+        # The requests execute before the block's own settlement blocks.
+        embedded_count = sum(name == "Settlement" for name, _ in block["payloads"])
+        self.settlement_height = get_content(block)["settlement_height"] - embedded_count
         batches = (
             self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
         )
