@@ -17,7 +17,8 @@ These choices were reasoned, not measured against their alternatives.
 - Orders are in a copy-on-write slab with 10 KiB pages. Queue and account links are in separate, unshared
   arrays, so a cancel dirties one shared page instead of five.
 - A snapshot lists orders by priority and omits slots. Restore re-inserts them, and so rebuilds every index and
-  reservation with the live code. The price is a sort in the snapshot job.
+  reservation with the live code. The price is a sort in the snapshot job. Slots later became replicated state,
+  which moved that sort to the restore: see [checkpoint-pacing.md](checkpoint-pacing.md).
 - Hash tables are sharded, and resize one shard at a time with a growth factor that differs by shard.
 - Each (account, market) pair has its own list, so `cancel_all` in one market does not walk a market maker's
   other orders.

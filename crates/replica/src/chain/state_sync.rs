@@ -1,7 +1,10 @@
 //! Downloads a published snapshot from untrusted peers. A finalized header authenticates the
 //! manifest, and the manifest authenticates each chunk.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bexley_types::{
     BlockHeader, BlockHeight, Checkpoint, Digest, MILLISECOND_US, MonotonicTime, NodeKey,
@@ -37,6 +40,9 @@ pub(super) struct StateSync<State> {
     /// The chunks that are neither received nor requested.
     unrequested: Vec<Range<u32>>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
+    /// The peers whose last request has brought no chunk; most of a large committee stores none.
+    /// They are asked only when no other peer is free.
+    unproductive_peers: BTreeSet<NodeKey>,
     has_discarded_state: bool,
     pub is_restoring: bool,
     /// Waits for the application's execution job to end.
@@ -69,6 +75,7 @@ impl<A: Application> Chain<A> {
                 chunks: BTreeMap::new(),
                 unrequested: Vec::new(),
                 requests: BTreeMap::new(),
+                unproductive_peers: BTreeSet::new(),
                 has_discarded_state: false,
                 is_restoring: false,
                 restored: None,
@@ -102,9 +109,14 @@ impl<A: Application> Chain<A> {
             !has_expired
         });
         while sync.requests.len() < MAX_REQUESTS_IN_FLIGHT {
-            peers.retain(|peer| !sync.requests.contains_key(peer));
-            let Some(peer) = context.environment.choose_peer(&peers) else { break };
+            let node_key = context.environment.node_key;
+            peers.retain(|peer| *peer != node_key && !sync.requests.contains_key(peer));
+            let mut preferred = peers.clone();
+            preferred.retain(|peer| !sync.unproductive_peers.contains(peer));
+            let candidates = if preferred.is_empty() { &peers } else { &preferred };
+            let Some(peer) = context.environment.choose_peer(candidates) else { break };
             let Some((indexes, message)) = sync.create_request() else { break };
+            sync.unproductive_peers.insert(peer);
             let request = ChunkRequest { indexes, sent_at: context.now, is_refused: false };
             sync.requests.insert(peer, request);
             Self::send_to(context, [peer], message);
@@ -130,6 +142,7 @@ impl<A: Application> Chain<A> {
         {
             sync.unrequested.push(0..digests.len() as u32);
             sync.manifest = digests;
+            sync.unproductive_peers.clear();
         }
     }
 
@@ -158,6 +171,7 @@ impl<A: Application> Chain<A> {
         if request.indexes.start > first_index {
             // The next poll frees the slot, and returns the remainder to `unrequested`.
             request.sent_at = MonotonicTime(0);
+            sync.unproductive_peers.remove(&peer);
         }
     }
 
