@@ -53,12 +53,6 @@ struct Page {
     offsets: [u32; PAGE_LENGTH + 1],
 }
 
-impl Default for Page {
-    fn default() -> Self {
-        Self { amounts: Vec::new(), lengths: [0; _], offsets: [0; _] }
-    }
-}
-
 impl Page {
     fn get_range(&self, slot: usize) -> Range<usize> {
         let start = self.offsets[slot] as usize;
@@ -101,8 +95,6 @@ impl Page {
 #[derive(Clone, Default)]
 pub(crate) struct AccountTable {
     pages: OverlayVector<Arc<Page>, 512>,
-    /// Every page starts as this one, so accounts with no amount take no memory.
-    empty_page: Arc<Page>,
     length: usize,
 }
 
@@ -145,15 +137,14 @@ impl AccountTable {
     pub fn push(&mut self, amounts: &[AssetAmount]) {
         let slot = self.length % PAGE_LENGTH;
         if slot == 0 {
-            self.pages.push(self.empty_page.clone());
+            let page = Page { amounts: Vec::new(), lengths: [0; _], offsets: [0; _] };
+            self.pages.push(Arc::new(page));
         }
-        if !amounts.is_empty() {
-            let page = Arc::make_mut(&mut self.pages[self.length / PAGE_LENGTH]);
-            page.lengths[slot] = amounts.len() as u16;
-            page.amounts.truncate(page.offsets[slot] as usize);
-            page.amounts.extend_from_slice(amounts);
-            page.offsets[slot + 1..].fill(page.amounts.len() as u32);
-        }
+        let page = Arc::make_mut(&mut self.pages[self.length / PAGE_LENGTH]);
+        page.lengths[slot] = amounts.len() as u16;
+        page.amounts.truncate(page.offsets[slot] as usize);
+        page.amounts.extend_from_slice(amounts);
+        page.offsets[slot + 1..].fill(page.amounts.len() as u32);
         self.length += 1;
         if self.length.is_multiple_of(COMPACTION_PAGE_COUNT * PAGE_LENGTH) {
             self.compact_last_pages();
@@ -166,7 +157,7 @@ impl AccountTable {
         let indexes = self.pages.len() - COMPACTION_PAGE_COUNT..self.pages.len();
         let arrays: Vec<_> =
             indexes.clone().map(|index| self.pages[index].amounts.clone()).collect();
-        for (index, amounts) in indexes.zip(arrays).filter(|(_, amounts)| !amounts.is_empty()) {
+        for (index, amounts) in indexes.zip(arrays) {
             Arc::make_mut(&mut self.pages[index]).amounts = amounts;
         }
     }
