@@ -9,6 +9,7 @@ mod ancestors;
 mod application;
 mod catch_up;
 mod checkpoint;
+mod chunk_spool;
 mod commit;
 mod fetch;
 mod pool;
@@ -39,6 +40,7 @@ pub(crate) use checkpoint::{
 use self::{
     catch_up::{CatchUp, VerifiedBlocks},
     checkpoint::Checkpoints,
+    chunk_spool::SpoolJob,
     fetch::Fetcher,
     pool::BlockPool,
     pruning::Pruner,
@@ -63,6 +65,7 @@ enum Completion<A: Application> {
     BlocksVerified(VerifiedBlocks<A::Payload>),
     ResponseRead { peer: NodeKey, response: ChainMessage<A::Payload> },
     SliceScanned(SliceResult),
+    ChunksWritten(SpoolJob),
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
     BlocksRead(BlocksRead),
@@ -304,6 +307,7 @@ impl<A: Application> Chain<A> {
                 self.send_read_response(context, peer, response);
             }
             Completion::SliceScanned(result) => self.handle_scanned_slice(context, result),
+            Completion::ChunksWritten(job) => self.handle_written_chunks(job),
             Completion::SnapshotRestored(restored) => self.handle_restored_snapshot(restored),
             Completion::CertificateVerified { certificate, is_valid } => {
                 let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };

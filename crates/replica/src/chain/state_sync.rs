@@ -2,6 +2,7 @@
 //! manifest, and the manifest authenticates each chunk.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -13,7 +14,9 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Chain, ChainCompletion, Completion, checkpoint::restore_snapshot,
+    Application, Chain, ChainCompletion, Completion,
+    checkpoint::restore_snapshot,
+    chunk_spool::{ChunkSpool, SpoolJob},
     get_book_generation,
 };
 use crate::{ChainMessage, JobPriority, context::Context};
@@ -36,7 +39,7 @@ pub(super) struct StateSync<State> {
     checkpoint: Checkpoint,
     /// Empty until a peer supplies the one that matches `checkpoint.root`.
     manifest: Vec<Digest>,
-    chunks: BTreeMap<u32, Vec<u8>>,
+    spool: ChunkSpool,
     /// The chunks that are neither received nor requested.
     unrequested: Vec<Range<u32>>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
@@ -72,7 +75,7 @@ impl<A: Application> Chain<A> {
             self.state_sync = Some(StateSync {
                 checkpoint,
                 manifest: Vec::new(),
-                chunks: BTreeMap::new(),
+                spool: ChunkSpool::new(checkpoint),
                 unrequested: Vec::new(),
                 requests: BTreeMap::new(),
                 unproductive_peers: BTreeSet::new(),
@@ -89,7 +92,7 @@ impl<A: Application> Chain<A> {
         }
         let mut peers = [self.sync_peers.clone(), self.list_archive_keys()].concat();
         let Some(sync) = &mut self.state_sync else { return };
-        // The chunks, and then the new state, reuse the memory of the old one.
+        // The new state reuses the memory of the old one.
         if !sync.manifest.is_empty()
             && !sync.has_discarded_state
             && self.application.discard_state()
@@ -97,8 +100,12 @@ impl<A: Application> Chain<A> {
             (sync.has_discarded_state, self.is_diverged) = (true, true);
             self.checkpoints.cancel_scans();
         }
-        if !sync.manifest.is_empty() && sync.chunks.len() == sync.manifest.len() {
-            return self.restore_downloaded_snapshot(context);
+        match sync.spool.take_job(sync.manifest.len(), self.config.snapshot_slice_bytes) {
+            Some((job, true)) => return self.restore_downloaded_snapshot(context, job),
+            Some((job, false)) => context.run_job(JobPriority::Background, |store| {
+                ChainCompletion::<A>(Completion::ChunksWritten(job.append_chunks(store, A::TIER)))
+            }),
+            None => {}
         }
         sync.requests.retain(|_, request| {
             let timeout_us = if request.is_refused { REFUSAL_DELAY_US } else { REQUEST_TIMEOUT_US };
@@ -164,7 +171,7 @@ impl<A: Application> Chain<A> {
             if hash_leaf(&chunk) != sync.manifest[index as usize] {
                 break;
             }
-            sync.chunks.insert(index, chunk);
+            sync.spool.insert_chunk(index, chunk);
             request.indexes.start += 1;
         }
         request.is_refused = true;
@@ -175,16 +182,22 @@ impl<A: Application> Chain<A> {
         }
     }
 
-    fn restore_downloaded_snapshot(&mut self, context: &mut Context<'_>) {
+    pub(super) fn handle_written_chunks(&mut self, job: SpoolJob) {
+        if let Some(sync) = &mut self.state_sync {
+            sync.spool.return_job(job);
+        }
+    }
+
+    fn restore_downloaded_snapshot(&mut self, context: &mut Context<'_>, job: SpoolJob) {
         let Some(sync) = &mut self.state_sync else { return };
         sync.is_restoring = true;
-        let (height, chunks) = (sync.checkpoint.height, std::mem::take(&mut sync.chunks));
+        let height = sync.checkpoint.height;
         let genesis = context.environment.genesis.clone();
         let crypto = context.environment.crypto.clone();
         self.checkpoints.cancel_scans();
         // Background jobs share one queue, so an older write of this height cannot follow.
         context.run_job(JobPriority::Background, move |store| {
-            store.write_snapshot(SnapshotId { tier: A::TIER, height }, &mut chunks.into_values());
+            job.finish_snapshot(store, A::TIER);
             let restored = restore_snapshot::<A>(store, genesis, crypto, height);
             ChainCompletion::<A>(Completion::SnapshotRestored(restored))
         });
@@ -217,7 +230,8 @@ impl<State> StateSync<State> {
         if self.manifest.is_empty() {
             return Some((0..0, ChainMessage::GetManifest { height }));
         }
-        let range = self.unrequested.pop()?;
+        self.unrequested.sort_unstable_by_key(|range| Reverse(range.start));
+        let range = self.unrequested.pop_if(|range| self.spool.is_in_window(range.start))?;
         let end = range.end.min(range.start + MAX_CHUNKS_PER_REQUEST);
         if end < range.end {
             self.unrequested.push(end..range.end);

@@ -5,6 +5,7 @@ use bexley_types::{
 
 use super::{
     checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
+    chunk_spool::ChunkSpool,
     pool::{BlockPool, BranchError},
     snapshot_scan::ScanSchedule,
 };
@@ -121,4 +122,22 @@ fn a_small_late_or_underestimated_scan_ends_in_time() {
         let jobs = list_scan_jobs(elapsed_us, estimated_bytes, total_bytes);
         assert!(jobs[jobs.len() - 1].0 < max_end_us, "total_bytes {total_bytes}");
     }
+}
+
+#[test]
+fn the_spool_releases_only_consecutive_chunks_to_one_job_at_a_time() {
+    let checkpoint = Checkpoint { height: BlockHeight(5), root: ROOT };
+    let [mut spool, mut abandoned] =
+        [ROOT, Digest::ZERO].map(|root| ChunkSpool::new(Checkpoint { root, ..checkpoint }));
+    spool.insert_chunk(1, vec![0; 10]);
+    assert!(spool.take_job(3, 10).is_none() && !spool.is_in_window(1_025));
+    spool.insert_chunk(0, vec![0; 10]);
+    let (job, is_last) = spool.take_job(3, 10).expect("chunks 0 and 1 are consecutive");
+    assert!(!is_last && spool.is_in_window(1_025));
+    spool.insert_chunk(2, vec![0]);
+    (0..2).for_each(|index| abandoned.insert_chunk(index, vec![0; 10]));
+    spool.return_job(abandoned.take_job(3, 10).expect("it has two chunks").0);
+    assert!(spool.take_job(3, 10).is_none());
+    spool.return_job(job);
+    assert!(spool.take_job(3, 10).is_some_and(|(_, is_last)| is_last));
 }
