@@ -1,6 +1,7 @@
 //! `bexley workload generate`: seeded traces with Poisson arrivals and uneven traffic.
 //! The same arguments always give the same file.
 
+mod cancels;
 mod fill_heavy;
 mod population;
 mod quote_heavy;
@@ -16,7 +17,10 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use rand::Rng;
 use rand_distr::Exp1;
 
-use self::{fill_heavy::FillHeavy, population::Population, quote_heavy::QuoteHeavy, sweep::Sweep};
+use self::{
+    cancels::WithCancels, fill_heavy::FillHeavy, population::Population, quote_heavy::QuoteHeavy,
+    sweep::Sweep,
+};
 use crate::{
     output::Output,
     progress::create_progress_bar,
@@ -68,6 +72,9 @@ pub struct GenerateArguments {
     /// The fill count of the order of --sweep-at-seconds
     #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub sweep_fills: u32,
+    /// Make about this percentage of the actions cancels of orders from one second earlier
+    #[arg(long, value_parser = value_parser!(u8).range(1..=20))]
+    pub cancel_percent: Option<u8>,
     /// The CSV file to write
     #[arg(long, value_name = "FILE")]
     pub output: PathBuf,
@@ -134,6 +141,14 @@ impl TraceGenerator {
             end_us: u64::from(seconds) * SECOND_US,
             next_arrival_seconds: 0.0,
         };
+        if let Some(cancel_percent) = arguments.cancel_percent {
+            generator.source = Box::new(WithCancels {
+                source: generator.source,
+                cancel_percent,
+                delay_order_count: arguments.rate as usize,
+                recent_cancels: Default::default(),
+            });
+        }
         generator.schedule_arrival();
         Ok(generator)
     }

@@ -20,6 +20,7 @@ fn create_arguments(profile: Profile) -> GenerateArguments {
         burst_at_seconds: None,
         sweep_at_seconds: None,
         sweep_fills: 40_000,
+        cancel_percent: None,
         output: PathBuf::new(),
     }
 }
@@ -47,6 +48,24 @@ fn a_burst_has_five_times_the_rate_for_one_second() {
         row_counts[(row.time_us / SECOND_US) as usize] += 1.0;
     }
     assert_eq!(row_counts.map(|count| (count / 2_000.0).round()), [10.0, 10.0, 50.0, 10.0, 10.0]);
+}
+
+#[test]
+fn added_cancels_name_earlier_orders() {
+    let arguments =
+        GenerateArguments { cancel_percent: Some(5), ..create_arguments(Profile::FillHeavy) };
+    let (mut placed, mut cancel_count) = (std::collections::BTreeSet::new(), 0);
+    for row in generate_rows(&arguments) {
+        match row.action {
+            Action::Place(order) => assert!(placed.insert((row.account, order.client_order_id))),
+            Action::Cancel { client_order_id, .. } => {
+                assert!(placed.remove(&(row.account, client_order_id)));
+                cancel_count += 1;
+            }
+            action => panic!("unexpected {action:?}"),
+        }
+    }
+    assert!((3_400..4_400).contains(&cancel_count), "{cancel_count}");
 }
 
 #[derive(Debug, Default)]
