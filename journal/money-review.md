@@ -71,24 +71,38 @@ would be wrong, because the lock may have been extended in between.
 | 15 | Blocked pruning | Orders were admitted until the disk was full | `min_available_disk_bytes` |
 | 16 | Nobody | A validator never freed late history responses | Cleared at each poll (no test) |
 
+## Fixed in a second pass
+
+Each row has a test. The fixes were disabled together in one run, and each of 14 tests failed. The exception is the
+configured follower's test, which that run did not disable. The cost estimates are from reading; no flood was measured.
+
+| Finding | Fix | Rejected |
+|---|---|---|
+| A lagging node served reads from blocks that retired keys forged. A forged `ends_epoch` below the sealed height stalled it. | Reads, readiness and book events need the active epoch or the sealed block. Announcements of retired epochs are ignored. An early end is a divergence. | Linking back from the seal before the first commit: an archive would download an epoch twice, or hold 32 bytes a block. |
+| An idle client noticed a forced rotation only at its ledger read every 5 s | A status probe each second | Signing again after `OutcomeUnknown`: only clocks could show that the first request cannot have settled. |
+| Nodes that replay old headers kept a client on a retired set: it asked 4 nodes at connect, then one per 5 s, in a predictable order | 16 random validators and f + 1 matchers at once, while its header is old | Failing on an old header: cancels must work while the validators are down. Validators alone: an existing test, in which only matchers are honest, failed. |
+| The stored proof of an embedded settlement block could be invalid | A commit substitutes the node's own verified copy, or else checks the proof and fetches the payload again | A digest over the proof: honest nodes hold different proofs. No proof: a voter needs it when the proposer's announcement is lost. |
+| No budget for a member's decoding | 128 ns per receipt or action, and an eighth of the thread. Frames under 512 bytes bypass it. | A job per frame adds a thread hop to every order. Measured time would blame honest peers on a starved machine. |
+| New keys renewed an unknown peer's budget; one host took all subscriptions; many took all peer slots | Budgets and subscriptions by address; configured `followers` are registered | A fixed share per address would refuse the followers of a one-machine cluster. |
+| `GetCertificates` had no budget | Four certificates cost one request | |
+| One host could take every client connection | 12,000 per address | |
+| `GetAccount` weighed 1 | It weighs 16 | An index of speculative writes would slow every block. |
+| Invalid seal shares and replayed schedules cost pairings without limit | One search per member and epoch; one check per set | Jobs: the remaining work is bounded, and occurs once per rotation. |
+
 ## Not fixed
 
-- A lagging node accepts forged blocks of a retired epoch until they contradict the seal. It cannot vote
-  or sign for a later epoch from them, but it can serve wrong order log reads or stall meanwhile.
-- A client whose every contacted node replays old headers keeps a retired set. Transaction outcomes,
-  views and refusals remain one node's claim.
-- A registered Byzantine member has no budget for decoding. Large frames of short receipts can occupy a
-  replica's thread. Decoding them in a job would fix it.
-- Per-key budgets do not bind an unknown peer, which can make new keys. Many addresses can still take
-  the unregistered slots, and one can take the 32 subscriptions. `GetCertificates` has no budget.
-- Transactions are free, so they can fill blocks, also while low disk space stops new orders.
-- `cancel_all` closes up to `max_open_orders_per_account` orders at once. Placing them paid for it, but
-  many accounts together can delay one block. Each account also gets one full failed scan per block.
-- `GetAccount` on a validator scans the speculative writes, but weighs as little as a request.
-- Seal shares, and the proofs of possession in a replayed `ScheduleMatchers`, are verified on the
-  replica's thread.
-- A log payload's digest omits the embedded settlement block's finality proof, so a stored copy of that
-  proof can be invalid. Voters compare the block with their own verified one.
+`docs/guarantees.md` states the first four.
+
+- A lagging node still stores forged blocks of a retired epoch from a Byzantine active matcher or archive. It replaces its
+  state when they contradict the seal, but not the stored blocks, which a block subscription can then return.
+- A node or client that reaches no honest validator keeps a retired set.
+- Many addresses can take the client connections and the unregistered slots. The decoding budgets of many Byzantine
+  members add up. Transactions are free, so they can fill blocks, also while low disk space stops new orders.
+- Many accounts' `cancel_all` can delay one block. A limit would defer cancels, which must work under overload, and placing
+  the orders cost more than closing them. Each account also gets one full failed scan per block.
+- Transaction outcomes, views and refusals remain one node's claim.
+- A node in order log catch-up checks embedded proofs on the replica's thread: up to one pairing per settlement block.
+- In the chunked dissemination modes, the decoding budget counts a chunk's bytes but not its receipts.
 
 ## Assumptions checked against the libraries' source
 
