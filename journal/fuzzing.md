@@ -76,8 +76,25 @@ seeds. They had the lowest priority, at a one-minute load average of about 10 to
 The first count equals that of an earlier run above; it is copied from the new run's log. The planted
 overflows were not tried again.
 
+### The gateway and the adapter
+
+Both run whole on loopback, over mock nodes, so an input passes the router, the extractors and the handler. A proxy in front
+of the adapter's gateway replaces responses, since the adapter must survive a false one. The index target writes values through
+the database, whose checksums would stop edits to its files. The two message targets ran again after the decoding budget
+was added. Each run took 601 s, at a low priority and a load average of 100 to 200.
+
+| Target | Inputs | Edges, seeds only | Edges, at the end | Result |
+|---|--:|--:|--:|---|
+| `gateway_calls` | 626,490 | 10,512 | 13,460 | Passed |
+| `adapter_calls` | 246,982 | 18,382 | 26,586 | Passed |
+| `validator_messages` | 87,547 | 16,689 | 19,261 | Passed |
+| `matcher_messages` | 47,037 | 16,577 | 18,735 | Passed |
+
+`gateway_index` found two panics in shorter runs. A stored candle's time overflowed in its conversion, after about 120 inputs;
+candles now saturate. A checkpoint without a segment for its heights underflowed an index, after about 4,500; `Index::open`
+now refuses it. Both need a wrong value under a valid checksum. Each input creates a database, so this target is slow.
+
 ## Not solved
 
 - A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counts encoded bytes.
-- No limit applies per client address, so one host can take every client connection.
-- The gateway's HTTP and WebSocket input and TLS records are not fuzzed.
+- TLS records, HTTP and WebSocket framing, the gateway's stream to the adapter, and the adapter's order database are not fuzzed.

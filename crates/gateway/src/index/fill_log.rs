@@ -34,6 +34,14 @@ pub struct Segments {
 }
 
 impl Segments {
+    /// Returns whether the segments ascend, and one exists unless `height` is 0.
+    pub fn is_valid_at(&self, height: BlockHeight) -> bool {
+        self.segments.is_empty() == (height.0 == 0)
+            && (self.segments).is_sorted_by(|left, right| {
+                left.hour < right.hour && left.first_height < right.first_height
+            })
+    }
+
     /// Returns the lowest height whose fills are retained.
     pub fn get_first_height(&self) -> BlockHeight {
         self.segments.first().map_or(BlockHeight(1), |segment| segment.first_height)

@@ -54,6 +54,8 @@ pub enum IndexError {
     FillLog(#[from] io::Error),
     #[error("the fill of block {height} at offset {offset} fails its checksum")]
     Checksum { height: BlockHeight, offset: u64 },
+    #[error("the checkpoint at height {height} has an invalid height or segment list")]
+    InvalidCheckpoint { height: BlockHeight },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -119,7 +121,7 @@ impl Index {
         let database = open_database(&directory.join("keys"), first_height.clone())?;
         let open_keyspace = |name| database.keyspace(name, create_keyspace_options);
         let metadata = open_keyspace("metadata")?;
-        let written = Arc::new(read_value(&metadata, CHECKPOINT_KEY)?.unwrap_or_default());
+        let written = Arc::new(read_checkpoint(&metadata)?);
         let fill_directory = directory.join("fills");
         Ok(Self {
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
@@ -194,6 +196,13 @@ fn create_keyspace_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .filter_policy(FilterPolicy::disabled())
         .index_block_partitioning_policy(PartitioningPolicy::new([false, false, true]))
+}
+
+fn read_checkpoint(metadata: &Keyspace) -> Result<Checkpoint, IndexError> {
+    let checkpoint: Checkpoint = read_value(metadata, CHECKPOINT_KEY)?.unwrap_or_default();
+    let height = checkpoint.height;
+    let is_valid = height.0 < u64::MAX && checkpoint.segments.is_valid_at(height);
+    is_valid.then_some(checkpoint).ok_or(IndexError::InvalidCheckpoint { height })
 }
 
 fn read_value<T: DeserializeOwned>(

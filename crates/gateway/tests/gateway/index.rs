@@ -211,3 +211,15 @@ fn a_stored_candle_with_extreme_values_does_not_overflow() {
     let candle = bexley_gateway::model::Candle::from(record.merge_later(record));
     assert_eq!((candle.start_time_us.0, candle.fill_count.0), (u64::MAX, u64::MAX));
 }
+
+#[test]
+fn refuses_a_checkpoint_that_has_blocks_but_no_segment() {
+    let directory = TempDir::new().unwrap();
+    let database = fjall::Database::builder(directory.path().join("keys")).open().unwrap();
+    let metadata = database.keyspace("metadata", Default::default).unwrap();
+    // Height 1, and every other field zero or empty.
+    metadata.insert("checkpoint", [1, 0, 0, 0, 0, 0, 0]).unwrap();
+    drop((metadata, database));
+    let error = Index::open(directory.path(), 0).err();
+    assert!(matches!(error, Some(IndexError::InvalidCheckpoint { .. })), "{error:?}");
+}
