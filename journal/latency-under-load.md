@@ -82,6 +82,6 @@ idle machine. The tunnel between the machines takes 0.4, execution 0.4 and the r
 
 ## Not tried
 
-Executing batches as they arrive, before the proposal; one vote per block; checking the receipt and
-notarization certificates in one multi-pairing; chunked or erasure-coded dissemination; two relays per row;
+Executing batches as they arrive, before the proposal; checking the receipt and
+notarization certificates in one multi-pairing; chunked or erasure-coded dissemination;
 prefaulting a validator's heap; aggregating BLS shares only on the matchers that send the batch.

@@ -5,7 +5,8 @@
 With 1,000 validators, eight on each pair of cores, a settlement view takes about 105 ms: a notarize round,
 a finalize round, and then the next proposal ([latency-under-load.md](latency-under-load.md)). Each round is
 four hops and one pairing per validator, and a hop waits whenever its host is busy. Two alternatives trade
-CPU against waiting, in opposite directions. Both are built, each behind a key of `[settlement]`.
+CPU against waiting, in opposite directions. Both were built, each behind a key of `[settlement]`, measured,
+and removed. The next two sections describe that code.
 
 ## Two relays per row: `uses_two_relays`
 
@@ -24,7 +25,7 @@ to prevent a quorum, because the root never waits for the slowest third.
 
 `Vote::Pipelined { block, parent }` is one signature for "notarize `block` in view `v + 1`" and "finalize
 `parent` in view `v`". The proposal of `v + 1` carries the certificate of `v`.
-[docs/consensus.md](../docs/consensus.md#pipelined-votes) has the rules.
+`docs/consensus.md` at `b461ad5` has the rules.
 
 ### Safety
 
@@ -45,7 +46,8 @@ view `v`, it has not nullified `v`, and its recovery floor is below `v`.
    `parent.digest`. It needs no child header. The proof grows by 48 bytes.
 
 The `stateright` model has the pipelined vote as an action, and finds a conflict if only the notarize rule
-guards it. The simulator catches the planted bug `pipeline-after-nullify` at seed 9.
+guards it. The simulator catches the planted bug `pipeline-after-nullify` at seed 9. With the switch on and 21
+validators, seeds 0 to 399 passed. So did 300 seeds with two relays, and 200 with both switches.
 
 ### Choices
 
@@ -106,7 +108,37 @@ round `F`, an order waits half a view and then for finality: `1.5 (N + F)` by de
 where `N'` is the pipelined round. Pipelining wins only if `N' < 0.6 (N + F)`. `N'` includes building and
 executing a block, and `F` does not.
 
+## 1,000 validators on separate machines
+
+125 two-core virtual machines, `fill-heavy` at 60,100 actions/s, no checkpoint. Each row is **one** run of 40
+to 60 s on the same machines, so the pipelined and default rows do not differ beyond noise in p50. Round A is
+before the commit "Send a root fewer messages", and round B after it. Times are in ms.
+
+| Round | Variant | Final p50 | Final p99 | Ack p50 | Blocks/s | Wait for a proposal | Finalize |
+|---|---|--:|--:|--:|--:|--:|--:|
+| A | Default | 243 | 418 | 46 | 9.9 | 51 | 107 |
+| A | Pipelined | 250 | 455 | 54 | 15.5 | 33 | 120 |
+| B | Default; a quarter of the run with the older relay policy | 189 | 315 | 39 | 11.9 | | 82 to 89, both runs |
+| B | Default; a third of the run at a 110 ms block interval | 208 | 326 | 39 | 11.6 | | |
+| B | Pipelined | 212 | 358 | 41 | 19.3 | 29 | 109 |
+| B | Two relays | 243 | 614 | 40 | 10.1 | | 113 |
+
+- **Pipelining broke even.** It made 1.6 times as many blocks, so a batch waited 18 ms less for a proposal in
+  round A, and its block took 13 ms longer to finalize. The formula above predicts that: `N'` was 0.61 to 0.64
+  of the default's view. A validator used 0.11 core either way, because the saving per block went into more blocks.
+- **Two relays lost.** The hypervisor's CPU quota pays for each packet, and the variant doubles the vote messages.
+  It also took 30 MiB more per validator. Its benefit under faults was not measured on these machines.
+
 ## Choice
 
-Both switches are off. These local runs do not have the CPU contention of 1,000 validators on shared cores,
-so they do not decide that case.
+Simplex with one relay and rerouting stays. Pipelining gains no latency, and a second voting rule and proof form
+enlarge what safety depends on. Two relays slow every block to save one widening delay in a rare fault.
+
+| Commit | Content |
+|---|---|
+| `3f080ef` | Two relays |
+| `456105e`, `f9bfb54`, `b461ad5` | Pipelined votes, with tests, the model, documentation and the Python verifier |
+| "Remove two relays and pipelined votes" | Removes both |
+
+Two by-products remain: the limit on timeout growth (`8feb7e1`), and a leader's announcement of a final block
+now leaves before it builds the next one. The latter's gain was not measured by itself.

@@ -97,8 +97,6 @@ fn create_config(
         idle_block_interval_us: 200 * MILLISECOND_US,
         min_block_interval_us: 25 * MILLISECOND_US,
         min_view_timeout_us: VIEW_TIMEOUT_US,
-        uses_two_relays: false,
-        uses_pipelined_votes: false,
         random_seed: derive_seed(!usize::from(member_index.0)),
     }
 }
@@ -192,7 +190,7 @@ impl Driver {
                 self.record_count += 1;
                 records.extend(encode_value(&record));
             }
-            Output::BuildBlock { view, parent, consensus_data, .. } => {
+            Output::BuildBlock { view, parent, consensus_data } => {
                 let parent = cluster.get_header(parent);
                 let header = BlockHeader {
                     view,

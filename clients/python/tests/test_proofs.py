@@ -33,14 +33,14 @@ def replace_field(value, path, update):
 
 @pytest.mark.parametrize(
     ("index", "outcome"),
-    [(0, Settled()), (1, Rejected(RejectionReason.INSUFFICIENT_LOCKED_FUNDS)), (2, Settled())],
+    [(0, Settled()), (1, Rejected(RejectionReason.INSUFFICIENT_LOCKED_FUNDS))],
 )
 def test_valid_proof(vectors, vector_genesis, index, outcome):
     expected = vectors["fill_proofs"][index]["expected"]
     verified = Verifier(vector_genesis).verify_fill_proof(read_proof(vectors, index))
     assert verified.fill == decode_json(Fill, expected["fill"])
     assert verified.fill_id == decode_json(FillId, expected["fill_id"])
-    assert (verified.outcome, verified.is_settled) == (outcome, index != 1)
+    assert (verified.outcome, verified.is_settled) == (outcome, index == 0)
     for name in ("height", "epoch", "signer_count", "validator_signer_count"):
         assert getattr(verified, name) == expected[name]
 
@@ -82,14 +82,6 @@ def test_valid_proof(vectors, vector_genesis, index, outcome):
 def test_tampered_proof_is_refused(vectors, vector_genesis, path, update, message):
     proof = replace_field(decode_borsh(FillProof, read_proof(vectors, 1)), path, update)
     with pytest.raises(ProofError, match=message):
-        Verifier(vector_genesis).verify_fill_proof(encode_borsh(proof))
-
-
-def test_pipelined_vote_does_not_finalize_its_own_block(vectors, vector_genesis):
-    proof = decode_borsh(FillProof, read_proof(vectors, 2))
-    descendants = decode_borsh(FillProof, read_proof(vectors, 1)).block.proof.descendants
-    proof = replace_field(proof, "block.proof.descendants", descendants)
-    with pytest.raises(ProofError, match="does not finalize"):
         Verifier(vector_genesis).verify_fill_proof(encode_borsh(proof))
 
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, SECOND_US, VoteCertificate};
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, SECOND_US, Vote, VoteCertificate};
 
 use crate::MAX_CERTIFICATES_PER_MESSAGE;
 
@@ -29,7 +29,7 @@ pub(crate) struct CertificateQueue {
 }
 
 fn get_priority(certificate: &VoteCertificate) -> (bool, u64) {
-    (certificate.vote.get_finalized_block().is_some(), certificate.vote.get_view().0)
+    (matches!(certificate.vote, Vote::Finalize(_)), certificate.vote.get_view().0)
 }
 
 impl CertificateQueue {

@@ -40,8 +40,10 @@ pub(crate) fn get_block_reference(header: &BlockHeader) -> BlockReference {
 impl Chain {
     /// Returns `None` at the epoch's anchor.
     pub fn get_tip(&self) -> Option<BlockReference> {
-        let vote = &self.tip_certificate.as_ref()?.vote;
-        vote.get_notarized_block().or(vote.get_finalized_block())
+        match self.tip_certificate.as_ref()?.vote {
+            Vote::Notarize(block) | Vote::Finalize(block) => Some(block),
+            Vote::Nullify(_) => None,
+        }
     }
 
     pub fn get_tip_view(&self) -> View {
@@ -90,9 +92,7 @@ impl Chain {
         match vote {
             Vote::Notarize(_) => is_above_tip,
             Vote::Nullify(view) => is_above_tip && !self.nullifications.contains_key(view),
-            Vote::Finalize(block) | Vote::Pipelined { parent: block, .. } => {
-                is_above_tip || block.view > self.finalized_view
-            }
+            Vote::Finalize(block) => is_above_tip || block.view > self.finalized_view,
         }
     }
 
@@ -125,8 +125,8 @@ impl Chain {
     pub fn insert_certificate(&mut self, certificate: VoteCertificate) {
         let view = certificate.vote.get_view();
         self.unpersisted_votes.insert(certificate.vote);
-        if let Some(block) = certificate.vote.get_finalized_block() {
-            self.finalized_view = self.finalized_view.max(block.view);
+        if let Vote::Finalize(_) = certificate.vote {
+            self.finalized_view = self.finalized_view.max(view);
             self.finalization = Some(certificate.clone());
         }
         if let Vote::Nullify(_) = certificate.vote {
@@ -166,9 +166,8 @@ impl Chain {
 
     /// Returns the certificates that the sender of `request` lacks, the highest among them.
     pub fn list_certificates_for(&self, request: &SyncRequest) -> Vec<VoteCertificate> {
-        let finalization = self.finalization.iter().filter(|held| {
-            held.vote.get_finalized_block().is_some_and(|block| block.view > request.finalized_view)
-        });
+        let finalization =
+            self.finalization.iter().filter(|held| held.vote.get_view() > request.finalized_view);
         let tip =
             self.tip_certificate.iter().filter(|held| held.vote.get_view() > request.tip_view);
         let first_missing_view = View(request.contiguous_view.0.saturating_add(1));

@@ -59,23 +59,14 @@ impl Grid {
         self.rows.iter().map(|row| row[column_index % row.len()]).collect()
     }
 
-    /// Returns the members of `row` in the column of `root` and in the column paired with it.
-    pub fn get_default_relays(&self, root: MemberIndex, row: &[MemberIndex]) -> [MemberIndex; 2] {
-        let column_index = self.get_column_index(root);
-        [column_index, column_index ^ 1].map(|index| row[index % row.len()])
-    }
-
     /// Returns the members with a persistent link to `member`, in ascending order. Symmetric.
-    pub fn list_neighbors(&self, member: MemberIndex, uses_two_relays: bool) -> Vec<MemberIndex> {
-        let list_relays = |root: MemberIndex, row: &[MemberIndex]| {
-            self.get_default_relays(root, row).into_iter().take(1 + usize::from(uses_two_relays))
-        };
-        let own_row = self.get_row(member);
-        let is_relay_of =
-            |root: &MemberIndex| list_relays(*root, own_row).any(|relay| relay == member);
-        let mut neighbors = own_row.to_vec();
-        neighbors.extend(self.rows.iter().flat_map(|row| list_relays(member, row)));
-        neighbors.extend(self.rows.iter().flatten().copied().filter(is_relay_of));
+    pub fn list_neighbors(&self, member: MemberIndex) -> Vec<MemberIndex> {
+        let row = self.get_row(member);
+        let is_in_column_of =
+            |other: &MemberIndex| row[self.get_column_index(*other) % row.len()] == member;
+        let mut neighbors = self.list_column(member);
+        neighbors.extend(row);
+        neighbors.extend(self.rows.iter().flatten().copied().filter(is_in_column_of));
         neighbors.retain(|neighbor| *neighbor != member);
         neighbors.sort_unstable();
         neighbors.dedup();

@@ -27,10 +27,6 @@ pub struct ConsensusConfig {
     pub min_block_interval_us: u64,
     /// The least view timeout, beyond the block interval.
     pub min_view_timeout_us: u64,
-    /// Whether a root asks two relays of each grid row at once, instead of one.
-    pub uses_two_relays: bool,
-    /// Whether, in a grid, the vote for a leader's next block also finalizes its previous one.
-    pub uses_pipelined_votes: bool,
     /// Secret, and fresh for each start. Recovery nonces derive from it.
     pub random_seed: [u8; 32],
 }
@@ -62,15 +58,8 @@ pub enum Output {
     /// Append the record to the vote log and request a sync.
     Persist(VoteRecord),
     /// Build a block on `parent`, or with `parent_view` 0 on the epoch's anchor. A later request
-    /// replaces this one. The caller fetches any ancestor that it lacks. If `is_pipelined`, the
-    /// votes for the block finalize `parent`, so the caller does not wait for that finality, and
-    /// builds an empty block if `parent` has content.
-    BuildBlock {
-        view: View,
-        parent: Option<BlockReference>,
-        consensus_data: Vec<u8>,
-        is_pipelined: bool,
-    },
+    /// replaces this one. The caller fetches any ancestor that it lacks.
+    BuildBlock { view: View, parent: Option<BlockReference>, consensus_data: Vec<u8> },
     /// A proposal that its leader signed. There are at most a few per view.
     BlockReceived(Block),
     /// The epoch, view, proposer, parent and `consensus_data` are checked. The caller checks the
@@ -79,7 +68,7 @@ pub enum Output {
     /// Check the certificate on another thread, so that this node keeps relaying. Only a grid
     /// delegates checks. `is_urgent` is false if no vote waits for the result.
     VerifyCertificate { certificate: VoteCertificate, is_urgent: bool },
-    /// A verified certificate that finalizes a block. Views ascend, and may have gaps.
+    /// A verified certificate of a finalize vote. Views ascend, and may have gaps.
     Finalized(VoteCertificate),
 }
 

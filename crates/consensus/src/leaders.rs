@@ -32,8 +32,6 @@ pub(crate) struct Term {
     /// The timestamp of the term's first block, or 0 in that block.
     started_at: Timestamp,
     skip_debt: u8,
-    /// Set by the proposer to ask for pipelined votes. It does not affect who leads.
-    pub is_pipelined: bool,
     /// Bit `i` is set if the member `i + 1` after the leader is absent. Any value is valid.
     absent_mask: u32,
 }
@@ -119,21 +117,17 @@ impl LeaderSchedule {
     pub fn create_consensus_data(
         &self,
         term: Term,
-        is_pipelined: bool,
         is_absent: impl Fn(MemberIndex) -> bool,
     ) -> Vec<u8> {
         let absent_bits =
             (0..u32::BITS).filter(|bit| is_absent(self.get_member_after(&term, bit + 1)));
-        let absent_mask = absent_bits.map(|bit| 1 << bit).sum();
-        encode_value(&Term { absent_mask, is_pipelined, ..term })
+        encode_value(&Term { absent_mask: absent_bits.map(|bit| 1 << bit).sum(), ..term })
     }
 
     /// Returns whether `header` has the proposer and the `consensus_data` of `term`.
     pub fn is_block_of_term(&self, header: &BlockHeader, term: &Term) -> bool {
         header.proposer == self.get_leader(term)
-            && decode_value(&header.consensus_data).is_ok_and(|actual: Term| {
-                Term { absent_mask: term.absent_mask, is_pipelined: term.is_pipelined, ..actual }
-                    == *term
-            })
+            && decode_value(&header.consensus_data)
+                .is_ok_and(|actual: Term| Term { absent_mask: term.absent_mask, ..actual } == *term)
     }
 }

@@ -19,7 +19,7 @@ mod timeouts;
 mod vote_pool;
 
 pub use grid::Grid;
-pub use instance::{Consensus, create_block_vote};
+pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use rules::{MemberState, VoteKind, VotingRules};

@@ -68,8 +68,6 @@ message_types! {
         pub block: Block,
         /// By the proposer's node key, over [`create_proposal_message`].
         pub signature: Ed25519Signature,
-        /// The parent's notarization, unless the proposer has broadcast it.
-        pub parent_certificate: Option<VoteCertificate>,
     }
 
     #[derive(Copy)]

@@ -91,16 +91,6 @@ impl RelayTable {
         (0..grid.list_rows().len()).map(select_relay).collect()
     }
 
-    /// Returns, for each row that has a relay, another present member with a persistent link.
-    pub fn list_second_relays(&self, grid: &Grid, peers: &Peers) -> Vec<MemberIndex> {
-        let find_second_relay = |(row, route): (&Vec<MemberIndex>, &Option<RowRoute>)| {
-            let first_relay = route.as_ref()?.relay;
-            let mut members = grid.get_default_relays(self.own_index, row).into_iter();
-            members.find(|member| *member != first_relay && peers.is_present(*member))
-        };
-        grid.list_rows().iter().zip(&self.routes).filter_map(find_second_relay).collect()
-    }
-
     /// Notes that every relay was asked for a sum.
     pub fn record_request(&mut self, now: MonotonicTime) {
         for route in self.routes.iter_mut().flatten() {

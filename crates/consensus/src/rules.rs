@@ -3,8 +3,7 @@
 //! Voting:
 //! 1. Sign nothing in a view that is not entered. A certificate of view `v` enters `v + 1`.
 //! 2. Notarize at most one block in a view.
-//! 3. Never both finalize and nullify one view. A pipelined vote is a notarize vote that also
-//!    finalizes the preceding view.
+//! 3. Never both finalize and nullify one view.
 //!
 //! Recovery, at every start:
 //! 4. Sign nothing until rule 5 or 6 applies.
@@ -27,7 +26,7 @@ pub enum VoteKind {
 impl From<&Vote> for VoteKind {
     fn from(vote: &Vote) -> Self {
         match vote {
-            Vote::Notarize(_) | Vote::Pipelined { .. } => Self::Notarize,
+            Vote::Notarize(_) => Self::Notarize,
             Vote::Nullify(_) => Self::Nullify,
             Vote::Finalize(_) => Self::Finalize,
         }
@@ -105,14 +104,6 @@ impl VotingRules {
         is_allowed
             && view > nullified_view.max(finalized_view)
             && self.floor.is_some_and(|floor| view > floor)
-    }
-
-    /// Returns whether a notarize vote in `view` may also finalize the preceding view. Recording
-    /// the notarize vote suffices, because it forbids every later vote in that view.
-    pub fn can_sign_pipelined(&self, view: View) -> bool {
-        let nullified_view = self.signed_views[VoteKind::Nullify as usize];
-        self.can_sign(VoteKind::Notarize, view)
-            && self.floor.is_some_and(|floor| view > floor.max(nullified_view).next())
     }
 
     pub fn record_certificate(&mut self, view: View) {

@@ -45,17 +45,6 @@ pub struct ChainConfig {
     /// trips are long, but is 80 ms slower at 4 validators per core, so it
     /// is off for settlement. See `journal/latency-under-load.md`.
     pub max_finality_wait_us: u64,
-    /// Whether a root asks two relays of each grid row at once. A silent relay then delays no
-    /// block, where one relay costs a widening delay. It is off because it doubles each
-    /// validator's vote messages and adds half to its links. Enable it on every validator where
-    /// hosts often stall. See `journal/vote-routing-and-pipelining.md`.
-    pub uses_two_relays: bool,
-    /// Whether, in a grid, the vote for a leader's next block also finalizes its previous one. It
-    /// halves a validator's vote signatures, syncs and certificate checks per block. It is off
-    /// because a block's finality then waits for its child's execution. Enable it, on every
-    /// validator, where those costs limit the block rate.
-    /// See `journal/vote-routing-and-pipelining.md`.
-    pub uses_pipelined_votes: bool,
     /// The mean length of the snapshot data that one background job hashes and writes. It is
     /// positive.
     pub snapshot_slice_bytes: u64,
@@ -76,8 +65,6 @@ impl ChainConfig {
             idle_block_interval_us: 200 * MILLISECOND_US,
             min_view_timeout_us: 250 * MILLISECOND_US,
             max_finality_wait_us: 100 * MILLISECOND_US,
-            uses_two_relays: false,
-            uses_pipelined_votes: false,
             snapshot_slice_bytes: 512 << 10,
             is_archive: false,
             archives: Vec::new(),

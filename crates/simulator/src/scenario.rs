@@ -23,12 +23,6 @@ pub struct Options {
     /// Runs the clients only: no fault, Byzantine member or rotation.
     #[arg(long)]
     pub no_faults: bool,
-    /// Sets `uses_two_relays` on every validator. It affects 21 validators or more.
-    #[arg(long)]
-    pub two_relays: bool,
-    /// Sets `uses_pipelined_votes` on every validator. It affects 21 validators or more.
-    #[arg(long)]
-    pub pipelined_votes: bool,
     /// Prints faults, commits and log lines; twice, also every message.
     #[arg(long, short, action = clap::ArgAction::Count)]
     pub verbose: u8,
@@ -41,14 +35,7 @@ impl Options {
         for (flag, count) in [("validators", self.validators), ("matchers", self.matchers)] {
             command.extend(count.map(|count| format!(" --{flag} {count}")));
         }
-        for (flag, is_set) in [
-            (" --no-faults", self.no_faults),
-            (" --two-relays", self.two_relays),
-            (" --pipelined-votes", self.pipelined_votes),
-        ] {
-            command.extend(is_set.then_some(flag));
-        }
-        command
+        command + if self.no_faults { " --no-faults" } else { "" }
     }
 }
 
@@ -98,8 +85,6 @@ impl Scenario {
             _ => Dissemination::Whole,
         };
         scenario.replica.min_chunk_bytes = 100;
-        scenario.replica.settlement.uses_two_relays = options.two_relays;
-        scenario.replica.settlement.uses_pipelined_votes = options.pipelined_votes;
         if options.seed % 5 == 4 {
             // These snapshots are small, and only short slices make their scans span several jobs.
             scenario.replica.settlement.snapshot_slice_bytes = 2_048;

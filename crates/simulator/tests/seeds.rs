@@ -44,17 +44,6 @@ fn holds_every_promise_with_a_grid_and_twelve_matchers() {
 }
 
 #[test]
-fn holds_every_promise_with_pipelined_votes_and_with_two_relays() {
-    let options = Options { validators: Some(21), ..Options::default() };
-    for options in [
-        Options { pipelined_votes: true, ..options.clone() },
-        Options { two_relays: true, ..options },
-    ] {
-        assert!(run_seeds(0..12, &options).get_count("ledger.receipt_settled") > 0);
-    }
-}
-
-#[test]
 fn settles_every_receipt_without_faults() {
     let coverage = run_seeds(0..8, &Options { no_faults: true, ..Options::default() });
     assert!(coverage.get_count("ledger.receipt_settled") > 0);

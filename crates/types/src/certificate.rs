@@ -29,8 +29,6 @@ wire_types! {
         Notarize(BlockReference),
         Nullify(View),
         Finalize(BlockReference),
-        /// Notarizes `block` and finalizes `parent`, which is of the preceding view.
-        Pipelined { block: BlockReference, parent: BlockReference },
     }
 
     pub enum QuorumSignature {
@@ -90,24 +88,8 @@ impl SignerBitmap {
 impl Vote {
     pub fn get_view(&self) -> View {
         match self {
-            Self::Notarize(block) | Self::Finalize(block) | Self::Pipelined { block, .. } => {
-                block.view
-            }
+            Self::Notarize(block) | Self::Finalize(block) => block.view,
             Self::Nullify(view) => *view,
-        }
-    }
-
-    pub fn get_notarized_block(&self) -> Option<BlockReference> {
-        match *self {
-            Self::Notarize(block) | Self::Pipelined { block, .. } => Some(block),
-            Self::Nullify(_) | Self::Finalize(_) => None,
-        }
-    }
-
-    pub fn get_finalized_block(&self) -> Option<BlockReference> {
-        match *self {
-            Self::Finalize(block) | Self::Pipelined { parent: block, .. } => Some(block),
-            Self::Notarize(_) | Self::Nullify(_) => None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::{fmt::Debug, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, BlockHeader, Digest, Receipt, ReceiptBatch, ReceiptOutcome, SettlementContent,
+    Block, BlockHeader, Digest, Receipt, ReceiptBatch, ReceiptOutcome, SettlementContent, Vote,
     VoteCertificate, wire_types,
 };
 
@@ -39,11 +39,7 @@ impl FinalityProof {
             digest = descendant.compute_digest();
         }
         self.certificate.epoch == header.epoch
-            && self
-                .certificate
-                .vote
-                .get_finalized_block()
-                .is_some_and(|block| block.digest == digest)
+            && matches!(self.certificate.vote, Vote::Finalize(block) if block.digest == digest)
     }
 }
 

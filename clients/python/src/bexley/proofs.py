@@ -96,23 +96,7 @@ class Finalize:
     digest: Bytes32
 
 
-@dataclass(frozen=True)
-class BlockReference:
-    view: U64
-    height: U64
-    digest: Bytes32
-
-
-@dataclass(frozen=True)
-class Pipelined:
-    """Notarizes `block` and finalizes `parent`."""
-
-    VARIANT_INDEX: ClassVar[int] = 3
-    block: BlockReference
-    parent: BlockReference
-
-
-Vote = Notarize | Nullify | Finalize | Pipelined
+Vote = Notarize | Nullify | Finalize
 
 
 @dataclass(frozen=True)

@@ -19,7 +19,6 @@ from .proofs import (
     BlockExtract,
     FillProof,
     Finalize,
-    Pipelined,
     SettlementContent,
     Vote,
 )
@@ -112,8 +111,7 @@ class Verifier:
         certificate = block.proof.certificate
         vote = certificate.vote
         _require(
-            (isinstance(vote, Finalize) and vote.digest == digest)
-            or (isinstance(vote, Pipelined) and vote.parent.digest == digest),
+            isinstance(vote, Finalize) and vote.digest == digest,
             f"the certificate does not finalize block digest {digest.hex()}",
         )
         _require(block.header.epoch == certificate.epoch == 0, "the validators' epoch is not 0")

@@ -195,13 +195,10 @@ fn create_vectors() -> Value {
     let verifier = Verifier::new(&genesis).unwrap();
     let (signed, transactions) = (create_request(&chain.genesis), create_transactions(&chain));
     let block = commit_fills(&mut chain, &transactions);
-    let mut fill_proofs = [2, 1, 2].map(|index| create_fill_proof(&chain, &block, index));
+    let mut fill_proofs = [2, 1].map(|index| create_fill_proof(&chain, &block, index));
     let child = chain.commit_block(SECOND_US, &[], &[]).unwrap();
     let descendants = vec![child.block.get_header().clone()];
     fill_proofs[1].block.proof = FinalityProof { descendants, ..child.proof };
-    let parent = block.block.get_reference();
-    fill_proofs[2].block.proof =
-        chain.sign_proof(Vote::Pipelined { block: child.block.get_reference(), parent });
     let balance_proof = create_balance_proof(&mut chain);
     let message = signed.request.create_signing_message(&chain_id);
     json!({
@@ -232,10 +229,10 @@ fn committed_vectors_match_the_implementation_and_verify() {
 
     let genesis = from_value(committed["genesis"]["value"].clone()).unwrap();
     let verifier = Verifier::new(&genesis).unwrap();
-    let outcomes = [0, 1, 2].map(|index| {
+    let outcomes = [0, 1].map(|index| {
         let proof = from_value(committed["fill_proofs"][index]["proof"]["value"].clone()).unwrap();
         verifier.verify_fill_proof(&proof).unwrap().outcome
     });
     let rejected = ReceiptOutcome::Rejected(RejectionReason::InsufficientLockedFunds);
-    assert_eq!(outcomes, [ReceiptOutcome::Settled, rejected, ReceiptOutcome::Settled]);
+    assert_eq!(outcomes, [ReceiptOutcome::Settled, rejected]);
 }

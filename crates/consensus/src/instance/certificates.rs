@@ -107,7 +107,7 @@ impl Consensus {
             return true;
         }
         let last_deferred_view = View(self.chain.get_finalized_view().0 + MAX_DEFERRED_VIEW_COUNT);
-        let is_urgent = certificate.vote.get_finalized_block().is_none()
+        let is_urgent = !matches!(certificate.vote, Vote::Finalize(_))
             || certificate.vote.get_view() > self.chain.get_tip_view().min(last_deferred_view);
         // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
         if self.has_check_capacity(is_urgent)
@@ -168,9 +168,8 @@ impl Consensus {
     }
 
     fn insert_certificate(&mut self, certificate: VoteCertificate) {
-        let (view, finalized_block) =
-            (certificate.vote.get_view(), certificate.vote.get_finalized_block());
-        if finalized_block.is_some_and(|block| block.view > self.chain.get_finalized_view()) {
+        let view = certificate.vote.get_view();
+        if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
             self.timeouts.record_finalization();
             self.outputs.push(Output::Finalized(certificate.clone()));
         }
@@ -225,7 +224,7 @@ impl Consensus {
         match vote {
             Vote::Nullify(_) if self.view_state.has_timed_out => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
-            Vote::Notarize(block) | Vote::Finalize(block) | Vote::Pipelined { block, .. } => {
+            Vote::Notarize(block) | Vote::Finalize(block) => {
                 let entered_at = self.view_state.entered_at;
                 let due_at = entered_at.add_us(self.get_block_interval_us());
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {

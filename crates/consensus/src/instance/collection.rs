@@ -22,7 +22,7 @@ const RELAY_WIDENING_COUNT: u32 = 3;
 const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
 /// A member that answered the root, and the hop at which to address it.
-pub(super) type Route = (MemberIndex, Hop);
+type Route = (MemberIndex, Hop);
 
 impl Consensus {
     /// Sends `content` down this node's tree and along `extra_routes`. Returns the relays.
@@ -41,9 +41,6 @@ impl Consensus {
             &self.peers,
             silence_limit,
         ));
-        if self.config.uses_two_relays {
-            relays.extend(self.relay_table.list_second_relays(&self.grid, &self.peers));
-        }
         let mut members = BTreeSet::new();
         for (member, hop) in extra_routes {
             if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
@@ -147,21 +144,11 @@ impl Consensus {
         let routes = (!self.grid.is_mesh()).then(|| self.adopt_working_routes(certificate.vote));
         self.accept_certificate(certificate.clone());
         let Some(routes) = routes else { return };
-        if self.can_defer_notarization(&certificate.vote) {
-            self.defer_notarization(certificate, routes);
-        } else {
-            self.broadcast_certificate(certificate, routes);
-        }
-    }
-
-    pub(super) fn broadcast_certificate(
-        &mut self,
-        certificate: VoteCertificate,
-        routes: Vec<Route>,
-    ) {
-        match (certificate.vote.get_notarized_block(), Broadcast::Certificate(certificate)) {
-            (Some(block), content) => self.start_collection(Vote::Finalize(block), content, routes),
-            (None, content) => {
+        match (certificate.vote, Broadcast::Certificate(certificate)) {
+            (Vote::Notarize(block), content) => {
+                self.start_collection(Vote::Finalize(block), content, routes);
+            }
+            (_, content) => {
                 self.broadcast_content(&content, routes);
             }
         }

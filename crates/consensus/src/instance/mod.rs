@@ -5,7 +5,6 @@
 
 mod certificates;
 mod collection;
-mod pipelining;
 mod proposing;
 mod recovery;
 mod recovery_relay;
@@ -19,7 +18,6 @@ use std::collections::{BTreeMap, VecDeque};
 use bexley_crypto::Ed25519Check;
 use bexley_types::{Ed25519Signature, MemberIndex, MonotonicTime, SigningMessage, View, Vote};
 
-pub use self::pipelining::create_block_vote;
 use self::{
     certificates::CertificateCheck, recovery::Recovery, recovery_relay::RecoveryRelay,
     synchronization::Synchronizer, views::ViewState, voting::PendingVote,
@@ -85,7 +83,7 @@ impl Consensus {
         let grid = Grid::new(committee);
         let view_window = (VIEW_WINDOW_BUDGET / member_count).clamp(4, 64);
         let mut consensus = Self {
-            neighbors: grid.list_neighbors(config.member_index, config.uses_two_relays),
+            neighbors: grid.list_neighbors(config.member_index),
             schedule: LeaderSchedule::new(committee),
             view_window: view_window as u64,
             now,
@@ -156,7 +154,6 @@ impl Consensus {
         if !has_worked || busy_us > self.timeouts.get_widening_delay_us() {
             self.busy_since = None;
             self.poll_view_timer();
-            self.poll_deferred_notarization();
             self.poll_collections();
             self.poll_synchronizer();
             self.poll_recovery();
@@ -182,7 +179,6 @@ impl Consensus {
             self.get_certificate_deadline(),
             self.view_state.get_deadline(),
             self.get_proposal_deadline(),
-            self.get_deferral_deadline(),
             self.synchronizer.get_deadline(),
             self.get_recovery_deadline(),
             self.recovery_relay.get_deadline(),

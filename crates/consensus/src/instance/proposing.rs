@@ -3,9 +3,9 @@
 //! A notarize vote goes only to a valid child of the tip, from the leader that the tip and the
 //! view determine, when every view between them is nullified.
 
-use bexley_types::{Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View};
+use bexley_types::{Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View, Vote};
 
-use super::{Consensus, pipelining::create_block_vote};
+use super::Consensus;
 use crate::{
     Output, Proposal, VoteKind, create_proposal_message,
     proposals::{MAX_SMALL_PROPOSAL_BYTES, StoredProposal},
@@ -36,7 +36,6 @@ impl Consensus {
         header.view == self.get_view()
             && self.is_child_of_tip(header)
             && self.schedule.is_block_of_term(header, &self.term)
-            && self.is_pipelining_permitted(header)
     }
 
     pub(super) fn request_block(&mut self) {
@@ -47,13 +46,10 @@ impl Consensus {
         if self.term.is_first_block() {
             self.relay_table.reset_routes();
         }
-        let is_pipelined = self.view_state.deferred_notarization.is_some();
         let consensus_data =
-            self.schedule.create_consensus_data(self.term, is_pipelined, |member| {
-                !self.peers.is_present(member)
-            });
+            self.schedule.create_consensus_data(self.term, |member| !self.peers.is_present(member));
         let (view, parent) = (self.get_view(), self.chain.get_tip());
-        self.outputs.push(Output::BuildBlock { view, parent, consensus_data, is_pipelined });
+        self.outputs.push(Output::BuildBlock { view, parent, consensus_data });
     }
 
     pub(super) fn handle_built_block(&mut self, block: Block) {
@@ -65,13 +61,13 @@ impl Consensus {
             self.next_proposal_at = self.now.add_us(self.config.min_block_interval_us);
             self.store_proposal(self.config.member_index, block.clone(), true);
             self.view_state.reviewed_block = Some(block.get_reference());
-            self.cast_vote(create_block_vote(&block), Some(block));
+            self.cast_vote(Vote::Notarize(block.get_reference()), Some(block));
         }
     }
 
     /// Returns whether the proposal is genuine and recent.
     pub(super) fn handle_proposal(&mut self, sender: MemberIndex, proposal: &Proposal) -> bool {
-        let Proposal { block, signature, .. } = proposal;
+        let Proposal { block, signature } = proposal;
         let header = block.get_header();
         if header.view < self.chain.get_tip_view() {
             return false;
@@ -183,7 +179,7 @@ impl Consensus {
             && self.can_notarize()
             && self.is_current_block(stored.block.get_header())
         {
-            self.cast_vote(create_block_vote(&stored.block), Some(stored.block.clone()));
+            self.cast_vote(Vote::Notarize(block), Some(stored.block.clone()));
         }
     }
 }

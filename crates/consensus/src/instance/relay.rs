@@ -6,7 +6,7 @@
 
 use bexley_types::{MemberIndex, MonotonicTime, Tier, Vote};
 
-use super::{Consensus, get_pool_key, pipelining::create_block_vote};
+use super::{Consensus, get_pool_key};
 use crate::{
     Broadcast, Hop, Message, SignedVote, VoteSignature, create_vote_message,
     vote_pool::{Contribution, RelayTask, find_invalid_senders, sum_contributions, verify_total},
@@ -46,8 +46,6 @@ impl Consensus {
             Broadcast::Proposal(proposal) => {
                 (hop == Hop::FromRelay || proposal.block.get_header().proposer == sender)
                     && self.handle_proposal(sender, proposal)
-                    && (proposal.parent_certificate.iter())
-                        .all(|certificate| self.queue_certificate(sender, certificate))
                     && (hop != Hop::ToRelay || self.admit_proposal_relay(&proposal.block))
             }
             Broadcast::Certificate(certificate) => {
@@ -229,10 +227,11 @@ impl Consensus {
 
 fn get_requested_vote(content: &Broadcast) -> Option<Vote> {
     match content {
-        Broadcast::Proposal(proposal) => Some(create_block_vote(&proposal.block)),
-        Broadcast::Certificate(certificate) => {
-            certificate.vote.get_notarized_block().map(Vote::Finalize)
-        }
+        Broadcast::Proposal(proposal) => Some(Vote::Notarize(proposal.block.get_reference())),
+        Broadcast::Certificate(certificate) => match certificate.vote {
+            Vote::Notarize(block) => Some(Vote::Finalize(block)),
+            Vote::Nullify(_) | Vote::Finalize(_) => None,
+        },
         Broadcast::NullifyRequest { view, .. } => Some(Vote::Nullify(*view)),
     }
 }

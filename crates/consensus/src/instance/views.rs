@@ -5,7 +5,7 @@
 
 use bexley_types::{BlockReference, MILLISECOND_US, MonotonicTime, Vote};
 
-use super::{Consensus, pipelining::DeferredNotarization};
+use super::Consensus;
 use crate::Broadcast;
 
 /// This many roots follow the next leader quickly. The later ones serve a long outage.
@@ -27,8 +27,6 @@ pub(super) struct ViewState {
     pub reviewed_block: Option<BlockReference>,
     /// Whether a child of the tip was requested.
     pub has_requested_block: bool,
-    /// The tip's notarization, while it waits for this node's proposal.
-    pub deferred_notarization: Option<DeferredNotarization>,
 }
 
 impl ViewState {
@@ -41,7 +39,6 @@ impl ViewState {
             nullify_request_at: MonotonicTime::MAX,
             reviewed_block: None,
             has_requested_block: false,
-            deferred_notarization: None,
         }
     }
 

@@ -5,7 +5,7 @@
 
 use bexley_types::{Block, Tier, View, Vote};
 
-use super::{Consensus, pipelining::create_block_vote};
+use super::Consensus;
 use crate::{
     Broadcast, Message, Proposal, SignedVote, VoteKind, VoteRecord, VoteSignature,
     chain::get_block_reference, create_proposal_message, create_vote_message,
@@ -69,7 +69,7 @@ impl Consensus {
     fn record_own_vote(&mut self, vote: Vote) {
         self.rules.record_vote((&vote).into(), vote.get_view());
         let last_vote = self.last_votes.entry((&vote).into()).or_insert(vote);
-        *last_vote = std::cmp::max_by_key(vote, *last_vote, |vote| (vote.get_view(), *vote));
+        *last_vote = vote.max(*last_vote);
     }
 
     pub(super) fn can_vote(&self, kind: VoteKind, view: View) -> bool {
@@ -78,9 +78,7 @@ impl Consensus {
 
     /// Does nothing if the rules forbid `vote`. `block` is the block of a notarize vote.
     pub(super) fn cast_vote(&mut self, vote: Vote, block: Option<Block>) {
-        if !self.can_vote((&vote).into(), vote.get_view())
-            || self.is_forbidden_pipelined_vote(&vote)
-        {
+        if !self.can_vote((&vote).into(), vote.get_view()) {
             return;
         }
         self.record_own_vote(vote);
@@ -102,7 +100,7 @@ impl Consensus {
     }
 
     pub(super) fn cast_finalize_vote(&mut self) {
-        if let Some(tip) = self.chain.get_tip().filter(|tip| self.is_finalize_vote_due(tip)) {
+        if let Some(tip) = self.chain.get_tip() {
             self.cast_vote(Vote::Finalize(tip), None);
         }
     }
@@ -150,9 +148,7 @@ impl Consensus {
         let reference = block.get_reference();
         let message = create_proposal_message(&self.config.committee, &reference);
         let signature = self.config.node_signer.sign_message(&message);
-        let vote = create_block_vote(&block);
-        let (parent_certificate, routes) = self.take_deferred_notarization(reference.view).unzip();
-        let content = Broadcast::Proposal(Proposal { block, signature, parent_certificate });
-        self.start_collection(vote, content, routes.unwrap_or_default());
+        let content = Broadcast::Proposal(Proposal { block, signature });
+        self.start_collection(Vote::Notarize(reference), content, Vec::new());
     }
 }

@@ -2,22 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use bexley_consensus::{Broadcast, Hop, Message, Proposal, VoteSignature};
+use bexley_consensus::{Broadcast, Hop, Message, VoteSignature};
 use bexley_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{
-    harness::{Cluster, Variant},
-    liveness::SHAPES,
-};
-
-/// Returns every shape with the default configuration, and a grid with each switch.
-fn list_variant_shapes() -> Vec<(Variant, (Tier, usize))> {
-    let grids = [Variant::TwoRelays, Variant::PipelinedVotes]
-        .map(|variant| (variant, (Tier::Settlement, 23)));
-    SHAPES.map(|shape| (Variant::Default, shape)).into_iter().chain(grids).collect()
-}
+use crate::{harness::Cluster, liveness::SHAPES};
 
 /// Makes `count` members Byzantine, and passes their messages through `tamper`.
 fn corrupt_members(
@@ -45,13 +35,7 @@ fn corrupt_vote(message: &mut Message, byte_index: usize) {
 }
 
 fn corrupt_certificate(_: MemberIndex, message: &mut Message) -> bool {
-    if let Message::Broadcast {
-        content:
-            Broadcast::Certificate(certificate)
-            | Broadcast::Proposal(Proposal { parent_certificate: Some(certificate), .. }),
-        ..
-    } = message
-    {
+    if let Message::Broadcast { content: Broadcast::Certificate(certificate), .. } = message {
         certificate.vote = Vote::Nullify(View(certificate.vote.get_view().0 + 1_000));
     }
     true
@@ -97,16 +81,14 @@ fn stays_live_with_f_members_of_each_faulty_behavior() {
         },
         corrupt_certificate,
     ];
-    for (variant, (tier, member_count)) in list_variant_shapes() {
+    for (tier, member_count) in SHAPES {
         for (seed, behavior) in (0..).zip(behaviors) {
-            let mut cluster = Cluster::create_stopped(tier, member_count, seed)
-                .with_variant(variant)
-                .start_voting();
+            let mut cluster = Cluster::create_running(tier, member_count, seed);
             corrupt_members(&mut cluster, compute_fault_limit(member_count), behavior);
             let height = cluster.get_height();
             cluster.wait_for_blocks(200);
             println!(
-                "{variant:?} {tier:?} {member_count}, behavior {seed}: gap {} us, median {} us, {} lost views",
+                "{tier:?} {member_count}, behavior {seed}: gap {} us, median {} us, {} lost views",
                 cluster.find_longest_gap_us(height),
                 cluster.find_median_latency_us(height),
                 cluster.count_lost_views(height)
@@ -150,10 +132,9 @@ fn skip_credit_ends_a_byzantine_run_of_terms() {
 
 #[test]
 fn mutated_messages_cause_no_panic_and_no_fork() {
-    for (variant, (tier, member_count)) in list_variant_shapes() {
+    for (tier, member_count) in SHAPES {
         for seed in 0..8 {
-            let mut cluster =
-                Cluster::create_stopped(tier, member_count, seed).with_variant(variant);
+            let mut cluster = Cluster::create_stopped(tier, member_count, seed);
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             corrupt_members(&mut cluster, compute_fault_limit(member_count), move |_, message| {
                 let mut bytes = encode_value(message);
@@ -174,18 +155,11 @@ fn mutated_messages_cause_no_panic_and_no_fork() {
 /// Such a leader's certificates spread only by synchronization, which slows each of its rounds.
 #[test]
 fn successive_leaders_with_slow_rounds_raise_the_timeout_gradually() {
-    for variant in [Variant::Default, Variant::PipelinedVotes] {
-        for seed in 0..12 {
-            let mut cluster = Cluster::create_stopped(Tier::Settlement, 23, seed)
-                .with_variant(variant)
-                .start_voting();
-            corrupt_members(&mut cluster, compute_fault_limit(23), corrupt_certificate);
-            let height = cluster.get_height();
-            cluster.wait_for_blocks(200);
-            assert!(
-                cluster.find_longest_gap_us(height) < 10 * SECOND_US,
-                "{variant:?}, seed {seed}"
-            );
-        }
+    for seed in 0..12 {
+        let mut cluster = Cluster::create_running(Tier::Settlement, 23, seed);
+        corrupt_members(&mut cluster, compute_fault_limit(23), corrupt_certificate);
+        let height = cluster.get_height();
+        cluster.wait_for_blocks(200);
+        assert!(cluster.find_longest_gap_us(height) < 10 * SECOND_US, "seed {seed}");
     }
 }

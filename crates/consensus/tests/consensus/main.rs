@@ -5,8 +5,6 @@ mod checker;
 mod harness;
 mod liveness;
 mod model;
-mod pipelining;
 mod random_faults;
 mod recovery;
 mod single_node;
-mod two_relays;

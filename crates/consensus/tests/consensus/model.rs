@@ -26,7 +26,6 @@ enum PlantedBug {
     EmptyLogIsTrusted,
     VoteBeforeSync,
     EvidenceIsIgnored,
-    PipelinedVoteIsOnlyNotarize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -108,13 +107,9 @@ struct State {
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Action {
     Sign(View, Ballot),
-    /// The first notarize vote of the view, with the finalize vote of the preceding view.
-    SignPipelined(View),
     LearnCertificate(View),
     Restart(DiskState),
-    ReceiveAnswer {
-        sender: usize,
-    },
+    ReceiveAnswer { sender: usize },
     DetectStall,
 }
 
@@ -160,15 +155,6 @@ impl State {
 impl RulesModel {
     fn has_bug(&self, bug: PlantedBug) -> bool {
         self.bug == Some(bug)
-    }
-
-    fn can_sign_pipelined(&self, rules: &VotingRules) -> bool {
-        let view = rules.get_view();
-        let is_allowed = match self.has_bug(PlantedBug::PipelinedVoteIsOnlyNotarize) {
-            true => rules.can_sign(VoteKind::Notarize, view),
-            false => rules.can_sign_pipelined(view),
-        };
-        is_allowed && (2..=VIEW_COUNT as u64).contains(&view.0)
     }
 
     fn sign_vote(&self, member: &mut Member, view: View, ballot: Ballot) {
@@ -238,10 +224,6 @@ impl Model for RulesModel {
             actions.extend(
                 state.list_actions(index, ballots).into_iter().map(|action| (index, action)),
             );
-            let rules = &state.members[index].rules;
-            if ballots.contains(&Ballot::Finalize) && self.can_sign_pipelined(rules) {
-                actions.push((index, Action::SignPipelined(rules.get_view())));
-            }
             if state.members[index].remaining_restart_count > 0 {
                 let disks = [DiskState::Intact, DiskState::Empty, DiskState::ProvablyOld];
                 // To its peers, a member with a provably old disk acts as one with an empty disk.
@@ -259,10 +241,6 @@ impl Model for RulesModel {
             Action::Sign(view, ballot) => {
                 self.sign_vote(member, view, ballot);
                 state.has_voted_after_disk_loss |= member.rules.get_binding_floor() > View(0);
-            }
-            Action::SignPipelined(view) => {
-                self.sign_vote(member, view, Ballot::NotarizeFirst);
-                member.signed.0 |= VoteSet::get_bit(View(view.0 - 1), Ballot::Finalize);
             }
             Action::LearnCertificate(view) => member.rules.record_certificate(view),
             Action::Restart(disk) => {
@@ -330,11 +308,9 @@ fn model_finds_each_planted_bug() {
         PlantedBug::EmptyLogIsTrusted,
         PlantedBug::VoteBeforeSync,
         PlantedBug::EvidenceIsIgnored,
-        PlantedBug::PipelinedVoteIsOnlyNotarize,
     ] {
-        let is_pipelined = bug == PlantedBug::PipelinedVoteIsOnlyNotarize;
-        let ballots = if is_pipelined { OUTCOME_BALLOTS } else { NOTARIZE_BALLOTS };
-        let model = RulesModel { bug: Some(bug), restart_counts: [1, 1, 0], ballots };
+        let model =
+            RulesModel { bug: Some(bug), restart_counts: [1, 1, 0], ballots: NOTARIZE_BALLOTS };
         let checker = model.checker().spawn_bfs().join();
         println!("{bug:?}: {} states", checker.unique_state_count());
         checker.assert_any_discovery("no conflicting votes");

@@ -4,7 +4,7 @@
 use bexley_types::{MILLISECOND_US, Tier, compute_fault_limit};
 use rand::Rng;
 
-use crate::harness::{Cluster, Disk, Variant};
+use crate::harness::{Cluster, Disk};
 
 /// `BEXLEY_SEED_FACTOR=100` runs 100 times as many seeds.
 fn get_seed_factor() -> u64 {
@@ -47,19 +47,9 @@ fn heal_cluster(cluster: &mut Cluster) {
 }
 
 fn run_seeds(tier: Tier, member_count: usize, seed_count: u64, fault_count: usize) {
-    run_variant_seeds(Variant::Default, tier, member_count, seed_count, fault_count);
-}
-
-fn run_variant_seeds(
-    variant: Variant,
-    tier: Tier,
-    member_count: usize,
-    seed_count: u64,
-    fault_count: usize,
-) {
     for seed in 0..seed_count * get_seed_factor() {
         println!("seed {seed}");
-        let mut cluster = Cluster::create_stopped(tier, member_count, seed).with_variant(variant);
+        let mut cluster = Cluster::create_stopped(tier, member_count, seed);
         let mut faulty = cluster.select_members(compute_fault_limit(member_count));
         let twin_count = cluster.random.random_range(0..=faulty.len().min(8));
         for index in faulty.drain(..twin_count) {
@@ -96,16 +86,6 @@ fn four_validators_survive() {
 #[test]
 fn smallest_grid_survives() {
     run_seeds(Tier::Settlement, 21, 60, 30);
-}
-
-#[test]
-fn grid_with_two_relays_survives() {
-    run_variant_seeds(Variant::TwoRelays, Tier::Settlement, 21, 30, 30);
-}
-
-#[test]
-fn grid_with_pipelined_votes_survives() {
-    run_variant_seeds(Variant::PipelinedVotes, Tier::Settlement, 21, 60, 30);
 }
 
 #[test]

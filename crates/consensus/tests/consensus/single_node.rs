@@ -148,18 +148,15 @@ impl Subject {
         let nullification = self.create_certificate(Vote::Nullify(View(view.0 - 1)), QUORUM_SIZE);
         let records = vec![VoteRecord::Certificate(nullification)];
         let leader = Consensus::new(self.cluster.create_config(0), records, self.now).get_leader();
-        let consensus_data = encode_value(&(view.0 as u16 - 1, [0u8; 16]));
+        let consensus_data = encode_value(&(view.0 as u16 - 1, [0u8; 15]));
         self.cluster.build_block(leader.0.into(), view, None, consensus_data)
     }
 
     fn receive_proposal(&mut self, block: &Block) -> Vec<Output> {
         let proposer = block.get_header().proposer;
         let message = create_proposal_message(&self.cluster.keys.committee, &block.get_reference());
-        let proposal = Proposal {
-            block: block.clone(),
-            signature: self.sign_message(proposer, &message),
-            parent_certificate: None,
-        };
+        let proposal =
+            Proposal { block: block.clone(), signature: self.sign_message(proposer, &message) };
         let content = Broadcast::Proposal(proposal);
         self.receive_message(proposer, Message::Broadcast { hop: Hop::Direct, content })
     }

@@ -126,11 +126,6 @@ fn verifies_finality_through_descendants() {
         let indirect = create_proof(finalize, finalize, std::slice::from_ref(&child));
         assert_eq!(validators.verify_finality(&parent, &indirect), Ok(()));
         assert_eq!(validators.verify_finality(&child, &indirect), Err(unlinked.clone()));
-        let pipelined =
-            Vote::Pipelined { block, parent: Block::from_header(parent.clone()).get_reference() };
-        let proof = create_proof(pipelined, pipelined, &[]);
-        assert_eq!(validators.verify_finality(&parent, &proof), Ok(()));
-        assert_eq!(validators.verify_finality(&child, &proof), Err(unlinked.clone()));
         assert_eq!(
             validators.verify_finality(&child, &create_proof(notarize, notarize, &[])),
             Err(unlinked)

@@ -16,8 +16,6 @@ pub struct ChainSettings {
     pub idle_block_interval_us: u64,
     pub min_view_timeout_us: u64,
     pub max_finality_wait_us: u64,
-    pub uses_two_relays: bool,
-    pub uses_pipelined_votes: bool,
     pub is_archive: bool,
     pub required_archive_count: usize,
     pub scrub_interval_us: u64,
@@ -53,8 +51,6 @@ impl ChainSettings {
             idle_block_interval_us: defaults.idle_block_interval_us,
             min_view_timeout_us: defaults.min_view_timeout_us,
             max_finality_wait_us: defaults.max_finality_wait_us,
-            uses_two_relays: defaults.uses_two_relays,
-            uses_pipelined_votes: defaults.uses_pipelined_votes,
             is_archive: defaults.is_archive,
             required_archive_count: defaults.required_archive_count,
             scrub_interval_us: defaults.scrub_interval_us,
@@ -107,8 +103,6 @@ impl ChainSettings {
         config.idle_block_interval_us = self.idle_block_interval_us;
         config.min_view_timeout_us = self.min_view_timeout_us;
         config.max_finality_wait_us = self.max_finality_wait_us;
-        config.uses_two_relays = self.uses_two_relays;
-        config.uses_pipelined_votes = self.uses_pipelined_votes;
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
         config.scrub_interval_us = self.scrub_interval_us;

@@ -24,8 +24,6 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("idle_block_interval_us", "The time after which this node proposes an empty block."),
     ("max_finality_wait_us", "How long a leader waits for its parent block to be final."),
     ("min_view_timeout_us", "The least view timeout. The timeout adapts upward from it."),
-    ("uses_two_relays", "Whether votes travel through two relays of each grid row."),
-    ("uses_pipelined_votes", "One vote per block. It must be equal on every validator."),
     ("is_archive", "Whether this node keeps every block of the chain."),
     ("required_archive_count", "A block is pruned only once this many archives hold it durably."),
     ("scrub_interval_us", "How often an archive reads all its blocks to find and repair damage."),

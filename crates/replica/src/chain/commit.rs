@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     BlockHeader, BlockHeight, Digest, Epoch, FinalityProof, FinalizedBlock, MonotonicTime, Payload,
-    SECOND_US, Tier, VoteCertificate, decode_value, encode_value,
+    SECOND_US, Tier, Vote, VoteCertificate, decode_value, encode_value,
 };
 
 use super::{Application, Chain, CommitSource, CompleteBlock, ancestors::decode_header};
@@ -27,7 +27,7 @@ fn can_follow(committed: &BlockHeader, epoch: Epoch) -> bool {
 
 impl<A: Application> Chain<A> {
     pub(super) fn record_finalization(&mut self, certificate: VoteCertificate) {
-        if let Some(block) = certificate.vote.get_finalized_block() {
+        if let Vote::Finalize(block) = certificate.vote {
             let proof = FinalityProof { descendants: Vec::new(), certificate };
             self.record_proof(block.height, block.digest, proof);
         }

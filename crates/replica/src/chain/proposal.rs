@@ -16,7 +16,6 @@ pub(super) struct BuildRequest {
     pub view: View,
     pub parent: Option<BlockReference>,
     pub consensus_data: Vec<u8>,
-    pub is_pipelined: bool,
     pub requested_at: MonotonicTime,
 }
 
@@ -89,8 +88,7 @@ impl<A: Application> Chain<A> {
         let parent_digest = request.parent.map_or(self.committed.get_digest(), |p| p.digest);
         let branch = self.collect_branch(parent_digest)?;
         let wait_us = self.config.max_finality_wait_us.min(self.config.idle_block_interval_us / 2);
-        let is_parent_awaited = !request.is_pipelined && !branch.ancestors.is_empty();
-        if is_parent_awaited && !context.is_due(request.requested_at.add_us(wait_us)) {
+        if !branch.ancestors.is_empty() && !context.is_due(request.requested_at.add_us(wait_us)) {
             return None;
         }
         // The announcement of a block that this poll committed leaves before the build.
@@ -120,10 +118,8 @@ impl<A: Application> Chain<A> {
             transactions_digest: Digest::ZERO,
             content: parent.content.clone(),
         };
-        let has_content =
-            !parent.payload_digests.is_empty() || !branch.parent.get_transactions().is_empty();
-        let allows_empty = request.is_pipelined && has_content && !branch.ancestors.is_empty()
-            || context.is_due(request.requested_at.add_us(self.config.idle_block_interval_us));
+        let allows_empty =
+            context.is_due(request.requested_at.add_us(self.config.idle_block_interval_us));
         self.application.build_block(context, &branch, header, allows_empty)
     }
 

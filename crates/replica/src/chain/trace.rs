@@ -8,7 +8,6 @@ fn describe_vote(vote: &Vote) -> String {
         Vote::Notarize(_) => "notarize",
         Vote::Nullify(_) => "nullify",
         Vote::Finalize(_) => "finalize",
-        Vote::Pipelined { .. } => "pipelined",
     };
     format!("{kind} {}", vote.get_view())
 }
@@ -64,9 +63,6 @@ pub(super) fn describe_output(output: &Output) -> String {
         Output::VerifyCertificate { certificate, .. } => {
             format!("check {}", describe_vote(&certificate.vote))
         }
-        Output::Finalized(certificate) => {
-            let block = certificate.vote.get_finalized_block();
-            format!("finalized {}", block.map(|block| block.view).unwrap_or_default())
-        }
+        Output::Finalized(certificate) => format!("finalized {}", certificate.vote.get_view()),
     }
 }

@@ -110,8 +110,6 @@ impl<A: Application> Chain<A> {
             idle_block_interval_us: self.config.idle_block_interval_us,
             min_block_interval_us: self.config.min_block_interval_us,
             min_view_timeout_us: self.config.min_view_timeout_us,
-            uses_two_relays: self.config.uses_two_relays,
-            uses_pipelined_votes: self.config.uses_pipelined_votes,
             random_seed: context.environment.rng.random(),
         };
         let records = self.voting.inactive_records.remove(&epoch).unwrap_or_default();
@@ -311,10 +309,10 @@ impl<A: Application> Chain<A> {
                 voter.unsynced_record_ends.push_back(context.environment.appended_record_count);
                 context.outputs.push(Output::SyncVoteLog);
             }
-            consensus::Output::BuildBlock { view, parent, consensus_data, is_pipelined } => {
+            consensus::Output::BuildBlock { view, parent, consensus_data } => {
                 let requested_at = context.now;
                 voter.build_request =
-                    Some(BuildRequest { view, parent, consensus_data, is_pipelined, requested_at });
+                    Some(BuildRequest { view, parent, consensus_data, requested_at });
                 context.schedule_poll(context.now);
             }
             consensus::Output::BlockReceived(block) => self.add_block(block),

@@ -1,8 +1,8 @@
 //! Byzantine leaders, voters and relays.
 
 use bexley_consensus::{
-    Broadcast, Message, Proposal, SignedVote, VoteSignature, create_block_vote,
-    create_proposal_message, create_vote_message,
+    Broadcast, Message, Proposal, SignedVote, VoteSignature, create_proposal_message,
+    create_vote_message,
 };
 use bexley_crypto::Committee;
 use bexley_replica::{ChainMessage, KeySource, MatcherMessage, PeerMessage};
@@ -42,9 +42,7 @@ pub(super) fn find_proposal(
 pub(super) fn corrupt_certificate(certificate: &mut VoteCertificate, changes_vote: bool) {
     match (&mut certificate.vote, &mut certificate.signature) {
         (Vote::Notarize(block), _) if changes_vote => certificate.vote = Vote::Finalize(*block),
-        (Vote::Finalize(block) | Vote::Pipelined { parent: block, .. }, _) if changes_vote => {
-            block.digest.0[0] ^= 1
-        }
+        (Vote::Finalize(block), _) if changes_vote => block.digest.0[0] ^= 1,
         (Vote::Nullify(view), _) if changes_vote => view.0 += 1_000,
         (_, QuorumSignature::Aggregate(aggregate)) => aggregate.signature.0[1] ^= 1,
         (_, QuorumSignature::List { signatures, .. }) => signatures[0].0[1] ^= 1,
@@ -103,8 +101,7 @@ impl Simulation {
         self.coverage.record_path(path);
         let block = Block::new(header, original.block.get_transactions().to_vec());
         let message = create_proposal_message(&committee, &block.get_reference());
-        let signature = self.nodes[node].signer.sign_message(&message);
-        let variant = Proposal { block, signature, ..original.clone() };
+        let variant = Proposal { block, signature: self.nodes[node].signer.sign_message(&message) };
         let accomplices = self
             .list_nodes(|other| other.is_byzantine && committee.find_member(&other.key).is_some());
         let variant_percent = if behavior == Behavior::Equivocation { 50 } else { 100 };
@@ -119,7 +116,7 @@ impl Simulation {
                 Message::Broadcast { hop, content },
             );
             for accomplice in &accomplices {
-                for vote in [create_block_vote(&proposal.block), Vote::Finalize(block)] {
+                for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
                     let message = Message::Vote(self.sign_vote(*accomplice, &committee, vote));
                     self.send_consensus_message(*accomplice, &committee, recipient, message);
                 }

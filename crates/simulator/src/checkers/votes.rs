@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord, create_block_vote};
+use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
 use bexley_types::{Digest, Epoch, NodeKey, View, Vote, decode_value};
@@ -86,7 +86,7 @@ fn find_own_vote(sender: &NodeKey, committee: &Committee, message: &Message) -> 
         }
         Message::Broadcast { content: Broadcast::Proposal(proposal), .. } => {
             (committee.find_member(sender)? == proposal.block.get_header().proposer)
-                .then(|| create_block_vote(&proposal.block))
+                .then(|| Vote::Notarize(proposal.block.get_reference()))
         }
         _ => None,
     }
@@ -119,24 +119,6 @@ impl VoteChecker {
         message: &Message,
     ) -> CheckResult<bool> {
         let Some(vote) = find_own_vote(&sender.key, committee, message) else { return Ok(false) };
-        let simple_vote = vote.get_notarized_block().map_or(vote, Vote::Notarize);
-        if let Vote::Pipelined { parent, .. } = vote {
-            self.record_vote(sender, committee, Vote::Finalize(parent))?;
-        }
-        if !self.record_vote(sender, committee, simple_vote)? {
-            return Ok(false);
-        }
-        check_durability(sender, committee, vote)?;
-        Ok(Some((committee.get_epoch(), vote.get_view())) > self.voters[&sender.node].lost_view)
-    }
-
-    /// Checks `vote` against the sender's earlier votes in its view. Returns whether it is new.
-    fn record_vote(
-        &mut self,
-        sender: &VoteSender<'_>,
-        committee: &Committee,
-        vote: Vote,
-    ) -> CheckResult<bool> {
         let (node, epoch, view) = (sender.node, committee.get_epoch(), vote.get_view());
         let voter = self.voters.entry(node).or_default();
         let earlier_votes = voter.votes.entry((epoch, view)).or_default();
@@ -153,7 +135,8 @@ impl VoteChecker {
             "node {node} signs {vote:?} after {conflict:?} in epoch {epoch}"
         );
         earlier_votes.push(vote);
-        Ok(true)
+        check_durability(sender, committee, vote)?;
+        Ok(Some((epoch, view)) > voter.lost_view)
     }
 }
 
@@ -168,7 +151,7 @@ fn check_durability(sender: &VoteSender<'_>, committee: &Committee, vote: Vote) 
             if *epoch == committee.get_epoch() && (*logged == vote || is_superseding(logged)))
     });
     require!(is_logged, DurableVotes, "node {node} sends {vote:?} before it is durable");
-    if let Some(block) = vote.get_notarized_block() {
+    if let Vote::Notarize(block) = vote {
         require!(
             contents.iter_durable_records().any(|r| *r == RecordSummary::Block(block.digest))
                 || contents.has_durable_state(committee.get_tier(), block.height),

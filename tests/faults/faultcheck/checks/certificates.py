@@ -43,8 +43,7 @@ def verify_finality(history: History, tier: str, block: Struct, members: list[St
             return False
         digest = compute_digest("BlockHeader", descendant)
     vote, signature = certificate["vote"], certificate["signature"]
-    finalized = vote.value["parent"] if vote.name == "Pipelined" else vote.value
-    if vote.name not in ("Finalize", "Pipelined") or finalized["digest"] != digest:
+    if vote.name != "Finalize" or vote.value["digest"] != digest:
         return False
     payload = encode_value("Tier", Variant(tier)) + encode_value("Epoch", header["epoch"])
     message = create_message(VOTE_DOMAIN, history.chain_id, payload + encode_value("Vote", vote))

@@ -17,10 +17,6 @@ pub struct Checker {
 impl Checker {
     /// Panics if an honest member's `vote` conflicts with one from any of its earlier starts.
     pub fn check_vote(&mut self, member: MemberIndex, vote: Vote) {
-        if let Vote::Pipelined { block, parent } = vote {
-            self.check_vote(member, Vote::Finalize(parent));
-            return self.check_vote(member, Vote::Notarize(block));
-        }
         let (view, kind) = (vote.get_view(), VoteKind::from(&vote));
         let previous = self.votes.insert((member, view, kind), vote);
         assert!(

@@ -25,14 +25,6 @@ pub use self::{
 /// Sees the sender, the recipient and each message, which it may change. `false` drops it.
 pub type Filter = Box<dyn FnMut(MemberIndex, MemberIndex, &mut Message) -> bool>;
 
-/// The configuration switch that every node of a cluster enables.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Variant {
-    Default,
-    TwoRelays,
-    PipelinedVotes,
-}
-
 enum Event {
     Input(Box<Input>),
     Wake,
@@ -58,7 +50,6 @@ pub struct Cluster {
     pub message_count: u64,
     /// The pairs of members that exchanged a message without a persistent link.
     pub dialed_links: BTreeSet<(MemberIndex, MemberIndex)>,
-    pub variant: Variant,
     neighbors: Vec<Vec<MemberIndex>>,
     seed: u64,
     /// By time and sequence number: the node's index, its start count, and the event.
@@ -74,8 +65,7 @@ impl Cluster {
         let members = (0..member_count as u16).map(MemberIndex);
         Self {
             nodes: members.clone().map(Node::new).collect(),
-            neighbors: members.map(|member| grid.list_neighbors(member, false)).collect(),
-            variant: Variant::Default,
+            neighbors: members.map(|member| grid.list_neighbors(member)).collect(),
             keys,
             grid,
             checker: Checker::default(),
@@ -103,24 +93,11 @@ impl Cluster {
 
     /// Returns a cluster in which every node votes and has finalized 10 blocks.
     pub fn create_running(tier: Tier, member_count: usize, seed: u64) -> Self {
-        Self::create_stopped(tier, member_count, seed).start_voting()
-    }
-
-    /// Starts every node, and returns once each votes and has finalized 10 blocks.
-    pub fn start_voting(mut self) -> Self {
-        self.start_stopped_nodes();
-        self.wait_for_blocks(10);
-        self.wait_for_voters();
-        self
-    }
-
-    /// Applies to the nodes that start later.
-    pub fn with_variant(mut self, variant: Variant) -> Self {
-        self.variant = variant;
-        for (member, neighbors) in (0..).map(MemberIndex).zip(&mut self.neighbors) {
-            *neighbors = self.grid.list_neighbors(member, variant == Variant::TwoRelays);
-        }
-        self
+        let mut cluster = Self::create_stopped(tier, member_count, seed);
+        cluster.start_stopped_nodes();
+        cluster.wait_for_blocks(10);
+        cluster.wait_for_voters();
+        cluster
     }
 
     pub fn start_stopped_nodes(&mut self) {

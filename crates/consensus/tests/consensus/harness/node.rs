@@ -2,13 +2,11 @@
 
 use std::collections::VecDeque;
 
-use bexley_consensus::{
-    Consensus, ConsensusConfig, Input, Message, Output, VoteRecord, create_block_vote,
-};
+use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteRecord};
 use bexley_types::*;
 use rand::Rng;
 
-use super::{Cluster, Event, Variant};
+use super::{Cluster, Event};
 
 const PAIRING_US: u64 = 1_600;
 /// A node that polls this often in a row without an output has a wrong deadline.
@@ -106,8 +104,6 @@ impl Cluster {
             idle_block_interval_us: idle_ms * MILLISECOND_US,
             min_block_interval_us: min_ms * MILLISECOND_US,
             min_view_timeout_us: timeout_ms * MILLISECOND_US,
-            uses_two_relays: self.variant == Variant::TwoRelays,
-            uses_pipelined_votes: self.variant == Variant::PipelinedVotes,
             random_seed: self.random.random(),
         }
     }
@@ -190,7 +186,7 @@ impl Cluster {
                     Input::RecordsSynced { record_count },
                 );
             }
-            Output::BuildBlock { view, parent, mut consensus_data, .. } => {
+            Output::BuildBlock { view, parent, mut consensus_data } => {
                 if let Some(mask) = self.forced_absent_mask {
                     *consensus_data.last_chunk_mut().unwrap() = mask.to_le_bytes();
                 }
@@ -228,7 +224,7 @@ impl Cluster {
             Message::Broadcast {
                 content: bexley_consensus::Broadcast::Proposal(proposal), ..
             } if proposal.block.get_header().proposer == node.member => {
-                node.assert_durable(create_block_vote(&proposal.block));
+                node.assert_durable(Vote::Notarize(proposal.block.get_reference()));
             }
             _ => {}
         }
@@ -260,7 +256,7 @@ impl Cluster {
     }
 
     fn commit_blocks(&mut self, index: usize, certificate: VoteCertificate) {
-        let Some(block) = certificate.vote.get_finalized_block() else {
+        let Vote::Finalize(block) = certificate.vote else {
             panic!("{certificate:?} is not a finalization")
         };
         self.checker.check_finalization(block, self.now_us);
