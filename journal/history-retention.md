@@ -37,6 +37,10 @@ Those last blocks have no child whose `parent_digest` vouches for them, so their
 considered accepting them from any peer, which would cover every gateway. A holder of the closed keys could then
 write to an archive from outside, so only members, archives and configured followers are asked.
 
+An `OrderLog` subscription used to continue with the next generation after the node's last block of a closed one.
+The black-box check saw a refilling archive skip 193 blocks that way. No node knows that its copy is the longest, so
+the stream now always ends there with `Pruned`. `audit` and `export` ask every archive before they move on.
+
 ## Repair
 
 Rewriting a 64 MiB segment for one block would break the rule that sealed files are immutable. Fetched blocks go to a

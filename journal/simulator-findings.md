@@ -147,11 +147,14 @@ average). The runs of 100,000 seeds used separate machines.
 | `ed3bec4` | 1,000 validators, 12 matchers | 11, and one unfinished after 200 s | 0 |
 | The code of `f9c546a` | Chosen by the seed | 102,400 | 1 (10079222, fixed afterwards) |
 | The code of `f9c546a` | 1,000 validators, 12 matchers | 6, and two unfinished when the machines were released | 0 |
-| With the history retention fixes and the strict `History` check | Chosen by the seed | 4,500 | 0 |
+| With the history retention fixes and the strict `History` check | Chosen by the seed | 6,500 | 0 |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
 log, and within the first 9 seeds for the others.
+
+After the history retention fixes, all 18 were caught again. The two new ones, a false confirmation of a closed
+generation and a disabled scrub, failed first at seeds 1303 and 22.
 
 ## Known gaps
 

@@ -14,7 +14,7 @@ use bexley_types::{
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::ChainPayload;
+use super::{ChainPayload, get_generation_offset};
 use crate::{
     block_on,
     cluster::{Cluster, NodeEntry},
@@ -128,8 +128,27 @@ impl Archive {
             || matches!(error.downcast_ref(), Some(ClientError::Call(CallError::Pruned { .. })))
     }
 
-    /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`.
+    /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`. After
+    /// the archive's last block of a closed generation, it continues with the next generation.
     pub fn read_blocks<P: ChainPayload>(
+        &self,
+        mut from_height: BlockHeight,
+        handle_block: &mut BlockHandler<'_, P>,
+    ) -> Result<()> {
+        loop {
+            let result = self.stream_blocks(from_height, handle_block);
+            match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(&ClientError::Call(CallError::Pruned { first_height }))
+                    if first_height > from_height && get_generation_offset(first_height) == 1 =>
+                {
+                    from_height = first_height;
+                }
+                _ => return result,
+            }
+        }
+    }
+
+    fn stream_blocks<P: ChainPayload>(
         &self,
         from_height: BlockHeight,
         handle_block: &mut BlockHandler<'_, P>,

@@ -110,7 +110,8 @@ impl<P> Iterator for ChainReader<P> {
     }
 }
 
-/// Where an archive fails, the next one continues. `archives[0]` is the highest.
+/// Where an archive fails, the next one continues. `archives[0]` is the highest. Only the second
+/// round over the archives may leave a generation, so the longest copy of a closed one is read.
 fn send_blocks<P: ChainPayload>(
     archives: &[Archive],
     sender: &SyncSender<BlockResult<P>>,
@@ -118,13 +119,19 @@ fn send_blocks<P: ChainPayload>(
     let (mut height, end_height) = (BlockHeight(0), archives[0].height);
     let mut failures = Vec::new();
     for archive in archives.iter().cycle() {
-        if height >= end_height || failures.len() == archives.len() {
+        let is_second_round = failures.len() >= archives.len();
+        if height >= end_height || failures.len() == 2 * archives.len() {
             break;
+        } else if !archive.is_serving && !is_second_round {
+            failures.push(format!("{}: it is not serving", archive.node.name));
+            continue;
         }
         let (start_height, mut is_receiver_open) = (height, true);
         let result = archive.read_blocks(height.next(), &mut |block| {
             let actual = block.block.get_header().height;
-            ensure!(is_next_height(height, actual), "its next block is {actual}");
+            let may_skip =
+                is_second_round && height == start_height && is_next_height(height, actual);
+            ensure!(actual == height.next() || may_skip, "its next block is {actual}");
             (height, is_receiver_open) = (actual, sender.send(Ok(block)).is_ok());
             Ok(is_receiver_open && height < archive.height)
         });
@@ -137,7 +144,8 @@ fn send_blocks<P: ChainPayload>(
         failures.push(format!("{}: {reason}", archive.node.name));
     }
     if height < end_height {
-        bail!("no archive supplies {:?} block {}: {}", P::TIER, height.next(), failures.join("; "));
+        let reasons = failures[archives.len()..].join("; ");
+        bail!("no archive supplies {:?} block {}: {reasons}", P::TIER, height.next());
     }
     Ok(())
 }

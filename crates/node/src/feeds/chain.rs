@@ -32,8 +32,7 @@ enum BlockLocation {
     Recent(Arc<OnceCell<Option<SharedBlock>>>),
     Stored,
     Future,
-    /// The chain continues at this height, in a new book generation.
-    Skipped(BlockHeight),
+    /// Also after this node's last block of a closed generation, because other nodes may hold more.
     Pruned {
         first_height: BlockHeight,
     },
@@ -81,10 +80,6 @@ impl ChainFeed {
                     receiver.changed().await.expect("self holds the sender");
                     continue;
                 }
-                BlockLocation::Skipped(next_height) => {
-                    height = next_height;
-                    continue;
-                }
                 BlockLocation::Pruned { first_height } => {
                     return CallError::Pruned { first_height };
                 }
@@ -126,12 +121,8 @@ impl ChainFeed {
         let Some(range) = ranges.iter().find(|range| height < range.end) else {
             return BlockLocation::Future;
         };
-        let anchor_height = get_anchor_height(range.start);
-        let starts_generation = range.start == anchor_height.next() && height <= anchor_height;
         if range.contains(&height) {
             BlockLocation::Stored
-        } else if starts_generation && ranges.iter().any(|range| range.end == height) {
-            BlockLocation::Skipped(range.start)
         } else {
             BlockLocation::Pruned { first_height: range.start }
         }

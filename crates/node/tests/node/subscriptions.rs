@@ -135,7 +135,7 @@ async fn certified_receipts_start_with_the_unresolved_batches() {
 }
 
 #[tokio::test]
-async fn order_log_continues_in_a_new_generation() {
+async fn order_log_ends_explicitly_before_a_new_generation() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let node = files.start().await;
     node.emit((1..3).flat_map(execute_log_block)).await;
@@ -144,6 +144,9 @@ async fn order_log_continues_in_a_new_generation() {
     let first_height = BookGeneration(1).get_anchor_height().0 + 1;
     node.emit([3, first_height].into_iter().flat_map(execute_log_block)).await;
     expect_heights(&mut client, 3..4).await;
+    let from_height = BlockHeight(first_height);
+    expect_error(&mut client, CALL_ID, CallError::Pruned { first_height: from_height }).await;
+    client.subscribe(CALL_ID, Subscription::OrderLog { from_height }).await;
     expect_heights(&mut client, first_height..first_height + 1).await;
 }
 
