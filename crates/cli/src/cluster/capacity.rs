@@ -23,9 +23,9 @@ const SNAPSHOTS_PER_CHAIN: u64 = 2;
 /// Files and clients, beyond one connection to every other node.
 const BASE_DESCRIPTOR_COUNT: u64 = 256;
 
-/// One settlement block costs a node up to 8 ms of CPU, and consensus gets half of each core.
-/// So 1,000 validators on 32 cores make 2 blocks a second.
-const SETTLEMENT_INTERVAL_US_PER_NODE: u64 = 16_000;
+/// One settlement block costs a node about 10 ms of CPU, and consensus gets half of each core.
+/// So 4 validators per core make 12 blocks a second, and 1,000 on 32 cores make 1.6.
+const SETTLEMENT_INTERVAL_US_PER_NODE: u64 = 20_000;
 /// One order log block costs a matcher about 1.5 ms, and validators compete for its core.
 const ORDER_LOG_INTERVAL_US_PER_MATCHER: u64 = 3_000;
 const ORDER_LOG_INTERVAL_US_PER_VALIDATOR: u64 = 500;

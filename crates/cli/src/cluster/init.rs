@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A receipt batch costs every validator a message, so a slow chain gets fewer of them.
-const RECEIPT_BATCHES_PER_BLOCK: u64 = 3;
+const RECEIPT_BATCHES_PER_BLOCK: u64 = 4;
 
 /// On failure, it removes what it wrote.
 pub fn init_cluster(options: &InitOptions) -> Result<Cluster> {

@@ -87,5 +87,5 @@ fn checks_memory_and_descriptors() {
     assert!(error.unwrap_err().to_string().contains("file descriptors"));
     let error = counts.check_disk(&std::env::temp_dir(), u32::MAX).unwrap_err();
     assert!(error.to_string().contains("MiB of disk"));
-    assert_eq!(counts.compute_block_intervals(32).settlement_us, 506_000);
+    assert_eq!(counts.compute_block_intervals(32).settlement_us, 632_500);
 }
