@@ -87,12 +87,14 @@ was added. Each run took 601 s, at a low priority and a load average of 100 to 2
 |---|--:|--:|--:|---|
 | `gateway_calls` | 626,490 | 10,512 | 13,460 | Passed |
 | `adapter_calls` | 246,982 | 18,382 | 26,586 | Passed |
+| `gateway_index`, after its two fixes, from the earlier runs' corpus | 8,030 | 5,605 | 5,768 | Passed |
 | `validator_messages` | 87,547 | 16,689 | 19,261 | Passed |
 | `matcher_messages` | 47,037 | 16,577 | 18,735 | Passed |
 
 `gateway_index` found two panics in shorter runs. A stored candle's time overflowed in its conversion, after about 120 inputs;
 candles now saturate. A checkpoint without a segment for its heights underflowed an index, after about 4,500; `Index::open`
-now refuses it. Both need a wrong value under a valid checksum. Each input creates a database, so this target is slow.
+now refuses it. Both need a wrong value under a valid checksum. Each input creates a database, so this target is slow,
+and its clean run is weak evidence.
 
 ## Not solved
 
