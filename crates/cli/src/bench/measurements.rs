@@ -40,7 +40,7 @@ pub struct Measurements {
     /// The later of the last scheduled send and the last ack.
     pub last_action_us: u64,
     pub last_fill_us: Option<u64>,
-    pub max_final_gap_us: Option<u64>,
+
     /// This process's mean over the run, summed over shards.
     pub cpu_cores: f64,
     pub nodes: Option<NodeReport>,
@@ -54,15 +54,22 @@ pub struct SecondRecord {
     pub finality: Distribution,
     pub send_lag: Distribution,
     pub fill_count: u64,
+    /// Of the gaps that began in this second.
+    pub max_final_gap_us: Option<u64>,
 }
 
 impl SecondRecord {
+    pub fn get_max_final_gap_ms(&self) -> Option<f64> {
+        self.max_final_gap_us.map(|gap_us| gap_us as f64 / 1e3)
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.order_ack.merge(&other.order_ack);
         self.cancel_ack.merge(&other.cancel_ack);
         self.finality.merge(&other.finality);
         self.send_lag.merge(&other.send_lag);
         self.fill_count += other.fill_count;
+        self.max_final_gap_us = self.max_final_gap_us.max(other.max_final_gap_us);
     }
 }
 
@@ -108,7 +115,7 @@ impl Measurements {
         }
         self.last_action_us = self.last_action_us.max(other.last_action_us);
         self.last_fill_us = self.last_fill_us.max(other.last_fill_us);
-        self.max_final_gap_us = self.max_final_gap_us.max(other.max_final_gap_us);
+
         self.cpu_cores += other.cpu_cores;
         self.nodes = self.nodes.take().or(other.nodes);
     }

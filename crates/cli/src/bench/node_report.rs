@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{cluster::NodeEntry, output::format_table};
 
+const MAX_APPLY_LAG_MS: f64 = 500.0;
 /// The order in which stages are listed. Any other follows them.
 const STAGE_ORDER: [&str; 8] = [
     "ingress",
@@ -36,6 +37,9 @@ pub struct NodeReport {
     pub settlement_skipped_view_count: Option<f64>,
     pub order_log_skipped_view_count: Option<f64>,
     pub slowest_apply_lag_p99_ms: Option<f64>,
+    pub median_apply_lag_p99_ms: Option<f64>,
+    /// The validators whose p99 exceeds `MAX_APPLY_LAG_MS`.
+    pub lagging_validator_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +86,10 @@ impl NodeReport {
         let all: Vec<_> = changes.iter().map(|(_, change)| change).collect();
         let get_max_increase = |name| compute_spread(&all, |change| change.get_increase(name)).max;
         let get_max_rate = |name| compute_spread(&all, |change| change.compute_rate(name)).max;
-        let apply_lags = validators
-            .iter()
-            .filter_map(|change| compute_quantile_ms(&[change], "apply_lag_seconds", 0.99));
+        let mut apply_lags: Vec<_> = (validators.iter())
+            .filter_map(|change| compute_quantile_ms(&[change], "apply_lag_seconds", 0.99))
+            .collect();
+        apply_lags.sort_by(f64::total_cmp);
         Self {
             omitted_node_count: nodes.len() - changes.len(),
             roles: [NodeRole::Matcher, NodeRole::Validator, NodeRole::Gateway]
@@ -102,7 +107,12 @@ impl NodeReport {
             ),
             settlement_skipped_view_count: get_max_increase("settlement_views_skipped_total"),
             order_log_skipped_view_count: get_max_increase("order_log_views_skipped_total"),
-            slowest_apply_lag_p99_ms: apply_lags.reduce(f64::max),
+            slowest_apply_lag_p99_ms: apply_lags.last().copied(),
+            median_apply_lag_p99_ms: apply_lags.get(apply_lags.len() / 2).copied(),
+            lagging_validator_count: apply_lags
+                .iter()
+                .filter(|lag_ms| **lag_ms > MAX_APPLY_LAG_MS)
+                .count(),
         }
     }
 }
@@ -187,6 +197,8 @@ impl fmt::Display for NodeReport {
             ("skipped settlement views", self.settlement_skipped_view_count),
             ("skipped order log views", self.order_log_skipped_view_count),
             ("slowest apply lag p99 (ms)", self.slowest_apply_lag_p99_ms),
+            ("median apply lag p99 (ms)", self.median_apply_lag_p99_ms),
+            ("lagging validators", Some(self.lagging_validator_count as f64)),
             ("nodes without metrics", Some(self.omitted_node_count as f64)),
         ]
         .iter()

@@ -107,7 +107,7 @@ impl Recorder {
         if has_fills {
             self.extend_final_gap(now_us);
             self.measurements.last_fill_us = Some(now_us);
-            self.measurements.max_final_gap_us.get_or_insert(0);
+
             self.measurements.get_second(now_us).fill_count += fill_count as u64;
         }
     }
@@ -193,10 +193,10 @@ impl Recorder {
     /// Records that no fill became final between the last one and `until_us`. A miss calls it too,
     /// so that a stall that lasts to the end of the run is counted.
     fn extend_final_gap(&mut self, until_us: u64) {
-        let Measurements { settings, last_fill_us, max_final_gap_us, .. } = &mut self.measurements;
-        let gap_us =
-            last_fill_us.map(|last_us| until_us.saturating_sub(last_us.max(settings.warmup_us)));
-        *max_final_gap_us = gap_us.max(*max_final_gap_us);
+        let Some(last_fill_us) = self.measurements.last_fill_us else { return };
+        let start_us = last_fill_us.max(self.measurements.settings.warmup_us);
+        let max_gap_us = &mut self.measurements.get_second(start_us).max_final_gap_us;
+        *max_gap_us = Some(until_us.saturating_sub(start_us)).max(*max_gap_us);
     }
 }
 

@@ -51,6 +51,7 @@ pub struct TimelineEntry {
     pub ack_ms: Percentiles,
     pub final_ms: Percentiles,
     pub max_send_lag_ms: Option<f64>,
+    pub max_final_gap_ms: Option<f64>,
 }
 
 impl BenchReport {
@@ -79,7 +80,7 @@ impl BenchReport {
                 measured.fill_count,
                 last_fill_us.unwrap_or(0).max(*last_action_us),
             ),
-            max_final_gap_ms: measurements.max_final_gap_us.map(|gap_us| gap_us as f64 / 1e3),
+            max_final_gap_ms: measured.get_max_final_gap_ms(),
             ack_ms: measured.order_ack.compute_percentiles(),
             cancel_ack_ms: measured.cancel_ack.compute_percentiles(),
             final_ms: measured.finality.compute_percentiles(),
@@ -142,6 +143,7 @@ impl TimelineEntry {
             ack_ms: record.order_ack.compute_percentiles(),
             final_ms: record.finality.compute_percentiles(),
             max_send_lag_ms: record.send_lag.compute_percentiles().max,
+            max_final_gap_ms: record.get_max_final_gap_ms(),
         }
     }
 }
