@@ -96,10 +96,6 @@ pub struct ReplicaConfig {
     pub clock_tolerance_us: u64,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
     pub publishes_book_events: bool,
-    /// Unused by a validator.
-    pub dissemination: crate::Dissemination,
-    /// Positive. Unused with `Dissemination::Whole`.
-    pub min_chunk_bytes: usize,
 }
 
 impl ReplicaConfig {
@@ -111,8 +107,6 @@ impl ReplicaConfig {
             followers: Vec::new(),
             clock_tolerance_us: 2_000 * MILLISECOND_US,
             publishes_book_events: false,
-            dissemination: crate::Dissemination::Whole,
-            min_chunk_bytes: 4 << 10,
         }
     }
 }

@@ -62,7 +62,7 @@ fn count_items(message: &PeerMessage) -> usize {
         PeerMessage::ReceiptBatch(delivery) => count_receipts(&delivery.certified.batch),
         PeerMessage::Transactions(transactions) => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => count_actions(batch),
-        PeerMessage::Matcher(_) | PeerMessage::BatchChunk(_) => 0,
+        PeerMessage::Matcher(_) => 0,
     }
 }
 

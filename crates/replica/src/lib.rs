@@ -2,7 +2,6 @@
 
 mod budget;
 mod chain;
-mod chunks;
 mod config;
 mod context;
 mod frame_decoder;
@@ -17,7 +16,6 @@ mod settlement;
 mod tests;
 mod validator;
 
-pub use chunks::{BatchChunk, ChunkHeader, ChunkLayout, ChunkMessage, Dissemination};
 pub use config::*;
 pub use interface::*;
 pub use message::*;

@@ -20,8 +20,6 @@ pub enum PeerMessage {
     /// To the settlement leader, or from a matcher to any validator.
     Transactions(#[borsh(deserialize_with = "decode_short_list")] Vec<Transaction>),
     Matcher(MatcherMessage),
-    /// To a validator.
-    BatchChunk(crate::ChunkMessage),
 }
 
 impl PeerMessage {

@@ -11,11 +11,9 @@ use bexley_types::{
 };
 
 use crate::{
-    BatchDelivery, Caller, ChainRecord, ChunkMessage, JobPriority, JobResult, PeerMessage,
-    StartError,
+    BatchDelivery, Caller, ChainRecord, JobPriority, JobResult, PeerMessage, StartError,
     budget::Budget,
     chain::ChainCompletion,
-    chunks::ChunkAssembler,
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
@@ -53,7 +51,6 @@ pub(crate) struct Validator {
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
     puller: BatchPuller,
-    assembler: ChunkAssembler,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
@@ -69,18 +66,17 @@ impl Validator {
     ) -> Result<Self, StartError> {
         let mut chain = load_settlement_chain(context, false, None, records)?;
         let committee = chain.application.validators.clone();
-        let (mut row, mut column) = (Vec::new(), Vec::new());
+        let mut row = Vec::new();
         if let Some(member) = committee.find_member(&context.environment.node_key) {
             let key = context.load_epoch_key(&committee).ok_or(StartError::ValidatorKey)?;
             let (grid, members) = (Grid::new(&committee), committee.get_members());
-            let get_key = |peer: &bexley_types::MemberIndex| members[usize::from(peer.0)].node_key;
-            row.extend(grid.get_row(member).iter().map(get_key));
-            column.extend(grid.list_column(member).iter().map(get_key));
+            row.extend(
+                grid.get_row(member).iter().map(|peer| members[usize::from(peer.0)].node_key),
+            );
             chain.start_voting(context, committee, key);
         }
         let mut validator = Self {
             chain,
-            assembler: ChunkAssembler::new(row.clone(), column),
             row,
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
@@ -142,41 +138,9 @@ impl Validator {
             self.relayed_bytes.charge_sender(context.now, sender, byte_count);
             context.send_message(self.row.iter().copied(), &PeerMessage::ReceiptBatch(relayed));
         }
-        let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
-        self.add_delivery(context, source, delivery);
-    }
-
-    fn handle_chunk_message(
-        &mut self,
-        context: &mut Context<'_>,
-        sender: NodeKey,
-        message: ChunkMessage,
-    ) {
-        match message {
-            ChunkMessage::Chunk(chunk) => {
-                let origin = chunk.header.origin;
-                if chunk.header.batch_sequence >= self.chain.application.next_batch_sequence
-                    && self.matchers.contains(&origin)
-                    && let Some(delivery) = self.assembler.add_chunk(context, sender, chunk)
-                {
-                    let source = BatchSource { is_indirect: true, sender: origin, origin };
-                    self.add_delivery(context, source, delivery);
-                }
-            }
-            ChunkMessage::PullChunks { batch_sequence, origin, chunk_mask } => {
-                self.assembler.answer_pull(context, sender, (origin, batch_sequence), chunk_mask);
-            }
-        }
-    }
-
-    fn add_delivery(
-        &mut self,
-        context: &mut Context<'_>,
-        source: BatchSource,
-        delivery: BatchDelivery,
-    ) {
         let duration_us = context.wall_time.get_us_since(delivery.sent_at);
         context.record_duration("stage_disseminate_seconds", duration_us);
+        let source = BatchSource { is_indirect: !self.matchers.contains(&sender), sender, origin };
         self.add_batch(context, source, delivery.certified, false);
     }
 
@@ -299,9 +263,6 @@ impl RoleLogic for Validator {
         match message {
             PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
-            PeerMessage::BatchChunk(message) if self.is_committee_member(&sender) => {
-                self.handle_chunk_message(context, sender, message);
-            }
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
                 let room = MAX_RECEIVED_TRANSACTION_COUNT - self.received_transactions.len();
                 let accepted = transactions.into_iter().take(room.min(MAX_TRANSACTIONS_PER_BLOCK));
@@ -386,7 +347,6 @@ impl RoleLogic for Validator {
         // A late history response lands here, and only a matcher has a use for it.
         self.chain.fetched_history.clear();
         self.refresh_matchers(context);
-        self.assembler.poll(context, self.chain.application.next_batch_sequence);
         let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());
         let SettlementApplication { executor, batches, transactions, .. } =
             &mut self.chain.application;

@@ -341,7 +341,7 @@ impl Simulation {
     /// Returns whether `message` is transmitted.
     pub fn apply_message_faults(&mut self, sender: NodeId, message: &PeerMessage) -> bool {
         let step = match message {
-            PeerMessage::ReceiptBatch(_) | PeerMessage::BatchChunk(_) => {
+            PeerMessage::ReceiptBatch(_) => {
                 return self.get_now_us() >= self.conditions.receipts_held_until_us;
             }
             PeerMessage::Matcher(MatcherMessage::CaughtUp { .. }) => 0,

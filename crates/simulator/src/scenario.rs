@@ -4,7 +4,7 @@
 //! than enabling all of them would.
 
 use bexley_ledger::fixtures::TestConfig;
-use bexley_replica::{ChainConfig, Dissemination, ReplicaConfig, Role};
+use bexley_replica::{ChainConfig, ReplicaConfig, Role};
 use bexley_types::{Amount, ChainParameters, MILLISECOND_US};
 
 use crate::{byzantine::Behavior, faults::Fault, random::Random};
@@ -78,13 +78,6 @@ impl Scenario {
             has_prepared_keys: random.draw_bool(30),
         };
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
-        // Not drawn from `random`, so that the mode changes no other choice of a seed.
-        scenario.replica.dissemination = match options.seed % 8 {
-            3 => Dissemination::Chunked,
-            7 => Dissemination::ErasureCoded,
-            _ => Dissemination::Whole,
-        };
-        scenario.replica.min_chunk_bytes = 100;
         if options.seed % 5 == 4 {
             // These snapshots are small, and only short slices make their scans span several jobs.
             scenario.replica.settlement.snapshot_slice_bytes = 2_048;

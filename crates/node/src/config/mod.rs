@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bexley_replica::{Dissemination, ReplicaConfig, Role};
+use bexley_replica::{ReplicaConfig, Role};
 pub use chain::{ChainSettings, PeerEndpoint};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,6 @@ pub struct NodeConfig {
     pub metrics_address: Option<SocketAddr>,
     #[serde(default = "get_default_clock_tolerance_us")]
     pub clock_tolerance_us: u64,
-    #[serde(default)]
-    pub dissemination: Dissemination,
     #[serde(default)]
     pub followers: Vec<PeerEndpoint>,
     #[serde(default)]
@@ -182,7 +180,6 @@ impl NodeConfig {
             client_listen_address,
             metrics_address: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
-            dissemination: Dissemination::default(),
             followers: Vec::new(),
             log: LogSettings::default(),
             settlement: ChainSettings::for_settlement(),
@@ -270,7 +267,6 @@ impl NodeConfig {
         self.order_log.apply_to(&mut config.order_log);
         config.followers = self.followers.iter().map(Into::into).collect();
         config.clock_tolerance_us = self.clock_tolerance_us;
-        config.dissemination = self.dissemination;
         config.publishes_book_events = self.role == NodeRole::Gateway;
         config
     }

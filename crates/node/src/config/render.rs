@@ -16,7 +16,6 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("client_listen_address", "Accepts SDK clients."),
     ("metrics_address", "Serves /metrics and /health without authentication. Optional."),
     ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),
-    ("dissemination", "How a matcher sends batches: \"whole\", \"chunked\" or \"erasure_coded\"."),
     ("followers", "Gateways and standby matchers that unknown peers cannot displace."),
     ("format", "\"text\" or \"json\", on stderr."),
     ("level", "\"error\", \"warn\", \"info\", \"debug\" or \"trace\"."),

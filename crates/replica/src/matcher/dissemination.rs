@@ -12,10 +12,7 @@ use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
 use super::certifier::{Certifier, list_node_keys};
 use crate::{
-    BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage,
-    budget::Budget,
-    chunks::{send_chunk, split_batch},
-    context::Context,
+    BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context,
     settlement::SettlementChain,
 };
 
@@ -78,23 +75,14 @@ impl Disseminator {
         let mut signing_members =
             members.iter().filter(|member| certifier.is_signing(member, sequence));
         let rank = signing_members.position(|member| *member == context.environment.node_key);
-        let Some(rank @ (0 | 1)) = rank else { return };
-        let chunks = (rank == 0).then(|| split_batch(context, certified)).flatten();
-        let relay_offset = (rank == 0 && chunks.is_none()).then_some(sequence as usize);
-        self.send_batch(context, settlement, certified, relay_offset);
-        let first_offset = sequence as usize * chunks.as_ref().map_or(0, Vec::len);
-        for (offset, chunk) in (first_offset..).zip(chunks.into_iter().flatten()) {
-            send_chunk(context, self.list_relays(context, offset), Box::new(chunk));
+        if let Some(rank @ (0 | 1)) = rank {
+            self.send_batch(
+                context,
+                settlement,
+                certified,
+                (rank == 0).then_some(sequence as usize),
+            );
         }
-    }
-
-    /// Returns the first validator with a live link from `offset` on in each row.
-    fn list_relays(&self, context: &Context<'_>, offset: usize) -> Vec<NodeKey> {
-        let find_relay = |row: &Vec<NodeKey>| {
-            let mut rotated = row.iter().cycle().skip(offset % row.len()).take(row.len());
-            rotated.find(|relay| !context.environment.is_link_down(relay)).copied()
-        };
-        self.rows.iter().filter_map(find_relay).collect()
     }
 
     /// `relay_offset` selects each row's relay; without it, only the proposer gets the batch.
@@ -111,8 +99,13 @@ impl Disseminator {
             &PeerMessage::ReceiptBatch(delivery.clone()),
         );
         let Some(offset) = relay_offset else { return };
+        let find_relay = |row: &Vec<NodeKey>| {
+            let mut rotated = row.iter().cycle().skip(offset % row.len()).take(row.len());
+            rotated.find(|relay| !context.environment.is_link_down(relay)).copied()
+        };
+        let relays: Vec<_> = self.rows.iter().filter_map(find_relay).collect();
         context.send_message(
-            self.list_relays(context, offset),
+            relays,
             &PeerMessage::ReceiptBatch(BatchDelivery { should_relay: true, ..delivery }),
         );
     }

@@ -311,9 +311,7 @@ impl RoleLogic for Matcher {
                 self.order_log.handle_message(context, sender, message)
             }
             PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
-            PeerMessage::ReceiptBatch(_)
-            | PeerMessage::BatchChunk(_)
-            | PeerMessage::Transactions(_) => {}
+            PeerMessage::ReceiptBatch(_) | PeerMessage::Transactions(_) => {}
         }
     }
 

@@ -6,7 +6,7 @@ mod consensus;
 mod forger;
 mod synchronization;
 
-use bexley_replica::{ChainMessage, ChunkMessage, MatcherMessage, PeerMessage};
+use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage};
 use bexley_types::{
     BlsShare, CertifiedBatch, Digest, NodeKey, Payload, RequestBatch, Tier, encode_value,
 };
@@ -121,15 +121,6 @@ impl Simulation {
             }
             PeerMessage::ReceiptBatch(delivery) if behavior == Behavior::ForgedBatches => {
                 self.tamper_with_batch(&mut delivery.certified)
-            }
-            PeerMessage::BatchChunk(ChunkMessage::Chunk(chunk))
-                if behavior == Behavior::ForgedBatches =>
-            {
-                match self.random.draw_bool(50) {
-                    true => chunk.bytes[0] ^= 1,
-                    false => chunk.header.sent_at.0 += 1,
-                }
-                Some("byzantine.forged_chunk")
             }
             PeerMessage::Matcher(inner) => self.tamper_with_matcher_message(behavior, inner),
             _ => None,
