@@ -5,7 +5,8 @@ use std::{io, path::PathBuf, process, thread};
 use anyhow::Result;
 use bexley_gateway::run_gateway;
 use bexley_node::{
-    NodeConfig, NodeOptions, NodeRole, init_logging, shorten_time_slice, start_node,
+    NodeConfig, NodeOptions, NodeRole, init_logging, restore_time_slice, shorten_time_slice,
+    start_node,
 };
 use clap::Args;
 
@@ -33,13 +34,17 @@ impl NodeCommand {
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
         install_initial_data(&self.config, &config.data_directory)?;
-        if config.role == NodeRole::Matcher {
+        if config.role != NodeRole::Validator {
             shorten_time_slice();
         }
         let node = start_node(config.clone(), options)?;
         crate::heap::start_prefaulting(node.clone(), config.role);
         match &config.gateway {
-            Some(settings) => Ok(run_gateway(&node, settings, &config.data_directory)?),
+            Some(settings) => {
+                // The follower's threads may preempt those that serve the connections.
+                restore_time_slice();
+                Ok(run_gateway(&node, settings, &config.data_directory)?)
+            }
             None => Ok(node.wait()?),
         }
     }

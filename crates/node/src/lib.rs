@@ -31,5 +31,5 @@ pub use genesis::read_genesis;
 pub use handle::{ListenAddresses, NodeHandle};
 pub use logging::init_logging;
 pub use options::NodeOptions;
-pub use scheduling::shorten_time_slice;
+pub use scheduling::{restore_time_slice, shorten_time_slice};
 pub use start::start_node;

@@ -1,4 +1,4 @@
-//! Lets a matcher's I/O threads preempt its compute threads.
+//! Lets a matcher's or a gateway's I/O threads preempt its compute threads.
 //!
 //! Linux lets a running thread finish its time slice of about 3 ms whatever the nice values,
 //! unless the waking thread has a shorter slice (since version 6.12; older ones ignore it). An ack
@@ -14,7 +14,7 @@ pub fn shorten_time_slice() {
     set_time_slice(SHORT_TIME_SLICE);
 }
 
-pub(crate) fn restore_time_slice() {
+pub fn restore_time_slice() {
     set_time_slice(Duration::ZERO);
 }
 
