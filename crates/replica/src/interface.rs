@@ -119,9 +119,9 @@ pub enum JobPriority {
     Execution,
     /// Signature checks that no vote waits for. They yield the CPU to the two above.
     Deferred,
-    /// Disk reads for peers and clients.
+    /// Disk reads for peers and clients, and a state sync.
     Read,
-    /// Snapshots, which take seconds and must yield the CPU.
+    /// Snapshot slices and other work that must yield the CPU.
     Background,
 }
 

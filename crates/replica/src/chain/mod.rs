@@ -66,6 +66,7 @@ enum Completion<A: Application> {
     ResponseRead { peer: NodeKey, response: ChainMessage<A::Payload> },
     SliceScanned(SliceResult),
     ChunksWritten(SpoolJob),
+    DownloadStored,
     SnapshotRestored(Option<(BlockHeader, A::State)>),
     SnapshotsDeleted,
     BlocksRead(BlocksRead),
@@ -308,6 +309,7 @@ impl<A: Application> Chain<A> {
             }
             Completion::SliceScanned(result) => self.handle_scanned_slice(context, result),
             Completion::ChunksWritten(job) => self.handle_written_chunks(job),
+            Completion::DownloadStored => self.restore_downloaded_snapshot(context),
             Completion::SnapshotRestored(restored) => self.handle_restored_snapshot(restored),
             Completion::CertificateVerified { certificate, is_valid } => {
                 let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };

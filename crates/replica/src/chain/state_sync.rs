@@ -101,8 +101,8 @@ impl<A: Application> Chain<A> {
             self.checkpoints.cancel_scans();
         }
         match sync.spool.take_job(sync.manifest.len(), self.config.snapshot_slice_bytes) {
-            Some((job, true)) => return self.restore_downloaded_snapshot(context, job),
-            Some((job, false)) => context.run_job(JobPriority::Background, |store| {
+            Some((job, true)) => return self.store_downloaded_snapshot(context, job),
+            Some((job, false)) => context.run_job(JobPriority::Read, |store| {
                 ChainCompletion::<A>(Completion::ChunksWritten(job.append_chunks(store, A::TIER)))
             }),
             None => {}
@@ -188,16 +188,24 @@ impl<A: Application> Chain<A> {
         }
     }
 
-    fn restore_downloaded_snapshot(&mut self, context: &mut Context<'_>, job: SpoolJob) {
+    fn store_downloaded_snapshot(&mut self, context: &mut Context<'_>, job: SpoolJob) {
         let Some(sync) = &mut self.state_sync else { return };
         sync.is_restoring = true;
+        self.checkpoints.cancel_scans();
+        // Background jobs share one queue, so an older write of this height cannot follow.
+        context.run_job(JobPriority::Background, |store| {
+            job.finish_snapshot(store, A::TIER);
+            ChainCompletion::<A>(Completion::DownloadStored)
+        });
+    }
+
+    /// The node cannot vote until it ends, so it does not run at the background priority.
+    pub(super) fn restore_downloaded_snapshot(&self, context: &mut Context<'_>) {
+        let Some(sync) = self.state_sync.as_ref().filter(|sync| sync.is_restoring) else { return };
         let height = sync.checkpoint.height;
         let genesis = context.environment.genesis.clone();
         let crypto = context.environment.crypto.clone();
-        self.checkpoints.cancel_scans();
-        // Background jobs share one queue, so an older write of this height cannot follow.
-        context.run_job(JobPriority::Background, move |store| {
-            job.finish_snapshot(store, A::TIER);
+        context.run_job(JobPriority::Read, move |store| {
             let restored = restore_snapshot::<A>(store, genesis, crypto, height);
             ChainCompletion::<A>(Completion::SnapshotRestored(restored))
         });
