@@ -23,7 +23,7 @@ The first run without faults agreed with the product on every ack, fill, balance
 | 2 | **`Expired` for a request that then executed.** Ingress compared `expires_at` with the wall clock, and reported that as `log_time`. In a 2-2 partition, three of four matchers answered `Expired` while the request was in a notarized block, which finalized after healing. A trader who placed the order again would have traded twice. | `acks`; `small`, seed 2, and `full`, seed 1 | Fixed |
 | 3 | `admin rotate-matchers` exited with 0 for an epoch that never finalized a block. | The run of bug 1 | Fixed. In the case of bug 6 it now exits with 1. |
 | 4 | On a full disk the replica thread panics while the storage thread exits with 74, so the exit status is a race. It was 74 in every run. | Node logs, `fill_disks` | Open. Seen twice, and in none of the three complete `full` runs |
-| 5 | An archive does not fetch a damaged block of a sealed segment again. It answers `Pruned` for that height, and `audit` passes without reporting it. | Trying the runbook | Open; the runbook refills the archive |
+| 5 | An archive does not fetch a damaged block of a sealed segment again. It answers `Pruned` for that height, and `audit` passes without reporting it. | Trying the runbook | Fixed. `corrupt_archives` covers open segments only, because no run seals one. |
 | 6 | `rotate-matchers --force` onto more than f wiped members with prepared keys starts an epoch that never trades, and then advises `--force`. | Trying the runbook | Open; the runbook has a workaround |
 
 Bug 2 showed in only 3 of 86 and 1 of 1,967 `Expired` answers, because the request must be in a block at the moment
@@ -79,3 +79,54 @@ recording ended, which was about 35 s after the restart. No lock was refunded in
 
 After a full disk, the replica thread could panic while the storage thread exited with 74. It now waits for
 that exit.
+
+## Second review
+
+A second model, which also did not read `crates/`, listed the promises from the brief and `docs/` before it opened
+the test. The first list covered the two chains and the ledger. It lacked the gateway, the adapter, forced closures
+and damage to archives, which now have 13 checkers, 8 faults and their own mutations. The promises that remain
+unchecked are in `docs/failure-testing.md`.
+
+### The two corrections
+
+| Correction | Verdict |
+|---|---|
+| The rotation fault waits for the schedule | **Less strict, now repaired.** It dropped every kill before the schedule is final, also for `rotate_and_kill_minority`. Its delay of up to 0.4 s could also pass the whole handover: in the first run of this review, the command had finished by the time of the kill. `schedule_and_kill_*` restores the old timing, and lets the command fail only if it scheduled nothing. `rotate_and_kill_*` rotates again until the kill comes while the command runs, which took 1 to 3 rotations. |
+| Each node has its own session | **As strict.** The SIGHUP came from the test's shell and is no fault of the schedule. `exits` still reports every other exit, and the PID namespace still ends every node. The same commit hides asyncio's warnings, but a task's exception still fails the run. |
+
+### Product bugs
+
+| | Bug | Found by | State |
+|---|---|---|---|
+| 7 | **The adapter reported settled orders as `EXPIRED` with nothing executed**, and then as `FILLED`. Its gateway's order log was ahead of the settlement chain. | `adapter_quantities`; `small`, seed 2. The new fault `partition_gateways_from_validators` gave 29 and 22 wrong answers. | Fixed. `small` shows it no more with seeds 1, 2 and 4. |
+| 8 | **A gateway answered from a partial index during a rebuild**, instead of `syncing`: 404 for a settled fill, and a newest page that ended early. By the rule of that time, a 404 could mean void. | `gateway_statuses` in `small`, seed 1; `gateway_pages` in `full`, seed 1 | Fixed. The same three runs do not show it. |
+| 9 | An `OrderLog` subscription skips, without an error, the blocks of a closed generation that the node lacks. A refilling archive streamed 99 and then 2^40 + 1, although 100 to 292 exist. | `stream_order`; seed 4 with 16 selected faults | Fixed after the last run, so not confirmed here |
+| 10 | `/accounts/{account}` has `available` at `height`, but `locked` at the older settlement height of `log_height`. | `gateway_balances` | Documented. The checker compares each field at its own height. |
+
+`corrupt_archives` reproduced bug 5 with seed 2, which passed that fault after the fix.
+
+### Changes to the test after a failure
+
+- `stream_order` first refused any step from a closed generation to the next. It now allows one only where no
+  node has served a later block of the old generation.
+- The model executes a log block's requests before its settlement blocks, because the trading rules changed.
+- The mutation `lose_certified_batch` could pick a batch of a closed generation, which may be void. It now picks one
+  of the last generation.
+
+### Results of the review
+
+After the fixes of bugs 5, 7 and 8, `small` passed all 33 checkers with seeds 1, 2 and 4. Seeds 2 and 4 detected all 53
+mutations, and seed 1 showed the mistake in `lose_certified_batch`. The machine's load average was about 180, and the
+runs took 327 s, 368 s and, pinned to two busy cores, 463 s. Earlier runs with one fault fewer took 166 to 188 s.
+No run had two idle cores. The one complete `full` run came before the fixes, and failed only on bug 8.
+
+### Beside peak load
+
+The order log is about 10 MB/s at 60,000 actions/s, and the checkers held all of it in memory. The recorder now keeps
+each request batch's digest and its own requests. Two runs on one machine passed, with 4 matchers, 4 validators, two
+gateways and a rotation. Neither had 1,000 validators.
+
+| Faults from outside | Recorded | Other fills | Cost |
+|---|--:|--:|---|
+| None; `bench` had 60,046 actions/s acked | 50 s | 3.8 million | 274 MB of history, 0.7 GB of memory, 79 s of CPU |
+| A matcher, a validator and a gateway wiped; then all nodes killed | 55 s | 3.0 million | |

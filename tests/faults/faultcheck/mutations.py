@@ -11,6 +11,7 @@ from unittest.mock import patch
 from .chain import (
     get_content,
     get_header,
+    get_last_generation,
     iterate_effects,
     iterate_receipts,
     list_chain,
@@ -128,7 +129,13 @@ def omit_extract_receipts(history: History) -> Change:
 
 @expect_violation("extracts")
 def lose_certified_batch(history: History) -> Change:
-    _, certified = find_response(history, "CertifiedExtract")
+    """Choose a batch of the last generation, because one of a closed generation may be void."""
+    generation = get_last_generation(history)
+    _, certified = find_response(
+        history,
+        "CertifiedExtract",
+        lambda row: row["batch"]["header"]["book_generation"] == generation,
+    )
     return certified["batch"]["header"], {"batch_sequence": 2**60}
 
 
