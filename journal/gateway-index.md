@@ -3,8 +3,10 @@
 A gateway must index 60,000 fills a second by market and by account, answer in 10 ms at p99 with 50 million
 stored, and feed 10,000 WebSocket clients within 200 ms at p99.
 
-**Neither p99 target is met in full**; each section ends with its one quiet run. Every other run shared 32 cores with other work, at load averages of
-60 to 220. CPU times and medians say something about the gateway; the tails mostly measure the run queue.
+Every run shared 32 cores with other work, at load averages of 60 to 400, unless it is called quiet or idle.
+CPU times and medians say something about the gateway; the tails mostly measure the run queue. The first three
+sections describe the first design, which missed both targets. [The second design](#the-second-design) is the
+current one.
 
 ## The store
 
@@ -87,3 +89,82 @@ the client that never read was dropped, and no other was.
 One later run on an idle machine gave these p50 and p99 lags, in ms: book 81 and 159, orders 25 and 104,
 certified fills 33 and 129, settled fills 73 and 356. The first three meet the target. The last includes
 settlement, whose own p99 was 305 ms in that run, with its worst seconds near a checkpoint.
+
+## The second design
+
+### A fill log under the LSM tree
+
+An account's page made 100 point reads through every level. Copying each fill under both accounts would make
+that one scan, but would about double the disk and the compaction, so I did not build it. Fills now go to an
+append-only file per hour. The tree holds one list of offsets per account or market and block, so a page is
+one scan and 100 `pread` calls. Bloom filters are off, since almost no read can use them.
+
+50 million fills, three rounds of 10 s, at `nice -n -10` and a load of 165 to 400. Both versions started
+together, and the old one reached its queries two minutes later. Values are milliseconds.
+
+| | First design | Fill log |
+|---|---|---|
+| Fills indexed per second | 95,000 | 125,000 |
+| Size, with journals | 5,080 MiB | 5,479 MiB |
+| Busy account: p50; p99 | 2.1 to 2.5; 18 to 23 | 0.9 to 1.0; 5.6 to 9.3 |
+| Any account: p50; p99 | 2.1 to 2.5; 14 to 22 | 0.6 to 0.7; 5.9 to 8.0 |
+| Account and market: p50; p99 | 2.0 to 2.3; 9.0 to 11.7 | 1.0 to 1.1; 7.2 to 8.3 |
+| Worst other query, p99 | 12.0 | 11.7 |
+| One cached ticker, p99 (the machine's floor) | 5.4 to 8.9 | 6.1 to 8.3 |
+
+The account queries are now at the floor. In an earlier run at a load of about 110, all nine queries had a p99
+of 5.4 to 8.3 ms in both rounds. The files were in the page cache; a cold disk and an idle machine are not
+measured.
+
+Hourly files also make pruning cheap: delete a file, raise the first height, and let a compaction filter drop
+the keys. Tombstones would have doubled the writes.
+
+### Feed lag
+
+`feed_load` now also subscribes to all eight voting nodes. The gateway's **own lag** starts when the first of
+them delivers the final block, which omits that one delivery. **End to end** starts at log time. A book
+update's lag is that of its oldest change, so it includes the 50 ms interval. The load generator went from 4
+to 8 threads for all of these runs.
+
+Each row is one run at 60,000 fills/s with 10,000 clients, at `nice -n -10`, with the nodes' data on a RAM
+disk. Each cell is own lag p50 and p99, and then end-to-end p99, in ms. Changes are cumulative, and the
+cluster's code also improved between versions, so its own final p99 is shown.
+
+| Version | Seconds | Load | Final p99 | Book | Orders | Certified | Settled |
+|---|--:|---|--:|---|---|---|---|
+| First design | 60 | 160 to 190 | 249 | 82, 737; 749 | 29, 684; 696 | 37, 145; 165 | 47, 425; 485 |
+| | 60 | 150 to 400 | 233 | 83, 195; 221 | 30, 138; 160 | 38, 129; 142 | 45, 255; 313 |
+| | 60 | 170 to 190 | 2,966 | 80, 1,204; 1,318 | 26, 1,064; 1,179 | 34, 252; 337 | 44, 360; 589 |
+| Staged blocks, book phases | 20 | 100 to 120 | 253 | 76, 387; 425 | 27, 339; 382 | 31, 151; 173 | 27, 197; 303 |
+| Publisher threads | 30 | 85 | 416 | 61, 149; 176 | 14, 94; 123 | 22, 104; 137 | 18, 203; 278 |
+| | 25 | 80 to 160 | 93 | 59, 90; 98 | 12, 42; 50 | 19, 44; 52 | 15, 50; 95 |
+| The same, on a faster cluster | 60 | 140 to 190 | 248 | 175, 3,309; 3,309 | 110, 3,244; 3,260 | 25, 280; 288 | 71, 1,212; 1,245 |
+| | 60 | 155 | 89 | 62, 187; 194 | 14, 141; 148 | 18, 76; 83 | 17, 117; 153 |
+| | 60 | 170 to 400 | 114 | 63, 860; 864 | 15, 819; 823 | 18, 315; 321 | 19, 684; 753 |
+| Short time slices (current) | 60 | 180 to 210 | 94 | 56, 103; 115 | 8, 48; 59 | 14, 50; 66 | 13, 107; 156 |
+| | 60 | 180 to 230 | 91 | 57, 94; 102 | 10, 44; 53 | 15, 39; 49 | 14, 56; 102 |
+
+- **Staged blocks.** A settled fill waited for its block's write. Publishing first would let a poll show
+  `certified` after the stream showed `settled`, so reads merge the unwritten blocks from memory instead.
+- **Book phases.** All 300 markets published on one tick, a burst of 10,000 writes. Each market now has one of
+  ten phases. It was measured only together with staging, and its gain is small.
+- **Publisher threads.** A publisher shared the run queue with the connections that it woke. Its own thread
+  halved the median of order updates.
+- **Short time slices.** In the 860 ms run, the follower's replica thread ran for 8% of the time, waited 60 to
+  68% in the run queue, and fell 200 log blocks behind. I had suspected its execution thread. It now gets a
+  matcher's 100 µs slice, and the connection threads keep the default.
+
+The gateway uses 5.4 cores, mostly in socket writes.
+
+### Void fills
+
+Storing void fills helps only on a gateway that saw them certified. The chain alone decides it: a fill is void
+if its generation has ended and its sequence is above that generation's last final one. The checkpoint keeps
+those last sequences, which also tells a pruned fill from a void one.
+
+### Bugs that the black-box test found
+
+- A rebuilding index counted as synced within 200 blocks of the follower, and answered 404 for settled fills.
+  It must now reach the follower first.
+- The adapter took "no pending debit" to mean that every fill was indexed, but waited for the wrong height. A
+  gateway whose order log was ahead of its settlement chain made it report a filled order as expired.
