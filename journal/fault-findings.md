@@ -102,6 +102,7 @@ unchecked are in `docs/failure-testing.md`.
 | 8 | **A gateway answered from a partial index during a rebuild**, instead of `syncing`: 404 for a settled fill, and a newest page that ended early. By the rule of that time, a 404 could mean void. | `gateway_statuses` in `small`, seed 1; `gateway_pages` in `full`, seed 1 | Fixed. The same three runs do not show it. |
 | 9 | An `OrderLog` subscription skips, without an error, the blocks of a closed generation that the node lacks. A refilling archive streamed 99 and then 2^40 + 1, although 100 to 292 exist. | `stream_order`; seed 4 with 16 selected faults | Fixed after the last run, so not confirmed here |
 | 10 | `/accounts/{account}` has `available` at `height`, but `locked` at the older settlement height of `log_height`. | `gateway_balances` | Documented. The checker compares each field at its own height. |
+| 11 | The adapter answers "unknown order" for an order that executed. The guess is that its ack was lost, it had no settled fill, and a forced closure removed it 5 s later. | `adapter_orders`, once in `small`; the history was not kept | Open. The checker is unchanged, so it can fail a run. |
 
 `corrupt_archives` reproduced bug 5 with seed 2, which passed that fault after the fix.
 
@@ -118,7 +119,8 @@ unchecked are in `docs/failure-testing.md`.
 After the fixes of bugs 5, 7 and 8, `small` passed all 33 checkers with seeds 1, 2 and 4. Seeds 2 and 4 detected all 53
 mutations, and seed 1 showed the mistake in `lose_certified_batch`. The machine's load average was about 180, and the
 runs took 327 s, 368 s and, pinned to two busy cores, 463 s. Earlier runs with one fault fewer took 166 to 188 s.
-No run had two idle cores. The one complete `full` run came before the fixes, and failed only on bug 8.
+No run had two idle cores. The one complete `full` run came before the fixes, and failed only on bug 8. A later one was
+stopped halfway, unchecked.
 
 ### Beside peak load
 
