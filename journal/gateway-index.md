@@ -143,6 +143,7 @@ cluster's code also improved between versions, so its own final p99 is shown.
 | | 60 | 170 to 400 | 114 | 63, 860; 864 | 15, 819; 823 | 18, 315; 321 | 19, 684; 753 |
 | Short time slices (current) | 60 | 180 to 210 | 94 | 56, 103; 115 | 8, 48; 59 | 14, 50; 66 | 13, 107; 156 |
 | | 60 | 180 to 230 | 91 | 57, 94; 102 | 10, 44; 53 | 15, 39; 49 | 14, 56; 102 |
+| | 60 | 135 to 240 | 96 | 58, 117; 126 | 10, 61; 73 | 15, 45; 60 | 15, 105; 177 |
 
 - **Staged blocks.** A settled fill waited for its block's write. Publishing first would let a poll show
   `certified` after the stream showed `settled`, so reads merge the unwritten blocks from memory instead.
