@@ -169,3 +169,6 @@ those last sequences, which also tells a pruned fill from a void one.
   It must now reach the follower first.
 - The adapter took "no pending debit" to mean that every fill was indexed, but waited for the wrong height. A
   gateway whose order log was ahead of its settlement chain made it report a filled order as expired.
+- One run found an executed order that the adapter called unknown. Its history was not kept, but it was placed
+  5 s before a forced closure, and the code had such a path: a lookup in the new generation counted as proof
+  that an order without an ack never executed. That order is now expired.

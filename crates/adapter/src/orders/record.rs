@@ -4,7 +4,9 @@
 //! open until it is off the book and each of its fills is final; a final status never changes.
 
 use bexley_gateway::model;
-use bexley_types::{ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side};
+use bexley_types::{
+    BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -80,9 +82,12 @@ pub struct OrderRecord {
     pub terms: Option<OrderTerms>,
     /// Whether this adapter placed it.
     pub is_own: bool,
+    /// The generation of the request in which this adapter placed it.
+    #[serde(default)]
+    pub book_generation: BookGeneration,
     /// How many earlier orders of other clients had this key.
     pub reuse_count: u64,
-    /// Whether it is known to have executed.
+    /// Whether it is known to have executed, or a forced rotation has made that undecidable.
     pub is_accepted: bool,
     pub book_state: BookState,
     pub matched_lots: u64,
@@ -199,6 +204,15 @@ impl OrderRecord {
         self.matched_lots = self.matched_lots.max(matched_lots);
         self.log_height = self.log_height.max(log_height);
         self.lookup_time_us = None;
+    }
+
+    /// Records a lookup that found no order. A later generation knows no order of an earlier one,
+    /// so an order without an ack may have executed, and is reported as expired.
+    pub fn mark_missing(&mut self, log_height: u64) {
+        let generation = BookGeneration::from_log_height(BlockHeight(log_height));
+        self.is_accepted |=
+            self.book_state == BookState::Unknown && generation > self.book_generation;
+        self.advance_state(BookState::Missing, 0, log_height);
     }
 
     pub fn apply_view(&mut self, view: &model::Order, log_height: u64) {

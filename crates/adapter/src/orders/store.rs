@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
 
 use bexley_client::get_wall_time;
 use bexley_gateway::model::{Fill, FillId};
+use bexley_types::BookGeneration;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -152,6 +153,7 @@ impl OrderStore {
         key: OrderKey,
         terms: OrderTerms,
         expires_at_us: u64,
+        book_generation: BookGeneration,
     ) -> ApiResult<()> {
         let mut summary = self.summary.lock();
         if self.find_named_record(key.0, &terms.name)?.is_some_and(|record| record.is_open()) {
@@ -159,6 +161,7 @@ impl OrderStore {
         }
         self.commit_change(&mut summary, key, None, |record| {
             (record.terms, record.is_own) = (Some(terms), true);
+            record.book_generation = book_generation;
             record.lookup_time_us = Some(expires_at_us);
         })
     }

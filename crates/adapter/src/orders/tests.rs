@@ -1,6 +1,7 @@
 //! The order store under outcomes that a healthy cluster does not produce.
 
 use bexley_gateway::model::{Fill, Order};
+use bexley_types::BookGeneration;
 use serde_json::{from_value, json};
 use tokio::sync::broadcast::Receiver;
 
@@ -56,7 +57,7 @@ impl Fixture {
 
     fn with_order() -> Self {
         let fixture = Self::new();
-        fixture.store.insert_order(KEY, create_terms(), 1).unwrap();
+        fixture.store.insert_order(KEY, create_terms(), 1, BookGeneration(0)).unwrap();
         fixture
     }
 
@@ -169,5 +170,19 @@ fn reopened_store_keeps_orders_names_and_cursor() {
     let store = open_store(ACCOUNT).unwrap();
     assert_eq!(store.get_fill_cursor().unwrap().id.to_string(), "0-0-4");
     assert_eq!(store.list_open_records().unwrap()[0].totals.settled_lots, 2);
-    assert_eq!(store.insert_order((0, 8), create_terms(), 1).unwrap_err().code, -2010);
+    assert_eq!(
+        store.insert_order((0, 8), create_terms(), 1, BookGeneration(0)).unwrap_err().code,
+        -2010
+    );
+}
+
+#[test]
+fn missing_order_without_an_ack_expires_only_in_a_later_generation() {
+    for (generation, expected_events) in [(0, vec![]), (1, vec![(New, 0), (Expired, 0)])] {
+        let mut fixture = Fixture::with_order();
+        let log_height = BookGeneration(generation).get_anchor_height().0 + 5;
+        fixture.store.update_record(KEY, |record| record.mark_missing(log_height)).unwrap();
+        fixture.store.update_record(KEY, |record| record.is_drained = true).unwrap();
+        assert_eq!(fixture.take_events(), expected_events);
+    }
 }

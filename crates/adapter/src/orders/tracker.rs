@@ -151,7 +151,7 @@ async fn look_up_orders(state: &AdapterState) -> ApiResult<()> {
             if let Some(view) = order.filter(|view| view.market == key.0) {
                 record.apply_view(&view, sequence.0);
             } else if time_us.0 > lookup_time_us && sequence.0 >= record.log_height {
-                record.advance_state(BookState::Missing, 0, sequence.0);
+                record.mark_missing(sequence.0);
             }
         })?;
     }

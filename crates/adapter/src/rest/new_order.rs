@@ -77,7 +77,8 @@ impl OrderRequest {
         // The request is signed before it is recorded, so that the record has its true expiry.
         let key = (self.listing.id, state.orders.allocate_order_id(self.listing.id)?);
         let signed = state.trader.sign_actions(vec![Action::Place(self.terms.to_new_order(key))]);
-        state.orders.insert_order(key, self.terms.clone(), signed.request.expires_at.0)?;
+        let (expires_at, generation) = (signed.request.expires_at, signed.request.book_generation);
+        state.orders.insert_order(key, self.terms.clone(), expires_at.0, generation)?;
         state.orders.sync_to_disk().await?;
         let (book_state, matched_lots, log_height) = match state.submit_request(signed).await {
             Ok((log_height, ActionEffect::Order(effect))) => {
