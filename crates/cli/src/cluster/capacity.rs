@@ -26,6 +26,10 @@ const BASE_DESCRIPTOR_COUNT: u64 = 256;
 /// One settlement block costs a node about 10 ms of CPU, and consensus gets half of each core.
 /// So 4 validators per core make 12 blocks a second, and 1,000 on 32 cores make 1.6.
 const SETTLEMENT_INTERVAL_US_PER_NODE: u64 = 20_000;
+/// A loaded matcher needs most of its cores for signatures, so its neighbors make fewer blocks.
+const SETTLEMENT_INTERVAL_US_PER_MATCHER: u64 = 100_000;
+/// Longer intervals add more waiting than they remove.
+const MAX_SETTLEMENT_INTERVAL_US_FOR_MATCHERS: u64 = 45_000;
 /// One order log block costs a matcher about 1.5 ms, and validators compete for its core.
 const ORDER_LOG_INTERVAL_US_PER_MATCHER: u64 = 3_000;
 const ORDER_LOG_INTERVAL_US_PER_VALIDATOR: u64 = 500;
@@ -142,9 +146,12 @@ impl NodeCounts {
     pub fn compute_block_intervals(self, core_count: usize) -> BlockIntervals {
         let order_log_us = self.matcher_count * ORDER_LOG_INTERVAL_US_PER_MATCHER
             + self.validator_count * ORDER_LOG_INTERVAL_US_PER_VALIDATOR;
+        let nodes_us = self.get_node_count() * SETTLEMENT_INTERVAL_US_PER_NODE / core_count as u64;
+        let matchers_us = self.matcher_count.saturating_sub(1) * SETTLEMENT_INTERVAL_US_PER_MATCHER
+            / core_count as u64;
         BlockIntervals {
-            settlement_us: self.get_node_count() * SETTLEMENT_INTERVAL_US_PER_NODE
-                / core_count as u64,
+            settlement_us: nodes_us
+                .max((nodes_us + matchers_us).min(MAX_SETTLEMENT_INTERVAL_US_FOR_MATCHERS)),
             order_log_us: order_log_us / core_count as u64,
         }
     }
