@@ -2,9 +2,10 @@
 //!
 //! Whatever is in the log's pipeline delays everything behind it, so under overload orders enter
 //! only within a window that keeps the pipeline's queueing delay near `QUEUE_DELAY_TARGET_US`. The
-//! others are held in arrival order. A cancel overtakes held requests, except those that it names.
+//! others are held in arrival order. A cancel is never held. If it names a held order, that
+//! order and its account's earlier ones enter first.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_types::{
     AccountId, Action, ClientOrderId, MILLISECOND_US, MonotonicTime, Request, SignedRequest,
@@ -23,6 +24,7 @@ pub(super) struct WaitingRequest {
     pub caller: Caller,
     pub signed: SignedRequest,
     pub received_at: MonotonicTime,
+    pub released_at: MonotonicTime,
 }
 
 impl WaitingRequest {
@@ -74,9 +76,12 @@ impl BaseLatency {
 pub(super) struct Admission {
     /// The requests of the next batches.
     pub released: VecDeque<WaitingRequest>,
-    held: VecDeque<WaitingRequest>,
+    /// By arrival sequence.
+    held: BTreeMap<u64, WaitingRequest>,
+    next_sequence: u64,
     held_action_count: usize,
-    held_key_counts: BTreeMap<OrderKey, usize>,
+    held_keys: BTreeSet<(OrderKey, u64)>,
+    held_sequences: BTreeSet<(AccountId, u64)>,
     /// The actions that are released and have no result.
     pipeline_action_count: usize,
     base_latency: BaseLatency,
@@ -87,23 +92,44 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn add_request(&mut self, waiting: WaitingRequest) {
+    pub fn add_request(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
         let request = &waiting.signed.request;
-        let may_pass = match request.is_cancel_only() {
-            true => !iter_order_keys(request).any(|key| self.is_key_held(key)),
-            false => self.held.is_empty() && self.has_room(),
-        };
-        if may_pass {
-            return self.release_request(waiting);
+        if request.is_cancel_only() {
+            self.release_named_requests(now, request);
+        } else if !(self.held.is_empty() && self.has_room()) {
+            let sequence = self.next_sequence;
+            self.next_sequence += 1;
+            self.held_keys.extend(iter_order_keys(request).map(|key| (key, sequence)));
+            self.held_sequences.insert((request.account, sequence));
+            self.held_action_count += waiting.count_actions();
+            self.held.insert(sequence, waiting);
+            return;
         }
-        iter_order_keys(request).for_each(|key| *self.held_key_counts.entry(key).or_default() += 1);
-        self.held_action_count += waiting.count_actions();
-        self.held.push_back(waiting);
+        self.release_request(now, waiting);
     }
 
-    fn is_key_held(&self, key: OrderKey) -> bool {
-        let mut later_keys = self.held_key_counts.range(key..).map(|(held, _)| *held);
-        later_keys.next().is_some_and(|held| held == key || (held.0, None) == key)
+    /// Releases the account's held requests, up to the last one that `cancel` concerns.
+    fn release_named_requests(&mut self, now: MonotonicTime, cancel: &Request) {
+        let find_last_sequence = |key: OrderKey| match key.1 {
+            Some(_) => self.held_keys.range((key, 0)..(key, u64::MAX)).next_back().map(|k| k.1),
+            None => Some(u64::MAX),
+        };
+        let Some(last) = iter_order_keys(cancel).filter_map(find_last_sequence).max() else {
+            return;
+        };
+        let range = (cancel.account, 0)..=(cancel.account, last);
+        while let Some(&(_, sequence)) = self.held_sequences.range(range.clone()).next() {
+            self.release_held(now, sequence);
+        }
+    }
+
+    fn release_held(&mut self, now: MonotonicTime, sequence: u64) {
+        let waiting = self.held.remove(&sequence).expect("the indexes list only held requests");
+        let request = &waiting.signed.request;
+        iter_order_keys(request).for_each(|key| _ = self.held_keys.remove(&(key, sequence)));
+        self.held_sequences.remove(&(request.account, sequence));
+        self.held_action_count -= waiting.count_actions();
+        self.release_request(now, waiting);
     }
 
     fn has_room(&self) -> bool {
@@ -111,12 +137,12 @@ impl Admission {
             || self.pipeline_action_count + self.held_action_count < OVERLOAD_ACTION_COUNT
     }
 
-    fn release_request(&mut self, waiting: WaitingRequest) {
+    fn release_request(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
         self.pipeline_action_count += waiting.count_actions();
-        self.released.push_back(waiting);
+        self.released.push_back(WaitingRequest { released_at: now, ..waiting });
     }
 
-    /// Adapts the window to a batch that executed `latency_us` after its creation.
+    /// Adapts the window to a batch that executed `latency_us` after its release.
     pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, action_count: usize) {
         let used_window = self.completed_action_count.min(self.pipeline_action_count);
         self.base_latency.record_sample(now, latency_us, used_window);
@@ -132,21 +158,12 @@ impl Admission {
     }
 
     /// Takes `action_count` actions out of the pipeline, and releases held requests in their stead.
-    pub fn finish_actions(&mut self, action_count: usize) {
+    pub fn finish_actions(&mut self, now: MonotonicTime, action_count: usize) {
         self.pipeline_action_count -= action_count;
         while self.has_room()
-            && let Some(waiting) = self.held.pop_front()
+            && let Some((&sequence, _)) = self.held.first_key_value()
         {
-            for key in iter_order_keys(&waiting.signed.request) {
-                if let Entry::Occupied(mut count) = self.held_key_counts.entry(key) {
-                    *count.get_mut() -= 1;
-                    if *count.get() == 0 {
-                        count.remove();
-                    }
-                }
-            }
-            self.held_action_count -= waiting.count_actions();
-            self.release_request(waiting);
+            self.release_held(now, sequence);
         }
     }
 
@@ -155,9 +172,8 @@ impl Admission {
         let mut requests = std::mem::take(&mut self.released);
         self.pipeline_action_count -=
             requests.iter().map(WaitingRequest::count_actions).sum::<usize>();
-        requests.append(&mut self.held);
-        self.held_key_counts.clear();
-        self.held_action_count = 0;
+        requests.extend(std::mem::take(&mut self.held).into_values());
+        (self.held_keys, self.held_sequences, self.held_action_count) = Default::default();
         requests
     }
 }

@@ -30,12 +30,16 @@ const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
 /// Checking this many signatures takes about as long as the sync that the replica thread awaits.
 const MAX_INLINE_SIGNATURE_COUNT: usize = 64;
+/// Each matcher checks a batch on one thread, so a larger one would only add latency.
+const MAX_BATCH_REQUEST_COUNT: usize = 256;
+const MAX_CHECK_COUNT: usize = 4;
 /// The longest wait for a vote to travel with, in block intervals.
 const MAX_BATCH_DELAY_INTERVALS: u64 = 3;
 
 struct PendingBatch {
     batch: RequestBatch,
     callers: Vec<Caller>,
+    released_at: MonotonicTime,
     created_at: MonotonicTime,
 }
 
@@ -46,6 +50,7 @@ impl PendingBatch {
 }
 
 pub(super) struct RequestsChecked {
+    sequence: usize,
     requests: Vec<WaitingRequest>,
     invalid_indexes: Vec<usize>,
 }
@@ -54,8 +59,9 @@ pub(super) struct Ingress {
     /// The requests that await `validate_requests`.
     arrivals: VecDeque<WaitingRequest>,
     admission: Admission,
-    /// One job at a time keeps the requests in arrival order.
-    is_checking: bool,
+    /// One slot per started check. Batches are created in this order, which is that of arrival.
+    checks: VecDeque<Option<RequestsChecked>>,
+    finished_check_count: usize,
     next_check_at: MonotonicTime,
     pending: VecDeque<PendingBatch>,
     /// How many of the newest `pending` batches have not been sent.
@@ -75,7 +81,8 @@ impl Ingress {
         Self {
             arrivals: VecDeque::new(),
             admission: Admission::default(),
-            is_checking: false,
+            checks: VecDeque::new(),
+            finished_check_count: 0,
             next_check_at: MonotonicTime(0),
             pending: VecDeque::new(),
             unsent_count: 0,
@@ -101,7 +108,12 @@ impl Ingress {
             return Err(RequestError::Overloaded);
         }
         self.actions_in_flight += signed.request.actions.len();
-        self.arrivals.push_back(WaitingRequest { caller, signed, received_at: now });
+        self.arrivals.push_back(WaitingRequest {
+            caller,
+            signed,
+            received_at: now,
+            released_at: now,
+        });
         Ok(())
     }
 
@@ -116,7 +128,7 @@ impl Ingress {
             && let Some(waiting) = self.arrivals.pop_front()
         {
             match verdict {
-                Ok(()) => self.admission.add_request(waiting),
+                Ok(()) => self.admission.add_request(context.now, waiting),
                 Err(error) => self.refuse_waiting(context, waiting, error),
             }
         }
@@ -136,45 +148,62 @@ impl Ingress {
         let interval_us = context.environment.config.order_log.min_block_interval_us;
         let overdue_at = self.next_check_at.add_us((MAX_BATCH_DELAY_INTERVALS - 1) * interval_us);
         !self.admission.released.is_empty()
-            && !self.is_checking
+            && self.checks.len() < MAX_CHECK_COUNT
             && (is_vote_syncing || self.pending.is_empty() || context.is_due(overdue_at))
             && context.take_interval(&mut self.next_check_at, interval_us)
     }
 
-    /// Checks the signatures of the next batch, in a job if they are many.
-    pub fn start_check(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) {
+    /// Checks the signatures of the next batches, in jobs if they are many.
+    pub fn start_checks(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) {
         if !self.is_batch_due(context, is_vote_syncing) {
             return;
         }
-        let mut byte_count = REQUEST_BYTES;
-        let request_count = (self.admission.released.iter())
+        while !self.admission.released.is_empty() && self.checks.len() < MAX_CHECK_COUNT {
+            let (requests, environment) = (self.take_next_batch(), &context.environment);
+            let (crypto, chain_id) = (environment.crypto.clone(), environment.chain_id);
+            let is_inline = requests.len() <= MAX_INLINE_SIGNATURE_COUNT && self.checks.is_empty();
+            let sequence = self.finished_check_count + self.checks.len();
+            let check_signatures = move || {
+                let signed_requests = requests.iter().map(|waiting| &waiting.signed);
+                let invalid_indexes = find_invalid_signatures(&*crypto, &chain_id, signed_requests);
+                RequestsChecked { sequence, requests, invalid_indexes }
+            };
+            self.checks.push_back(None);
+            match is_inline {
+                true => self.finish_check(context, check_signatures()),
+                false => context.run_job(JobPriority::Critical, |_| check_signatures()),
+            }
+        }
+    }
+
+    fn take_next_batch(&mut self) -> Vec<WaitingRequest> {
+        let (released, mut byte_count) = (&mut self.admission.released, REQUEST_BYTES);
+        let even_count = released.len().div_ceil(released.len().div_ceil(MAX_BATCH_REQUEST_COUNT));
+        let request_count = (released.iter().take(even_count))
             .take_while(|waiting| {
                 byte_count += REQUEST_BYTES + ACTION_BYTES * waiting.count_actions();
                 byte_count <= MAX_REQUEST_BATCH_BYTES
             })
             .count();
-        let requests: Vec<_> = self.admission.released.drain(..request_count).collect();
-        let (crypto, chain_id) = (context.environment.crypto.clone(), context.environment.chain_id);
-        let check_signatures = move || {
-            let signed_requests = requests.iter().map(|waiting| &waiting.signed);
-            let invalid_indexes = find_invalid_signatures(&*crypto, &chain_id, signed_requests);
-            RequestsChecked { requests, invalid_indexes }
-        };
-        if request_count <= MAX_INLINE_SIGNATURE_COUNT {
-            return self.finish_check(context, check_signatures());
+        released.drain(..request_count).collect()
+    }
+
+    pub fn finish_check(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
+        let index = checked.sequence - self.finished_check_count;
+        self.checks[index] = Some(checked);
+        while let Some(Some(checked)) = self.checks.pop_front_if(|check| check.is_some()) {
+            self.finished_check_count += 1;
+            self.create_batch(context, checked);
         }
-        self.is_checking = true;
-        context.run_job(JobPriority::Critical, |_| check_signatures());
     }
 
     /// Makes one batch of the valid requests.
-    pub fn finish_check(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
-        self.is_checking = false;
-        let oldest_at = checked.requests.first().map_or(context.now, |first| first.received_at);
+    fn create_batch(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
+        let WaitingRequest { received_at: oldest_at, released_at, .. } = checked.requests[0];
         let (mut callers, mut requests) = (Vec::new(), Vec::new());
         for (index, waiting) in checked.requests.into_iter().enumerate() {
             if checked.invalid_indexes.binary_search(&index).is_ok() {
-                self.admission.finish_actions(waiting.count_actions());
+                self.admission.finish_actions(context.now, waiting.count_actions());
                 self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
                 self.refuse_waiting(context, waiting, RequestError::InvalidSignature);
             } else {
@@ -187,7 +216,12 @@ impl Ingress {
         }
         context.record_duration("stage_ingress_seconds", context.now.get_us_since(oldest_at));
         let batch = RequestBatch::new(context.environment.rng.random(), requests);
-        self.pending.push_back(PendingBatch { batch, callers, created_at: context.now });
+        self.pending.push_back(PendingBatch {
+            batch,
+            callers,
+            released_at,
+            created_at: context.now,
+        });
         self.unsent_count += 1;
     }
 
@@ -253,8 +287,9 @@ impl Ingress {
         if let Some(pending) = index.and_then(|index| self.pending.remove(index)) {
             let latency_us = context.now.get_us_since(pending.created_at);
             context.record_duration("stage_order_log_seconds", latency_us);
-            self.admission.record_batch(context.now, latency_us, pending.count_actions());
-            self.release_actions(&pending);
+            let pipeline_us = context.now.get_us_since(pending.released_at);
+            self.admission.record_batch(context.now, pipeline_us, pending.count_actions());
+            self.release_actions(context.now, &pending);
             for (caller, result) in pending.callers.into_iter().zip(results) {
                 context.send_response(caller, Response::Request(result));
             }
@@ -270,7 +305,7 @@ impl Ingress {
         }
         self.unsent_count = 0;
         for pending in std::mem::take(&mut self.pending) {
-            self.release_actions(&pending);
+            self.release_actions(context.now, &pending);
             let reason = format!("the request may still execute, but: {error}");
             let response = Response::Error(CallError::Unavailable { reason });
             for caller in pending.callers {
@@ -279,9 +314,9 @@ impl Ingress {
         }
     }
 
-    fn release_actions(&mut self, pending: &PendingBatch) {
+    fn release_actions(&mut self, now: MonotonicTime, pending: &PendingBatch) {
         let action_count = pending.count_actions();
         self.actions_in_flight -= action_count;
-        self.admission.finish_actions(action_count);
+        self.admission.finish_actions(now, action_count);
     }
 }

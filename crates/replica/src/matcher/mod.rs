@@ -259,7 +259,7 @@ impl Matcher {
         if self.refusal.is_none() {
             self.validate_requests(context);
             let is_vote_syncing = self.order_log.has_unsynced_vote();
-            self.order_log.application.ingress.start_check(context, is_vote_syncing);
+            self.order_log.application.ingress.start_checks(context, is_vote_syncing);
             self.send_request_batches(context, is_vote_syncing);
         }
     }

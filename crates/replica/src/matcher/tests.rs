@@ -136,7 +136,7 @@ fn a_request_in_a_batch_is_not_refused() {
         (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![CANCEL]));
     ingress.add_request(START, caller, signed).unwrap();
     ingress.validate_requests(&mut fixture.create_context(), |_| Some(Ok(())));
-    ingress.start_check(&mut fixture.create_context(), false);
+    ingress.start_checks(&mut fixture.create_context(), false);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
     assert!(matches!(
         fixture.outputs.last(),
@@ -156,7 +156,12 @@ fn create_waiting(fixture: &Fixture, id: u64, action_count: usize) -> WaitingReq
         _ => vec![amend; action_count],
     };
     let caller = Caller { connection_id: 0, call_id: id };
-    WaitingRequest { caller, signed: sign_request(fixture, actions), received_at: START }
+    WaitingRequest {
+        caller,
+        signed: sign_request(fixture, actions),
+        received_at: START,
+        released_at: START,
+    }
 }
 
 fn take_released_ids(admission: &mut Admission) -> Vec<u64> {
@@ -164,16 +169,38 @@ fn take_released_ids(admission: &mut Admission) -> Vec<u64> {
 }
 
 #[test]
-fn a_cancel_overtakes_held_orders_except_those_that_it_names() {
+fn a_cancel_overtakes_held_orders_but_follows_the_one_that_it_names() {
     let (fixture, mut admission) = (Fixture::new(), Admission::default());
-    for (id, action_count) in [(1, OVERLOAD_ACTION_COUNT), (2, 1), (3, 1), (3, 0), (1, 0), (4, 0)] {
-        admission.add_request(create_waiting(&fixture, id, action_count));
+    let orders = [(1, OVERLOAD_ACTION_COUNT), (2, 1), (3, 1), (4, 1)];
+    for (id, action_count) in orders.into_iter().chain([(1, 0), (3, 0), (5, 1)]) {
+        admission.add_request(START, create_waiting(&fixture, id, action_count));
     }
+    assert_eq!(take_released_ids(&mut admission), [1, 1, 2, 3, 3]);
     let signed = sign_request(&fixture, vec![CANCEL]);
-    admission.add_request(WaitingRequest { signed, ..create_waiting(&fixture, 5, 0) });
-    assert_eq!(take_released_ids(&mut admission), [1, 1, 4]);
-    admission.finish_actions(OVERLOAD_ACTION_COUNT);
-    assert_eq!(take_released_ids(&mut admission), [2, 3, 3, 5]);
+    admission.add_request(START, WaitingRequest { signed, ..create_waiting(&fixture, 6, 0) });
+    admission.add_request(START, create_waiting(&fixture, 7, 1));
+    assert_eq!(take_released_ids(&mut admission), [4, 5, 6]);
+    admission.finish_actions(START, OVERLOAD_ACTION_COUNT);
+    assert_eq!(take_released_ids(&mut admission), [7]);
+}
+
+#[test]
+fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
+    let (mut fixture, mut ingress, mut pool) = (Fixture::new(), Ingress::new(), RequestPool::new());
+    let waiting: Vec<_> = (0..600).map(|id| create_waiting(&fixture, id, 1)).collect();
+    for WaitingRequest { caller, signed, .. } in &waiting {
+        ingress.add_request(START, *caller, signed.clone()).unwrap();
+    }
+    ingress.validate_requests(&mut fixture.create_context(), |_| Some(Ok(())));
+    ingress.start_checks(&mut fixture.create_context(), false);
+    for checked in fixture.run_jobs().into_iter().rev() {
+        ingress.finish_check(&mut fixture.create_context(), checked);
+    }
+    ingress.send_new_batches(&mut fixture.create_context(), &mut pool, &[], false);
+    let batches = list_proposable(&pool);
+    assert_eq!(batches.len(), 3);
+    let requests = batches.iter().flat_map(RequestBatch::get_requests);
+    assert!(requests.eq(waiting.iter().map(|waiting| &waiting.signed)));
 }
 
 /// Keeps a pipeline overloaded whose latency is `round_trip_us` plus 50 µs for each action in it.
@@ -186,13 +213,16 @@ fn simulate_window(round_trip_us: u64) -> usize {
     for _ in 0..5_000 {
         for _ in request_count..64 {
             let signed = signed.clone();
-            admission.add_request(WaitingRequest { caller, signed, received_at: now });
+            admission.add_request(
+                now,
+                WaitingRequest { caller, signed, received_at: now, released_at: now },
+            );
         }
         pipeline.extend(admission.released.drain(..).map(|_| now));
         let entered_at = pipeline.remove(0);
         now = now.max(entered_at.add_us(round_trip_us)).add_us(64 * 50);
         admission.record_batch(now, now.get_us_since(entered_at), 64);
-        admission.finish_actions(64);
+        admission.finish_actions(now, 64);
         request_count = 63;
     }
     (pipeline.len() + admission.released.len()) * 64
