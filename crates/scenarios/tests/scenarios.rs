@@ -73,7 +73,7 @@ impl Drop for ExistingCluster {
 }
 
 #[test]
-fn rotation_passes_on_an_existing_cluster() {
+fn rotation_and_bad_receipts_pass_on_one_existing_cluster() {
     let (cluster, ports) =
         (ExistingCluster(tempfile::tempdir().unwrap()), reserve_ports(12).unwrap());
     let directory = format!("--directory={}", cluster.0.path().display());
@@ -82,7 +82,9 @@ fn rotation_passes_on_an_existing_cluster() {
         ["--gateways=0", "--matchers=4", "--standby-matchers=4", "--accounts=1000", "--markets=4"];
     assert_success(&[&["cluster", "init", &directory, &base_port], &sizes[..]].concat());
     assert_success(&["cluster", "start", &directory]);
-    assert!(assert_success(&["run", "rotation", &directory]).contains("ok   Audit passed"));
+    for name in ["rotation", "bad-receipts"] {
+        assert!(assert_success(&["run", name, &directory]).contains("ok   Audit passed"));
+    }
 }
 
 #[test]

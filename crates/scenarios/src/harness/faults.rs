@@ -16,7 +16,7 @@ use crate::node::{
     control::{FaultCommand, FaultReport},
 };
 
-/// In a larger cluster, clients' submissions go to a sample of this size.
+/// In a larger cluster, clients' submissions and metric scrapes go to a sample of this size.
 const MAX_TARGET_VALIDATOR_COUNT: usize = 16;
 
 impl Harness {
@@ -109,10 +109,15 @@ impl Harness {
         .await
     }
 
-    /// Connects to a sample of the validators, each of which has reached the history's height.
+    pub fn sample_validators(&self) -> Vec<&NodeEntry> {
+        let validators = self.list_nodes(NodeRole::Validator);
+        let step = validators.len().div_ceil(MAX_TARGET_VALIDATOR_COUNT);
+        validators.into_iter().step_by(step).collect()
+    }
+
+    /// Connects to the sample of the validators, each of which has reached the history's height.
     pub async fn connect_validators(&self) -> Result<Vec<NodeConnection>> {
-        let (validators, min_height) =
-            (self.list_nodes(NodeRole::Validator), self.lock_history().get_height());
+        let (validators, min_height) = (self.sample_validators(), self.lock_history().get_height());
         let connect_node = async |node: &&NodeEntry| {
             let connection = self.open_connection(node);
             let query_ledger =
@@ -121,8 +126,7 @@ impl Harness {
                 .await?;
             Ok(connection)
         };
-        let step = validators.len().div_ceil(MAX_TARGET_VALIDATOR_COUNT);
-        try_join_all(validators.iter().step_by(step).map(connect_node)).await
+        try_join_all(validators.iter().map(connect_node)).await
     }
 
     /// Submits `certified` as a client. Returns each validator's reason to refuse it, or `None` if

@@ -87,10 +87,10 @@ impl OrderSender {
         });
     }
 
-    /// Sends the orders with `order_indexes`, each at its index times `interval_us` after `start`.
+    /// Sends the orders with `order_indexes`, at `order_rate` indexes a second from `start`.
     fn send_flow(
         &self,
-        (start, interval_us): (Timestamp, u64),
+        (start, order_rate): (Timestamp, u64),
         order_indexes: impl Iterator<Item = u64>,
         is_stopped: &AtomicBool,
     ) {
@@ -101,7 +101,7 @@ impl OrderSender {
         let (mut random, mut traders) = (rand::rng(), HashMap::new());
         let mut order_counts = vec![0u64; market_count as usize];
         for index in order_indexes.take_while(|_| !is_stopped.load(Relaxed)) {
-            let scheduled_at = start.add_us(index * interval_us);
+            let scheduled_at = start.add_us(index * SECOND_US / order_rate);
             let market = random.sample(markets) as u32 - 1;
             let is_sell = order_counts[market as usize].is_multiple_of(SELL_LOTS + 1);
             order_counts[market as usize] += 1;
@@ -129,7 +129,7 @@ impl Load {
     pub fn start(sender: &OrderSender, fills_per_second: u64) -> Self {
         let order_rate = (fills_per_second * (SELL_LOTS + 1)).div_ceil(SELL_LOTS);
         let thread_count = order_rate.div_ceil(ORDERS_PER_SECOND_PER_THREAD);
-        let schedule = (get_wall_time(), (SECOND_US / order_rate).max(1));
+        let schedule = (get_wall_time(), order_rate);
         let is_stopped = Arc::new(AtomicBool::new(false));
         let spawn_thread = |first_index| {
             let (sender, is_stopped) = (sender.clone(), is_stopped.clone());

@@ -85,6 +85,12 @@ impl History {
         fills.get(id.fill_sequence.checked_sub(1)? as usize).copied()
     }
 
+    /// Returns the next receipt `sequence` and `fill_sequence` of `market`, in the first generation.
+    pub fn get_market_position(&self, market: MarketId) -> (u64, u64) {
+        let fill_count = self.fills.get(&(BookGeneration(0), market)).map_or(0, Vec::len);
+        (self.next_receipt_sequences.get(&market).copied().unwrap_or(0), fill_count as u64 + 1)
+    }
+
     pub fn iter_fills(&self) -> impl Iterator<Item = (FillId, &FinalFill)> {
         self.fills.iter().flat_map(|(&(book_generation, market), fills)| {
             (1..)

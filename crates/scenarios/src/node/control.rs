@@ -42,8 +42,10 @@ pub struct RewritePlan {
     pub matcher_set: MatcherSet,
     /// The ledger's next `batch_sequence`.
     pub first_sequence: u64,
-    /// A market that has never traded, and a fill that is payable in it.
+    /// A market without orders in flight, its next receipt `sequence` and `fill_sequence`, and a
+    /// fill that is payable in it.
     pub market: MarketId,
+    pub market_position: (u64, u64),
     pub payable_fill: Fill,
     /// The added receipt is unpayable if the batch's `log_time` is within one of these.
     pub windows: Vec<Range<Timestamp>>,

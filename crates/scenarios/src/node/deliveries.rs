@@ -16,6 +16,10 @@ use super::{
 
 /// The index of `PeerMessage::ReceiptBatch`. Checking it saves decoding every other frame.
 const DELIVERY_TAG: u8 = 2;
+/// Each flooded validator takes ten times the receipt bandwidth, so one matcher cannot flood a
+/// larger set than this. It then floods the last proposer and the validators after it.
+const MAX_FULLY_FLOODED_VALIDATOR_COUNT: usize = 16;
+const FLOOD_TARGET_COUNT: usize = 4;
 
 pub struct DeliveryFilter {
     pub hold_from: Option<u64>,
@@ -23,6 +27,7 @@ pub struct DeliveryFilter {
     pub rewriter: Option<Rewriter>,
     node_key: NodeKey,
     validators: Vec<NodeKey>,
+    last_proposer_index: usize,
     unresolved: BTreeMap<u64, CertifiedBatch>,
     resolved_end: u64,
     certified_end: u64,
@@ -46,6 +51,7 @@ impl DeliveryFilter {
             rewriter: None,
             node_key,
             validators,
+            last_proposer_index: 0,
             unresolved: BTreeMap::new(),
             resolved_end: 0,
             certified_end: 0,
@@ -62,15 +68,24 @@ impl DeliveryFilter {
     }
 
     pub fn deliver_batch(&self, now: Timestamp, certified: CertifiedBatch) -> Output {
-        self.broadcast_frame(encode_delivery(self.create_delivery(now, certified)))
+        let frame = encode_delivery(self.create_delivery(now, certified)).into();
+        Output::SendFrame { recipients: self.validators.clone(), frame }
     }
 
     fn create_delivery(&self, sent_at: Timestamp, certified: CertifiedBatch) -> BatchDelivery {
         BatchDelivery { certified, origin: self.node_key, should_relay: false, sent_at }
     }
 
-    fn broadcast_frame(&self, frame: Vec<u8>) -> Output {
-        Output::SendFrame { recipients: self.validators.clone(), frame: frame.into() }
+    fn flood_frame(&self, frame: Vec<u8>) -> Output {
+        let target_count = match self.validators.len() {
+            count @ ..=MAX_FULLY_FLOODED_VALIDATOR_COUNT => count,
+            _ => FLOOD_TARGET_COUNT,
+        };
+        let targets = self.validators.iter().cycle().skip(self.last_proposer_index);
+        Output::SendFrame {
+            recipients: targets.take(target_count).copied().collect(),
+            frame: frame.into(),
+        }
     }
 
     /// Appends what replaces `output` to `outputs`.
@@ -98,6 +113,7 @@ impl DeliveryFilter {
                 self.add_certified(now, certified, outputs);
             }
             Output::Publish(Event::SettlementFinalized(block)) => {
+                self.last_proposer_index = block.block.get_header().proposer.0.into();
                 if let Some(batch) = block.payloads.last() {
                     self.resolved_end = batch.get_header().batch_sequence + 1;
                     self.unresolved = self.unresolved.split_off(&self.resolved_end);
@@ -122,7 +138,7 @@ impl DeliveryFilter {
             && let Some(certified) = self.rewrite_batch(certified)
         {
             let flood = self.forger.create_flood(now, &self.create_delivery(now, certified));
-            outputs.extend(flood.into_iter().map(|frame| self.broadcast_frame(frame)));
+            outputs.extend(flood.into_iter().map(|frame| self.flood_frame(frame)));
         }
     }
 

@@ -68,19 +68,20 @@ impl Rewriter {
 
     fn create_receipt(&self, header: &BatchHeader) -> Receipt {
         let RewritePlan { market, payable_fill, first_sequence, ref windows, .. } = self.plan;
-        let sequence = header.batch_sequence - first_sequence;
+        let (first_receipt_sequence, first_fill_sequence) = self.plan.market_position;
+        let index = header.batch_sequence - first_sequence;
         let is_payable = !windows.iter().any(|window| window.contains(&header.log_time));
-        let last_fill = match sequence % 3 {
+        let last_fill = match index % 3 {
             _ if is_payable => payable_fill,
             0 => Fill { quantity_lots: u32::MAX.into(), ..payable_fill },
             1 => Fill { quantity_lots: u64::MAX, ..payable_fill },
             _ => Fill { maker_account: AccountId(u32::MAX), ..payable_fill },
         };
         let body = ReceiptBody::Fills {
-            first_fill_sequence: sequence * FILLS_PER_ADDED_RECEIPT + 1,
+            first_fill_sequence: first_fill_sequence + index * FILLS_PER_ADDED_RECEIPT,
             fee_rates: FeeRates::default(),
             fills: vec![payable_fill, last_fill],
         };
-        Receipt { market, sequence, body }
+        Receipt { market, sequence: first_receipt_sequence + index, body }
     }
 }

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use bexley::cluster::InitOptions;
+use bexley_types::MAX_VALIDATOR_COUNT;
 use clap::{Args, ValueEnum, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -46,6 +47,12 @@ pub struct RunArguments {
     /// Fills per second [default: by size]
     #[arg(long, value_parser = value_parser!(u64).range(1..=500_000))]
     rate: Option<u64>,
+    /// The size of the temporary cluster's validator set [default: by size]
+    #[arg(long, conflicts_with = "directory", value_parser = value_parser!(u16).range(4..=MAX_VALIDATOR_COUNT as i64))]
+    validators: Option<u16>,
+    /// In `bad-receipts`, forge only 1% of the deliveries: no matcher or client floods
+    #[arg(long)]
+    no_floods: bool,
     /// Run `rotation` or `bad-receipts` on this generated cluster, which `bexley-scenario cluster
     /// start` has started on each of its hosts
     #[arg(long, value_name = "DIR")]
@@ -67,12 +74,12 @@ pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
 }
 
 async fn run_checks(arguments: RunArguments) -> Result<()> {
-    let RunArguments { name, size, .. } = arguments;
+    let RunArguments { name, size, no_floods, .. } = arguments;
     let harness = &start_harness(arguments).await?;
     match name {
         Scenario::Rotation => rotation::run_checks(harness, size).await?,
         Scenario::ForcedRotation => forced_rotation::run_checks(harness).await?,
-        Scenario::BadReceipts => bad_receipts::run_checks(harness, size).await?,
+        Scenario::BadReceipts => bad_receipts::run_checks(harness, size, !no_floods).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
     }
@@ -83,7 +90,7 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
 }
 
 async fn start_harness(arguments: RunArguments) -> Result<Harness> {
-    let RunArguments { name, size, rate, directory, keep_directory } = arguments;
+    let RunArguments { name, size, rate, validators, directory, keep_directory, .. } = arguments;
     let report = Report::new(size == Size::Full);
     let (deployment, account_count) = if let Some(directory) = directory {
         let is_supported = matches!(name, Scenario::Rotation | Scenario::BadReceipts);
@@ -91,6 +98,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
         (Deployment::open(&directory)?, u32::MAX)
     } else {
         let mut options = create_options(size);
+        options.validators = validators.map_or(options.validators, usize::from);
         let account_count = options.accounts;
         match name {
             Scenario::Rotation | Scenario::ForcedRotation => {

@@ -5,7 +5,6 @@ use std::{ops::Range, time::Instant};
 use anyhow::{Context, Result};
 use bexley::bench::node_metrics::{CPU_SECONDS, MetricChange, Scrape, scrape_nodes};
 use bexley_crypto::{Committee, NativeCrypto};
-use bexley_node::NodeRole;
 use bexley_types::{Payload, Timestamp};
 
 use super::Windows;
@@ -13,7 +12,7 @@ use crate::harness::Harness;
 
 const TIMED_PAIRING_COUNT: usize = 100;
 
-/// One entry per validator and window.
+/// One entry per sampled validator and window.
 pub struct Costs {
     clean: Vec<MetricChange>,
     faulty: Vec<MetricChange>,
@@ -21,7 +20,7 @@ pub struct Costs {
 }
 
 async fn scrape_validators(harness: &Harness, time: Timestamp) -> Result<Vec<Option<Scrape>>> {
-    let nodes: Vec<_> = harness.list_nodes(NodeRole::Validator).into_iter().cloned().collect();
+    let nodes: Vec<_> = harness.sample_validators().into_iter().cloned().collect();
     harness.sleep_until(time).await;
     Ok(tokio::task::spawn_blocking(move || scrape_nodes(&nodes)).await?)
 }

@@ -51,13 +51,12 @@ impl Windows {
     }
 }
 
-pub async fn run_checks(harness: &Harness, size: Size) -> Result<()> {
+pub async fn run_checks(harness: &Harness, size: Size, has_floods: bool) -> Result<()> {
     let (report, set) = (&harness.report, harness.get_active_set().await?);
     let (matchers, _) = harness.split_matchers(&set);
-    report.print_note(
-        "stage 1: forged and corrupt deliveries, a flooding matcher and a flooding client",
-    );
-    run_stage(harness, &matchers, &Windows::plan(size)).await?;
+    let floods = if has_floods { ", a flooding matcher and a flooding client" } else { "" };
+    report.print_note(format_args!("stage 1: forged and corrupt deliveries{floods}"));
+    run_stage(harness, &matchers, &Windows::plan(size), has_floods).await?;
     report.print_note(
         "stage 2: the same, and a certified unpayable receipt in the middle of each batch",
     );
@@ -65,7 +64,7 @@ pub async fn run_checks(harness: &Harness, size: Size) -> Result<()> {
     let plan = create_rewrite_plan(harness, set, first_sequence, &windows)?;
     harness.send_command(&matchers, FaultCommand::Rewrite(plan)).await?;
     harness.release_batches().await?;
-    run_stage(harness, &matchers, &windows).await?;
+    run_stage(harness, &matchers, &windows, has_floods).await?;
     harness.finish_load().await?;
     check_unpayable_receipts(harness, first_sequence, &windows);
     harness.check_audit(false).await?;
@@ -92,37 +91,45 @@ fn create_rewrite_plan(
         quantity_lots: 1,
     };
     let (market, windows) = (harness.get_probe_market(), windows.faulty.clone());
-    Ok(RewritePlan { matcher_set, first_sequence, market, payable_fill, windows })
+    let market_position = harness.lock_history().get_market_position(market);
+    Ok(RewritePlan { matcher_set, first_sequence, market, market_position, payable_fill, windows })
 }
 
-async fn run_stage(harness: &Harness, matchers: &[&NodeEntry], windows: &Windows) -> Result<()> {
-    let (others, flooder) = matchers.split_at(matchers.len() - 1);
+async fn run_stage(
+    harness: &Harness,
+    matchers: &[&NodeEntry],
+    windows: &Windows,
+    has_floods: bool,
+) -> Result<()> {
+    let (others, flooder) = matchers.split_at(matchers.len() - usize::from(has_floods));
     for (nodes, is_flooder) in [(others, false), (flooder, true)] {
         let plan = ForgeryPlan { windows: windows.faulty.clone(), is_flooder };
         harness.send_command(nodes, FaultCommand::Forge(plan)).await?;
     }
     let (client_count, costs) = tokio::try_join!(
-        flood_as_client(harness, &windows.faulty),
+        flood_as_client(harness, if has_floods { &windows.faulty } else { &[] }),
         costs::measure_costs(harness, windows)
     )?;
     harness.wait_for_orders_until(windows.faulty[windows.faulty.len() - 1].end).await?;
-    let reports = harness.send_command(matchers, FaultCommand::GetReport).await?;
-    let (other_reports, flooder_counts) = (&reports[..others.len()], reports[others.len()].counts);
+    let other_reports = harness.send_command(others, FaultCommand::GetReport).await?;
     let delivery_count: u64 = other_reports.iter().map(|report| report.counts.delivery_count).sum();
     let replaced_count: u64 = other_reports.iter().map(|report| report.counts.replaced_count).sum();
-    let flooded_count = flooder_counts.replaced_count + flooder_counts.flooded_count;
-    let claim = format_args!(
-        "{replaced_count} of {delivery_count} deliveries were forged or corrupt; one more matcher \
-         sent only forgeries ({flooded_count}), as did a client ({client_count}, all refused)"
-    );
-    let has_faults =
-        replaced_count * 100 >= delivery_count.max(1) && flooded_count.min(client_count) > 0;
-    harness.report.check_claim(has_faults, claim);
+    let claim =
+        format_args!("{replaced_count} of {delivery_count} deliveries were forged or corrupt");
+    harness.report.check_claim(replaced_count * 100 >= delivery_count.max(1), claim);
+    for report in harness.send_command(flooder, FaultCommand::GetReport).await? {
+        let flooded_count = report.counts.replaced_count + report.counts.flooded_count;
+        let claim = format_args!(
+            "one more matcher sent only forgeries ({flooded_count}), as did a client \
+             ({client_count}, all refused)"
+        );
+        harness.report.check_claim(flooded_count.min(client_count) > 0, claim);
+    }
     check_latency(harness, windows);
     costs::print_costs(harness, &costs).await
 }
 
-/// Sends a forged successor of the last settled batch to each validator, 100 times a second.
+/// Sends a forged successor of the last settled batch to each sampled validator, 100 times a second.
 /// Returns the count of submissions, and fails if one is accepted.
 async fn flood_as_client(harness: &Harness, windows: &[Range<Timestamp>]) -> Result<u64> {
     let (validators, mut submission_count) = (harness.connect_validators().await?, 0);
