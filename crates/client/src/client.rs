@@ -34,7 +34,14 @@ impl Client {
         };
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.read_initial_ledger().await?;
-        Ok(Self { submissions: SubmissionQueue::start(directory.clone()), directory })
+        Ok(Self { submissions: SubmissionQueue::start(directory.clone(), None), directory })
+    }
+
+    /// Returns a client with its own request queue and its own connection to each matcher. It
+    /// shares this client's verifier and view of the ledger. It must run inside a Tokio runtime.
+    pub fn clone_with_new_connections(&self) -> Self {
+        let (directory, parent) = (self.directory.clone(), Some(self.submissions.clone()));
+        Self { submissions: SubmissionQueue::start(directory.clone(), parent), directory }
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {

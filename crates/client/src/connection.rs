@@ -30,6 +30,7 @@ struct ConnectionParts {
     endpoint: NodeEndpoint,
     channel: FrameChannel,
     calls: Arc<Mutex<CallTable>>,
+    header_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -55,7 +56,7 @@ impl NodeConnection {
             FrameChannel::open(endpoint.clone(), chain_id, OUTGOING_FRAME_CAPACITY, (), sender);
         let calls = Arc::default();
         tokio::spawn(route_responses(events, Arc::clone(&calls)));
-        Self(Arc::new(ConnectionParts { endpoint, channel, calls }))
+        Self(Arc::new(ConnectionParts { endpoint, channel, calls, header_lock: ().into() }))
     }
 
     pub fn get_endpoint(&self) -> &NodeEndpoint {
@@ -91,6 +92,11 @@ impl NodeConnection {
         tokio::time::timeout(timeout, call).await.unwrap_or_else(|_| {
             Err(ClientError::NodeTimeout { address: self.0.endpoint.address.clone(), timeout })
         })
+    }
+
+    /// Lets concurrent calls share one verification of this node's final header.
+    pub(crate) async fn lock_header(&self) -> Result<impl Sized, ClientError> {
+        Ok(self.0.header_lock.lock().await)
     }
 
     async fn start_call(&self, call: Call) -> Result<ResponseStream, ClientError> {

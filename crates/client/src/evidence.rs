@@ -78,6 +78,11 @@ impl Directory {
             Tier::Settlement => &self.settlement_height,
             Tier::OrderLog => &self.log_height,
         };
+        if height <= seen_height.get() {
+            return Ok(());
+        }
+        let _guard =
+            node.run_with_timeout(self.options.attempt_timeout, node.lock_header()).await?;
         if height > seen_height.get() {
             self.fetch_final_header(node, tier, height).await?;
             seen_height.raise_to(height);

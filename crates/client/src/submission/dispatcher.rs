@@ -155,8 +155,14 @@ impl<'a> Dispatcher<'a> {
 
     pub fn handle_tick(&mut self, now: Instant) {
         let (directory, is_busy) = (self.router.directory, !self.is_idle());
+        // Probing idle links for every request would multiply a light client's traffic. They are
+        // probed once a failover is likely, so that it skips every silent matcher at once.
+        let may_fail_over = self.requests.first_key_value().is_some_and(|(_, oldest)| {
+            now - oldest.submitted_at >= directory.options.silence_timeout / 2
+        });
         for link in &mut self.router.links {
-            link.poll(directory, &self.events, is_busy, now);
+            let is_link_busy = may_fail_over || (is_busy && link.needs_probes());
+            link.poll(directory, &self.events, is_link_busy, now);
         }
         let mut expired_call_ids = Vec::new();
         for (call_id, pending) in &self.requests {

@@ -24,7 +24,7 @@ use crate::{
 
 /// No request has this `call_id`.
 pub const PROBE_CALL_ID: u64 = 0;
-/// A link that has been quiet this long is probed while requests are pending.
+/// A link that has been quiet this long is probed if it is unusable or owes an answer.
 const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that is silent this long is replaced, because its packets may be dropped.
@@ -61,7 +61,8 @@ pub struct Link {
     scaled_window: usize,
     /// Set by each suspension, until the dispatcher has moved the link's backlog.
     pub has_new_failure: bool,
-    last_frame_at: Instant,
+    /// The later of the last frame and the first request since the link owed no answer.
+    quiet_since: Instant,
     /// Set until any frame arrives.
     probed_at: Option<Instant>,
     /// Failures since the last ack.
@@ -82,7 +83,7 @@ impl Link {
             has_blocked_request: false,
             scaled_window: WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT,
             has_new_failure: false,
-            last_frame_at: now,
+            quiet_since: now,
             probed_at: None,
             failure_count: 0,
             penalty_ends_at: now,
@@ -108,7 +109,10 @@ impl Link {
         (self.used_window_count, self.has_blocked_request) = (self.unanswered_count, false);
     }
 
-    pub fn send_request(&mut self, call_id: u64, signed: SignedRequest) {
+    pub fn send_request(&mut self, call_id: u64, signed: SignedRequest, now: Instant) {
+        if self.unanswered_count == 0 {
+            self.quiet_since = now;
+        }
         self.send_query(call_id, Query::SubmitRequest(signed));
         self.unanswered_count += 1;
         self.used_window_count = self.used_window_count.max(self.unanswered_count);
@@ -120,7 +124,7 @@ impl Link {
         if !self.has_blocked_request {
             self.reopen_window();
         }
-        (self.last_frame_at, self.probed_at) = (now, None);
+        (self.quiet_since, self.probed_at) = (now, None);
     }
 
     pub fn record_ack(&mut self) {
@@ -153,6 +157,10 @@ impl Link {
         self.suspend(now);
     }
 
+    pub fn needs_probes(&self) -> bool {
+        self.unanswered_count > 0 || !self.is_usable
+    }
+
     /// Dials, probes, and suspends the link if the matcher is silent.
     pub fn poll(
         &mut self,
@@ -173,7 +181,7 @@ impl Link {
             } else if silence > silence_timeout && self.is_usable {
                 self.suspend(now);
             }
-        } else if now - self.last_frame_at >= probe_interval {
+        } else if now - self.quiet_since >= probe_interval {
             self.send_probe(now);
         }
     }

@@ -38,14 +38,15 @@ pub(crate) struct SubmissionQueue {
 }
 
 impl SubmissionQueue {
-    pub fn start(directory: Arc<Directory>) -> Self {
+    /// Only the task of a queue without a `parent` follows the ledger. A child keeps it running.
+    pub fn start(directory: Arc<Directory>, parent: Option<Self>) -> Self {
         let (sender, submissions) = mpsc::unbounded_channel();
         let free_slot_count = Arc::new(directory.options.max_pending_request_count.into());
         let slots = Arc::clone(&free_slot_count);
         tokio::spawn(async move {
             tokio::select! {
                 () = run_dispatcher(&directory, submissions, &slots) => {}
-                () = directory.follow_ledger() => {}
+                () = directory.follow_ledger(), if parent.is_none() => {}
             }
         });
         Self { sender, free_slot_count }

@@ -114,7 +114,7 @@ impl<'a> Router<'a> {
                 link.has_blocked_request = true;
                 return pending.wait_for_window();
             }
-            link.send_request(call_id, pending.request.clone());
+            link.send_request(call_id, pending.request.clone(), now);
             pending.attempts.push(Attempt { link_index, timeout_at: now + timeout });
             pending.unanswered_count += 1;
             pending.awaited_links |= 1 << link_index;
