@@ -6,7 +6,10 @@ use anyhow::{Result, ensure};
 use bexley_types::{SECOND_US, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{distribution::Distribution, node_report::NodeReport, plan::Shard};
+use super::{
+    distribution::Distribution, node_report::NodeReport, plan::Shard,
+    transfers::TransferMeasurements,
+};
 
 /// The settings that all shards of a run share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +47,9 @@ pub struct Measurements {
     /// This process's mean over the run, summed over shards.
     pub cpu_cores: f64,
     pub nodes: Option<NodeReport>,
+    /// The connections on which a matcher answered a request.
+    pub connection_count: u64,
+    pub transfers: Option<TransferMeasurements>,
 }
 
 /// The actions that were scheduled in one second, and the fills that were verified in it.
@@ -117,6 +123,9 @@ impl Measurements {
         self.last_fill_us = self.last_fill_us.max(other.last_fill_us);
 
         self.cpu_cores += other.cpu_cores;
+        self.connection_count += other.connection_count;
+        let transfers = self.transfers.take().into_iter().chain(other.transfers);
+        self.transfers = transfers.reduce(TransferMeasurements::merge);
         self.nodes = self.nodes.take().or(other.nodes);
     }
 }

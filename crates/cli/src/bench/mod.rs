@@ -5,6 +5,7 @@
 //! (`replay`). Outcomes and verified blocks are timestamped where they arrive, and `recorder`
 //! turns them into `measurements`, which merge across shards into a `report`.
 
+mod connections;
 mod distribution;
 mod history;
 mod measurements;
@@ -17,6 +18,7 @@ mod report;
 mod signing;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
 use std::path::PathBuf;
 
@@ -65,8 +67,11 @@ struct BenchOptions {
     #[arg(long)]
     start_at: Option<u32>,
     /// SDK clients, each with one connection per matcher [default: one per 75,000 actions/s]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=1_024))]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=16_384))]
     clients: Option<u16>,
+    /// Also submit this many ledger transactions a second: transfers between test accounts
+    #[arg(long, value_name = "RATE", value_parser = value_parser!(u32).range(1..=20_000))]
+    transactions_per_second: Option<u32>,
 }
 
 pub fn run_bench(arguments: BenchArguments, output: Output) -> Result<()> {

@@ -46,6 +46,8 @@ pub struct NodeReport {
 pub struct RoleUsage {
     pub role: NodeRole,
     pub node_count: usize,
+    /// The sum over the nodes, at the end.
+    pub client_connection_count: u64,
     pub cpu_cores: Spread,
     pub memory_mib: Spread,
     pub download_mb_per_s: Spread,
@@ -139,6 +141,9 @@ fn summarize_role(role: NodeRole, changes: &[&MetricChange]) -> RoleUsage {
     RoleUsage {
         role,
         node_count: changes.len(),
+        client_connection_count: (changes.iter())
+            .map(|change| change.get_last_value("client_connections") as u64)
+            .sum(),
         cpu_cores: compute_spread(changes, |change| change.compute_rate(CPU_SECONDS)),
         memory_mib: compute_spread(changes, |change| {
             change.get_last_value("process_resident_memory_bytes") / f64::from(1 << 20)

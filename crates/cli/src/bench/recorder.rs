@@ -149,11 +149,8 @@ impl Recorder {
         }
     }
 
-    /// Counts by the name of the enum variant.
     fn count_error(&mut self, error: &impl Debug) {
-        let mut name = format!("{error:?}");
-        name.truncate(name.find([' ', '(']).unwrap_or(name.len()));
-        *self.measurements.error_counts.entry(name).or_default() += 1;
+        *self.measurements.error_counts.entry(format_variant_name(error)).or_default() += 1;
     }
 
     fn await_fill(&mut self, now_us: u64, fill: FillId, scheduled_us: u64) {
@@ -198,6 +195,12 @@ impl Recorder {
         let max_gap_us = &mut self.measurements.get_second(start_us).max_final_gap_us;
         *max_gap_us = Some(until_us.saturating_sub(start_us)).max(*max_gap_us);
     }
+}
+
+pub fn format_variant_name(error: &impl Debug) -> String {
+    let mut name = format!("{error:?}");
+    name.truncate(name.find([' ', '(']).unwrap_or(name.len()));
+    name
 }
 
 fn find_last_fill(

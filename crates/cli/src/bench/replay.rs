@@ -7,15 +7,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, ClientOptions, get_wall_time};
+use anyhow::{Result, ensure};
+use bexley_client::{Client, get_wall_time};
 use bexley_types::{Request, SECOND_US, SettlementBlock, SignedRequest, Timestamp};
-use futures_util::future::try_join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Runtime;
 
 use super::{
     BenchOptions,
+    connections::ClientPool,
     history::{History, get_request_key},
     measurements::{Measurements, RunSettings},
     node_metrics::scrape_nodes,
@@ -23,6 +23,7 @@ use super::{
     plan::{PlannedRequest, RequestPlanner, TraceSummary, summarize_trace},
     recorder::{Recorder, RequestOutcome},
     signing::{AccountKeys, estimate_signing_time_us, sign_requests},
+    transfers::TransferLoad,
 };
 use crate::{cluster::Cluster, progress::create_progress_bar};
 
@@ -72,12 +73,17 @@ pub fn replay_trace(
     let (history, history_writer) =
         options.history.as_deref().map(History::create).transpose()?.unzip();
     let (runtime, clients) = connect_clients(cluster, &summary, options, history.as_ref())?;
-    let first_height = runtime.block_on(clients[0].get_ledger())?.height.next();
+    let prepare_transfers = |rate| runtime.block_on(TransferLoad::prepare(cluster, options, rate));
+    let transfers = options.transactions_per_second.map(prepare_transfers).transpose()?;
+    let client = clients.get_first_client();
+    let first_height = runtime.block_on(client.get_ledger())?.height.next();
     let (settings, start) = schedule_run(options, &summary)?;
     let run = Arc::new(Run { start, arrivals: Mutex::default(), history });
-    runtime.spawn(follow_blocks(clients[0].clone(), first_height, run.clone()));
+    runtime.spawn(follow_blocks(client.clone(), first_height, run.clone()));
+    let transfers = transfers
+        .map(|load| runtime.spawn(load.send_transfers(start, settings, summary.duration_us)));
     let planner = RequestPlanner::open(trace, shard, settings.batch_window_us)?;
-    let chunks = sign_requests(planner, keys.clone(), settings, clients[0].get_book_generation());
+    let chunks = sign_requests(planner, keys.clone(), settings, client.get_book_generation());
     let sender = Sender { run: &run, clients: &clients, keys: &keys };
     let recorder = Recorder::new(Measurements { settings, shard, ..Measurements::default() });
     let measurements = thread::scope(|scope| {
@@ -92,7 +98,9 @@ pub fn replay_trace(
         });
         let measurements = record_arrivals(&run, recorder, summary.row_count, sending)?;
         let (cpu_cores, nodes) = observing.join().expect("the observer does not panic");
-        anyhow::Ok(Measurements { cpu_cores, nodes, ..measurements })
+        let transfers = transfers.map(|task| runtime.block_on(task)).transpose()?;
+        let connection_count = clients.count_used_connections();
+        anyhow::Ok(Measurements { cpu_cores, nodes, connection_count, transfers, ..measurements })
     })?;
     runtime.shutdown_background();
     if let Some((history, writer)) = run.history.as_ref().zip(history_writer) {
@@ -106,7 +114,7 @@ fn connect_clients(
     summary: &TraceSummary,
     options: &BenchOptions,
     history: Option<&History>,
-) -> Result<(Runtime, Vec<Client>)> {
+) -> Result<(Runtime, ClientPool)> {
     let rate = summary.row_count / summary.duration_us.div_ceil(SECOND_US).max(1);
     let client_count =
         options.clients.map_or(rate.div_ceil(RATE_PER_CLIENT).clamp(1, 16) as usize, usize::from);
@@ -115,17 +123,8 @@ fn connect_clients(
         .worker_threads(worker_count)
         .enable_all()
         .build()?;
-    let client_options = ClientOptions {
-        // An open-loop client must not refuse requests itself; the timeout bounds its queue.
-        max_pending_request_count: usize::MAX,
-        attempt_observer: history.map(History::create_attempt_observer),
-        ..ClientOptions::default()
-    };
-    let connect =
-        |_| Client::connect_with_options((*cluster.genesis).clone(), client_options.clone());
-    let clients = runtime
-        .block_on(try_join_all((0..client_count).map(connect)))
-        .context("cannot reach the cluster; see `bexley cluster status`")?;
+    let observer = history.map(History::create_attempt_observer);
+    let clients = runtime.block_on(ClientPool::connect(cluster, client_count, observer))?;
     Ok((runtime, clients))
 }
 
@@ -162,7 +161,7 @@ async fn follow_blocks(client: Client, first_height: bexley_types::BlockHeight, 
 
 struct Sender<'a> {
     run: &'a Arc<Run>,
-    clients: &'a [Client],
+    clients: &'a ClientPool,
     keys: &'a AccountKeys,
 }
 
@@ -171,13 +170,13 @@ impl Sender<'_> {
         &self,
         chunks: impl Iterator<Item = Result<Vec<(PlannedRequest, SignedRequest)>>>,
     ) -> Result<()> {
-        let mut book_generation = self.clients[0].get_book_generation();
+        let mut book_generation = self.clients.get_first_client().get_book_generation();
         for chunk in chunks {
             for (planned, mut signed) in chunk? {
                 let delay = self.run.compute_delay(planned.send_time_us);
                 if !delay.is_zero() {
                     thread::sleep(delay.max(MIN_SLEEP));
-                    book_generation = self.clients[0].get_book_generation();
+                    book_generation = self.clients.get_first_client().get_book_generation();
                 }
                 if signed.request.book_generation != book_generation {
                     // A forced closure restarted the books after the request was signed.
@@ -198,7 +197,7 @@ impl Sender<'_> {
             (self.run.clone(), get_request_key(&signed), signed.request.book_generation);
         run.history.iter().for_each(|history| history.write_request(&signed));
         let send_lag_us = run.get_elapsed_us().saturating_sub(send_time_us);
-        let client = &self.clients[key.account.0 as usize % self.clients.len()];
+        let client = self.clients.select_client(key.account);
         client.enqueue_request(signed, move |result| {
             run.history.iter().for_each(|history| history.write_outcome(key, &result));
             run.push_arrival(Arrival::Outcome(RequestOutcome {

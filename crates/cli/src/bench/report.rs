@@ -9,6 +9,7 @@ use super::{
     distribution::Percentiles,
     measurements::{Counter, Measurements, SecondRecord},
     node_report::NodeReport,
+    transfers::TransferReport,
 };
 use crate::output::format_table;
 
@@ -24,6 +25,7 @@ pub struct BenchReport {
     pub final_miss_count: u64,
     pub fill_count: u64,
     pub request_count: u64,
+    pub connection_count: u64,
     pub error_counts: BTreeMap<String, u64>,
     pub actions_per_s: f64,
     pub fills_per_s: f64,
@@ -32,6 +34,7 @@ pub struct BenchReport {
     pub cancel_ack_ms: Percentiles,
     pub final_ms: Percentiles,
     pub send_lag_ms: Percentiles,
+    pub ledger_transactions: Option<TransferReport>,
     pub bench_cpu_cores: f64,
     pub warmup_seconds: u64,
     pub timeout_ms: u64,
@@ -74,6 +77,7 @@ impl BenchReport {
             final_miss_count: get_count(Counter::FinalMissed),
             fill_count: seconds.values().map(|record| record.fill_count).sum(),
             request_count: get_count(Counter::Requests),
+            connection_count: measurements.connection_count,
             error_counts: measurements.error_counts.clone(),
             actions_per_s: compute_rate(ack_count, *last_action_us),
             fills_per_s: compute_rate(
@@ -85,6 +89,9 @@ impl BenchReport {
             cancel_ack_ms: measured.cancel_ack.compute_percentiles(),
             final_ms: measured.finality.compute_percentiles(),
             send_lag_ms: measured.send_lag.compute_percentiles(),
+            ledger_transactions: measurements.transfers.as_ref().map(|transfers| {
+                transfers.create_report(last_action_us.saturating_sub(settings.warmup_us))
+            }),
             bench_cpu_cores: measurements.cpu_cores,
             warmup_seconds,
             timeout_ms: settings.timeout_us / 1_000,
@@ -105,7 +112,9 @@ impl BenchReport {
             ("final", self.final_ms),
             ("send lag", self.send_lag_ms),
         ];
-        let rows = rows.map(|(name, values)| {
+        let transactions = self.ledger_transactions.as_ref();
+        let transactions = transactions.map(|report| ("ledger transaction", report.final_ms));
+        let rows = rows.into_iter().chain(transactions).map(|(name, values)| {
             let [p50, p99, p999, max] = [values.p50, values.p99, values.p999, values.max]
                 .map(|value| format_percentile(value, &values));
             [name.to_owned(), p50, p99, p999, max, values.miss_count.to_string()]
@@ -164,12 +173,14 @@ impl fmt::Display for BenchReport {
             self;
         writeln!(
             formatter,
-            "{action_count} actions in {request_count} requests: {acked_count} acked, \
-             {refused_count} refused, {timeout_count} timed out, {invalid_count} invalid\n\
+            "{action_count} actions in {request_count} requests on {} connections: \
+             {acked_count} acked, {refused_count} refused, {timeout_count} timed out, {invalid_count} invalid\n\
              {actions_per_s:.0} actions/s; {fills_per_s:.0} fills/s; {fill_count} fills; \
              longest gap between final fills {} ms; bench used {bench_cpu_cores:.2} cores",
+            self.connection_count,
             format_number(self.max_final_gap_ms)
         )?;
+        self.ledger_transactions.iter().try_for_each(|report| writeln!(formatter, "{report}"))?;
         for (name, count) in &self.error_counts {
             writeln!(formatter, "{count} x {name}")?;
         }

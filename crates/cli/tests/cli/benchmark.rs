@@ -56,6 +56,25 @@ fn replays_audits_and_exports_a_trace() {
 }
 
 #[test]
+fn spreads_connections_and_submits_ledger_transactions() {
+    let workspace = Workspace::new();
+    let size = "--accounts 64";
+    workspace.run_json(&format!(
+        "workload generate --profile fill-heavy --seed 1 --rate 400 --seconds 3 {size} \
+         --markets 2 --output trace.csv"
+    ));
+    let test = TestCluster::start_in(workspace, &format!("--trace trace.csv {size}"));
+    // 64 senders for 90 transfers, so that some use a second nonce.
+    let bench = test.call(&format!("{BENCH} --clients 5 --transactions-per-second 30"));
+    assert_eq!(bench["acked_count"], bench["action_count"], "{bench}");
+    assert_eq!(bench["connection_count"], 5 * 4, "{bench}");
+    let transactions = &bench["ledger_transactions"];
+    assert_eq!((&transactions["count"], &transactions["final_count"]), (&json!(90), &json!(90)));
+    assert!(transactions["final_ms"]["max"].is_number(), "{bench}");
+    assert_eq!(test.call("audit")["passed"], true);
+}
+
+#[test]
 fn merges_batched_shards() {
     let (test, row_count) = start_for_trace("fill-heavy", "");
     let start_at = get_wall_time().0 / SECOND_US + 10;

@@ -91,8 +91,9 @@ impl TestCluster {
     pub fn generate(workspace: Workspace, options: &str) -> Self {
         let _ports = reserve_ports(14).unwrap();
         let gateway_option = if options.contains("--gateways") { "" } else { "--gateways 0" };
+        let account_option = if options.contains("--accounts") { "" } else { "--accounts 4" };
         workspace.run_json(&format!(
-            "cluster init --directory net --matchers 4 --validators 4 --accounts 4 --markets 2 \
+            "cluster init --directory net --matchers 4 --validators 4 {account_option} --markets 2 \
              --base-port {} {gateway_option} {options}",
             _ports.base_port
         ));
