@@ -145,7 +145,7 @@ impl<A: Application> Chain<A> {
         self.drive_consensus(context, consensus::Input::BlockVerified { block, is_valid });
     }
 
-    fn verify_proposal(
+    pub(super) fn verify_proposal(
         &mut self,
         context: &mut Context<'_>,
         request: &VerificationRequest,
@@ -159,6 +159,11 @@ impl<A: Application> Chain<A> {
             && header.timestamp.add_us(tolerance_us) < request.received_at
         {
             return Verdict::Invalid("timestamp lags this node's clock".into());
+        }
+        // Ancestors are not verified, because consensus accepts only a notarized parent. It has no
+        // certificate for the parent of an epoch's first block.
+        if header.parent_view == View(0) && header.parent_digest != self.committed.get_digest() {
+            return Verdict::Invalid("parent_view is 0, but the parent is not committed".into());
         }
         if self.pool.get_block(&digest).is_none() {
             self.add_block(request.block.clone());

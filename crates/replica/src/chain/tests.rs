@@ -1,15 +1,21 @@
+use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
-    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, ReceiptBatch,
-    SECOND_US, SettlementContent, View,
+    AccountId, Amount, AssetId, BatchRun, Block, BlockContent, BlockHeader, BlockHeight,
+    Checkpoint, Digest, ReceiptBatch, SECOND_US, SettlementContent, Transaction, View,
 };
 
 use super::{
+    Chain, Verdict,
     checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
     chunk_spool::ChunkSpool,
     pool::{BlockPool, BranchError},
+    proposal::VerificationRequest,
     snapshot_scan::ScanSchedule,
 };
-use crate::tests::{Fixture, START};
+use crate::{
+    settlement::{SettlementApplication, SettlementChain},
+    tests::{Fixture, START},
+};
 
 const ROOT: Digest = Digest([7; 32]);
 
@@ -140,4 +146,49 @@ fn the_spool_releases_only_consecutive_chunks_to_one_job_at_a_time() {
     assert!(spool.take_job(3, 10).is_none());
     spool.return_job(job);
     assert!(spool.take_job(3, 10).is_some_and(|(_, is_last)| is_last));
+}
+
+/// Returns the verdict of a validator at genesis on `proposal`. It holds `pooled` as well.
+fn verify_at_genesis(pooled: &[Block], proposal: Block) -> Verdict {
+    let mut fixture = Fixture::new();
+    let header = BlockHeader::from_genesis(&fixture.genesis.header);
+    let (ledger, received_at) = (fixture.genesis.create_ledger(), header.timestamp);
+    let context = &mut fixture.create_context();
+    let application = SettlementApplication::new(context, &header, ledger, false).unwrap();
+    let config = context.environment.config.settlement.clone();
+    let mut chain: SettlementChain = Chain::new(context, config, application, header, Vec::new());
+    pooled.iter().for_each(|block| chain.add_block(block.clone()));
+    let request = VerificationRequest { block: proposal, received_at };
+    chain.verify_proposal(context, &request);
+    for completion in fixture.run_jobs() {
+        chain.handle_completion(&mut fixture.create_context(), completion);
+    }
+    chain.verify_proposal(&mut fixture.create_context(), &request)
+}
+
+/// No certificate names the parent of an epoch's first block, and an ancestor is not verified.
+#[test]
+fn refuses_a_first_block_whose_parent_nobody_notarized() {
+    let mut chain = TestChain::from_genesis(Fixture::new().genesis);
+    let deposit = chain.create_deposit(AccountId(1), AssetId(0), Amount(1_000));
+    let first = chain.commit_block(1, &[deposit], &[]).unwrap().block;
+    let second = chain.commit_block(1, &[], &[]).unwrap().block;
+    assert!(matches!(verify_at_genesis(&[], first.clone()), Verdict::Valid));
+
+    let mut transactions = first.get_transactions().to_vec();
+    let Transaction::Deposit { signature, .. } = &mut transactions[0].transaction else {
+        unreachable!("the block holds a deposit")
+    };
+    signature.0[1] ^= 1;
+    let forged =
+        Block::new(BlockHeader { view: View(0), ..first.get_header().clone() }, transactions);
+    let header = BlockHeader {
+        view: View(1),
+        parent_view: View(0),
+        parent_digest: forged.get_digest(),
+        ..second.get_header().clone()
+    };
+    let verdict = verify_at_genesis(&[forged], Block::new(header, Vec::new()));
+    assert!(!matches!(verdict, Verdict::Valid), "the validator votes for a forged deposit");
+    assert!(matches!(verdict, Verdict::Invalid(_)));
 }
