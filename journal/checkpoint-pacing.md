@@ -77,16 +77,20 @@ checkpoint. I suspect backlogs and a starved prefault thread on the overloaded m
 ## State sync
 
 One of six validators lost its disk, at an offered 50,000 fills/s, with 8.7 million amounts. The machine was
-saturated in all three runs, which missed 43%, 8% and 69% of their orders.
+saturated in the first four runs, which missed 43%, 8%, 69% and 51% of their orders. The last, at a load average of
+120, was cut short before its report.
 
 | | Its peak | The others' peak | Ready and voting after |
 |---|--:|--:|--:|
 | Before | 808 MiB | 424 to 446 | 35 s |
 | The old ledger is freed first | 489 MiB | 413 to 427 | 19 s |
 | Chunks also go to disk as they arrive | 435 MiB | 420 to 441 | Not within 53 s, when the run ended |
+| The download and the restore run on the read threads | 446 MiB | 424 to 444 | Not within 44 s, when the run ended |
+| The same again | 449 MiB | 408 to 421 | 17.3 s |
 
-In the last run, 25 s went to the download and the restore, which both waited for the background thread at nice 15.
-They now run on the read threads. In two earlier runs that kept up with their load, at 30,000 and 45,000 fills/s,
+In the third run, 25 s went to the download and the restore, which both waited for the background thread at nice 15.
+On the read threads they took 7 s in both runs. The fourth then spent 36 s replaying, beside processes of a higher
+priority; I did not confirm starvation as the cause. The fifth replayed 557 blocks in 7.4 s. In two earlier runs that kept up with their load, at 30,000 and 45,000 fills/s,
 the validator voted after 6.0 and 5.6 s; a third, at 30,000, took 17.7 s. A syncing node also asks peers that
 supplied nothing last, because three validators in four store no snapshot; only the simulator has run that.
 
