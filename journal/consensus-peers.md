@@ -40,6 +40,11 @@ scheme the one run gives 5.5. At n = 100 the ratio is only 1.5 to 2.0. Our cost 
 most of it is two signatures and two pairings. We send 1.2 KB per validator and block at n = 1,000, and the
 peer 605 KB.
 
+After the commit "Send a root fewer messages", one run of our core alone, with 3 blocks at n = 1,000, took
+3.50 ms and 5.0 frames. Two longer attempts did not finish within their 88 and 190 s; the second had 0.7 of a
+core. Leader terms of 16 views did not help the peer in one run at n = 100: 4.99 ms with Ed25519, and 5.86
+with BLS.
+
 ## What went wrong
 
 - The design study's 28 ms overstates the peer: this release and profile take 19 to 22 ms.
