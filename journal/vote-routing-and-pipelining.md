@@ -75,7 +75,11 @@ the view timeout, in both modes.
 | Pipelined, before | 2.1 | 50.4 | 3 |
 | Pipelined, after | 1.4 | 8.6 | 0 |
 
-The growth is slower, and is still exponential in the number of successive Byzantine leaders, up to 30 s.
+That was not enough. After later routing changes, the new regression test failed with a gap of 16.3 s. A term
+that ends in a timeout now also loses its samples, since the backoff already responds to it. Over 128 seeds,
+runs above 10 s fell from 4 to 1, the worst from 16.3 to 14.2 s, and the failing seed to 8.6 s. So 10 s is no
+bound. The growth is slower, and is still exponential in the number of
+successive Byzantine leaders, up to 30 s.
 
 ## Local measurements
 

@@ -2,7 +2,8 @@
 //!
 //! A nullified view multiplies the view timeout by 1.5 and the widening delay by 1.2, so the
 //! timeout eventually outlasts every widening step. Finalized views undo the backoff. A leader can
-//! slow its own rounds, so the samples of one term at most double the timeout.
+//! slow its own rounds, so the samples of one term at most double the timeout, and are discarded if
+//! the term ends in a timeout.
 
 use bexley_types::{MILLISECOND_US, SECOND_US};
 
@@ -24,6 +25,7 @@ pub(crate) struct Timeouts {
     slow_round_us: u64,
     /// The limit on the samples of the current term.
     max_sample_us: u64,
+    samples_before_term_us: [u64; SAMPLE_COUNT],
     /// The backoff level times `FINALIZED_VIEWS_PER_LEVEL`.
     backoff_points: u32,
 }
@@ -39,11 +41,13 @@ impl Timeouts {
             median_round_us: round_us,
             slow_round_us: round_us,
             max_sample_us: MAX_TIMEOUT_US / 4,
+            samples_before_term_us: [round_us; SAMPLE_COUNT],
             backoff_points: 0,
         }
     }
 
     pub fn record_term_start(&mut self) {
+        self.samples_before_term_us = self.samples_us;
         self.max_sample_us = (self.get_base_timeout_us() / 2).min(MAX_TIMEOUT_US / 4);
     }
 
@@ -51,6 +55,10 @@ impl Timeouts {
     pub fn record_round(&mut self, round_us: u64) {
         self.samples_us.rotate_left(1);
         self.samples_us[SAMPLE_COUNT - 1] = round_us.min(self.max_sample_us);
+        self.update_round_estimates();
+    }
+
+    fn update_round_estimates(&mut self) {
         let mut sorted_us = self.samples_us;
         sorted_us.sort_unstable();
         self.median_round_us = sorted_us[SAMPLE_COUNT / 2];
@@ -58,6 +66,8 @@ impl Timeouts {
     }
 
     pub fn record_timeout(&mut self) {
+        self.samples_us = self.samples_before_term_us;
+        self.update_round_estimates();
         self.backoff_points = (self.backoff_points + FINALIZED_VIEWS_PER_LEVEL)
             .min(MAX_BACKOFF_LEVEL * FINALIZED_VIEWS_PER_LEVEL);
     }
