@@ -77,8 +77,14 @@ the view timeout, in both modes.
 
 That was not enough. After later routing changes, the new regression test failed with a gap of 16.3 s. A term
 that ends in a timeout now also loses its samples, since the backoff already responds to it. Over 128 seeds,
-runs above 10 s fell from 4 to 1, the worst from 16.3 to 14.2 s, and the failing seed to 8.6 s. So 10 s is no
-bound. The growth is slower, and is still exponential in the number of
+runs above 10 s fell from 4 to 1, the worst from 16.3 to 14.2 s, and another seed of the test failed. Its trace showed three
+Byzantine leaders in a row, with views of up to 2.8 s. Two further options, over the same 128 seeds:
+
+- Capping the synchronizer's base interval at half of `min_view_timeout_us`: worst gap 9.7 s. Kept.
+- Applying a term's samples only at the next term: worst gap 7.8 s. Not kept, because the timeout could no longer
+  follow a gradual slowdown under load. I did not measure that cost.
+
+So 10 s is no bound. The growth is slower, and is still exponential in the number of
 successive Byzantine leaders, up to 30 s.
 
 ## Local measurements

@@ -40,7 +40,10 @@ impl Consensus {
         if !is_lagging && !self.view_state.is_abandoned && self.chain.can_extend_tip(view) {
             (self.synchronizer.request_at, self.synchronizer.attempt_count) = (None, 0);
         } else if self.synchronizer.request_at.is_none() {
-            let delay_us = self.timeouts.get_widening_delay_us();
+            // A leader that withholds certificates raises the widening delay, which must not slow
+            // their repair in turn.
+            let delay_us =
+                self.timeouts.get_widening_delay_us().min(self.config.min_view_timeout_us / 2);
             let interval_us = delay_us * (2 + self.synchronizer.attempt_count.min(64)) / 4;
             let interval_us = interval_us.min(MAX_RETRY_INTERVAL_US.max(delay_us));
             self.synchronizer.request_at = Some(self.now.add_us(interval_us));
