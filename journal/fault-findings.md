@@ -102,7 +102,7 @@ unchecked are in `docs/failure-testing.md`.
 | 8 | **A gateway answered from a partial index during a rebuild**, instead of `syncing`: 404 for a settled fill, and a newest page that ended early. By the rule of that time, a 404 could mean void. | `gateway_statuses` in `small`, seed 1; `gateway_pages` in `full`, seed 1 | Fixed. The same three runs do not show it. |
 | 9 | An `OrderLog` subscription skips, without an error, the blocks of a closed generation that the node lacks. A refilling archive streamed 99 and then 2^40 + 1, although 100 to 292 exist. | `stream_order`; seed 4 with 16 selected faults | Fixed after the last run, so not confirmed here |
 | 10 | `/accounts/{account}` has `available` at `height`, but `locked` at the older settlement height of `log_height`. | `gateway_balances` | Documented. The checker compares each field at its own height. |
-| 11 | The adapter answers "unknown order" for an order that executed. The guess is that its ack was lost, it had no settled fill, and a forced closure removed it 5 s later. | `adapter_orders`, once in `small`; the history was not kept | Open. The checker is unchanged, so it can fail a run. |
+| 11 | The adapter answers "unknown order" for an order that executed. The guess is that its ack was lost, it had no settled fill, and a forced closure removed it 5 s later. | `adapter_orders`, once in `small`; the history was not kept | The guessed path is fixed: such an order is now `EXPIRED`. A unit test covers it; the failure was not reproduced. |
 
 `corrupt_archives` reproduced bug 5 with seed 2, which passed that fault after the fix.
 
