@@ -7,6 +7,8 @@
 
 mod field;
 mod point;
+#[cfg(test)]
+mod tests;
 
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand_chacha::{ChaCha20Rng, rand_core::Rng};
