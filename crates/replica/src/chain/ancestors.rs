@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - An inserted block has a valid finality proof, and is the parent of the block above it.
+//! - Its height is in its epoch, and at a sealed height it is the block that the seal names.
 //! - Only in a closed generation, whose last height no chain records, may that child be absent.
 
 use std::{ops::Range, sync::Arc};
@@ -9,7 +10,7 @@ use std::{ops::Range, sync::Arc};
 use bexley_crypto::Committee;
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
-    decode_value,
+    client_protocol::EpochStart, decode_value,
 };
 
 use super::{PayloadCheck, fetch::has_bounded_overhead, serving::MAX_HISTORY_BLOCK_COUNT};
@@ -17,8 +18,9 @@ use super::{PayloadCheck, fetch::has_bounded_overhead, serving::MAX_HISTORY_BLOC
 pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,
     pub tier: Tier,
-    /// Indexed by epoch.
+    /// Both are indexed by epoch.
     pub committees: Vec<Arc<Committee>>,
+    pub epoch_starts: Vec<EpochStart>,
     pub committed: (BlockHeight, Digest),
 }
 
@@ -79,9 +81,27 @@ impl<P: Payload> AncestorVerifier<P> {
         let header = block.get_header();
         let committee = self.committees.get(usize::try_from(header.epoch.0).ok()?)?;
         let is_valid = header.height == height
+            && self.is_within_epoch(header)
             && committee.verify_finality(header, &proof).is_ok()
             && payloads.iter().all(|it| has_bounded_overhead(it) && (self.check_payload)(it));
         is_valid.then(|| header.clone())
+    }
+
+    /// Retired keys can finalize a block of any height. The epoch of `header` has a committee.
+    fn is_within_epoch(&self, header: &BlockHeader) -> bool {
+        let is_after = |start: &EpochStart| match *start {
+            EpochStart::Handover { final_log_height, .. } => header.height > final_log_height,
+            EpochStart::EmptyBooks { book_generation, .. } => {
+                header.height > book_generation.get_anchor_height()
+            }
+        };
+        let contradicts_seal = |start: &EpochStart| {
+            matches!(*start, EpochStart::Handover { final_log_height, final_log_digest }
+                if header.height == final_log_height && header.compute_digest() != final_log_digest)
+        };
+        let mut starts = self.epoch_starts.iter().skip(header.epoch.0 as usize);
+        starts.next().is_none_or(is_after)
+            && starts.next().is_none_or(|next| !is_after(next) && !contradicts_seal(next))
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) use application::*;
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, FinalHeader, FinalityProof,
     FinalizedBlock, MonotonicTime, NodeKey, VoteCertificate,
-    client_protocol::{CallError, ChainStatus, Response},
+    client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
 pub(crate) use checkpoint::{
     apply_checkpoint_suspension, load_genesis_state, load_newest_snapshot,
@@ -94,6 +94,8 @@ pub(crate) struct Chain<A: Application> {
     pub sync_peers: Vec<NodeKey>,
     /// The further nodes that an archive asks for missing blocks.
     pub history_peers: Vec<NodeKey>,
+    /// Where each epoch of the order log starts, by the ledger.
+    pub epoch_starts: Vec<EpochStart>,
     /// The nodes that get an announcement of each block that this node proposed.
     pub proposal_subscribers: Vec<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
@@ -144,6 +146,7 @@ impl<A: Application> Chain<A> {
             application,
             sync_peers: Vec::new(),
             history_peers: Vec::new(),
+            epoch_starts: Vec::new(),
             proposal_subscribers: Vec::new(),
             subscribes_to_payloads: true,
             replays_book_starts: false,

@@ -230,6 +230,7 @@ impl<A: Application> Chain<A> {
             check_payload: self.application.create_payload_check(),
             tier: A::TIER,
             committees: committees.collect(),
+            epoch_starts: self.epoch_starts.clone(),
             committed: (self.get_height(), self.committed.get_digest()),
         };
         self.repairer.is_inserting = true;

@@ -54,6 +54,7 @@ impl Matcher {
                 && set.find_member(&node_key).is_some();
             self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
         }
+        self.order_log.epoch_starts = application.epochs.iter().map(|view| view.start).collect();
         self.schedule = application.scheduled_set.as_ref().map(|set| {
             let committee = executor.verifier.get_committee(set);
             let key = context.load_epoch_key(&committee);

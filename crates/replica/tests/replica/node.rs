@@ -21,6 +21,8 @@ pub struct MemoryStore {
     pub blocks: Mutex<BTreeMap<BlockHeight, Vec<u8>>>,
     /// These are listed, but cannot be read.
     pub damaged_heights: Mutex<BTreeSet<BlockHeight>>,
+    /// The inserted order log blocks, which are not stored.
+    pub inserted_log_blocks: Mutex<Vec<Vec<u8>>>,
     snapshots: Mutex<BTreeMap<SnapshotId, Vec<Vec<u8>>>>,
 }
 
@@ -41,7 +43,10 @@ impl Store for MemoryStore {
         self.list_block_ranges(tier).pop().unwrap_or_default().end
     }
 
-    fn insert_blocks(&self, _: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+    fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
+        if tier == Tier::OrderLog {
+            return self.inserted_log_blocks.lock().unwrap().extend_from_slice(encoded_blocks);
+        }
         for (height, block) in (first_height.0..).map(BlockHeight).zip(encoded_blocks) {
             self.damaged_heights.lock().unwrap().remove(&height);
             self.blocks.lock().unwrap().insert(height, block.clone());

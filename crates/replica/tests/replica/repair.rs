@@ -1,11 +1,11 @@
-//! Which blocks an archive accepts in place of damaged ones.
+//! Which blocks an archive accepts in place of damaged or missing ones.
 
 use std::sync::Arc;
 
 use bexley_replica::*;
 use bexley_types::*;
 
-use crate::node::*;
+use crate::{node::*, order_log::create_log};
 
 /// Block 3 of a running archive is damaged. Returns whether it takes `supply_block`'s result.
 fn accepts_replacement(supply_block: impl FnOnce(SettlementBlock) -> SettlementBlock) -> bool {
@@ -35,4 +35,43 @@ fn accepts_only_the_proven_parent_of_the_next_block() {
     let proof = forked.proof.clone();
     assert!(!accepts_replacement(|_| forked));
     assert!(!accepts_replacement(|block| SettlementBlock { proof, ..block }));
+}
+
+/// Epoch 0 is sealed after the batches 1 to 3, epoch 1 is closed, and an archive has no block of
+/// either. Returns how many blocks it inserts of a log that epoch 0's keys sign over `batch_nonces`.
+fn count_inserted_log_blocks(batch_nonces: &[u128]) -> usize {
+    let (mut chain, store) = (create_chain(), Arc::<MemoryStore>::default());
+    let mut config = ReplicaConfig::new(Role::Matcher);
+    config.order_log.is_archive = true;
+    let mut node = TestNode::start(&chain, config, store.clone());
+    let [sealed, supplied] = [&[1, 2, 3], batch_nonces].map(|nonces| {
+        let batches = nonces.iter().map(|nonce| RequestBatch::new(*nonce, Vec::new()));
+        create_log(&chain, &Vec::from_iter(batches.map(LogPayload::Requests)))
+    });
+    seal_first_epoch(&mut chain, &mut node, &sealed[2].block);
+    let closure = chain.create_proposal(GovernanceOperation::CloseEpoch {
+        epoch: Epoch(1),
+        expected_status: EpochStatus::Active,
+        drain_period_us: 0,
+    });
+    commit_transaction(&mut chain, &mut node, closure);
+    let schedule = chain.create_schedule(8..12);
+    commit_transaction(&mut chain, &mut node, schedule);
+    node.advance_time(SECOND_US);
+
+    let peer = chain.genesis.header.matchers.members[0].node_key;
+    let end_height = BlockHeight(supplied.len() as u64 + 1);
+    let encoded_blocks = supplied.iter().rev().map(encode_value).collect();
+    let runs = ChainMessage::StoredHeights([BlockHeight(1)..end_height].into());
+    for message in [runs, ChainMessage::Ancestors { end_height, encoded_blocks }] {
+        node.receive_message(peer, &PeerMessage::OrderLog(message));
+    }
+    store.inserted_log_blocks.lock().unwrap().len()
+}
+
+#[test]
+fn accepts_no_block_of_a_closed_generation_that_contradicts_a_seal() {
+    assert_eq!(count_inserted_log_blocks(&[1, 2, 3]), 3);
+    assert_eq!(count_inserted_log_blocks(&[1, 2, 4]), 0, "another block at the sealed height");
+    assert_eq!(count_inserted_log_blocks(&[1, 2, 4, 5]), 0, "a block above the sealed height");
 }
