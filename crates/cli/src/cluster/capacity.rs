@@ -187,5 +187,5 @@ impl BlockIntervals {
 pub fn apply_block_interval(settings: &mut ChainSettings, interval_us: u64) {
     settings.min_block_interval_us = interval_us;
     settings.idle_block_interval_us = settings.idle_block_interval_us.max(2 * interval_us);
-    settings.min_view_timeout_us = settings.min_view_timeout_us.max(4 * interval_us);
+    settings.min_view_timeout_us = settings.min_view_timeout_us.max(3 * interval_us);
 }

@@ -195,7 +195,11 @@ impl Consensus {
         self.insert_certificate(certificate);
         self.resolve_tip_header();
         if self.get_view() != previous_view {
+            let is_late = self.view_state.has_timed_out && vote.get_view() == previous_view;
             self.enter_view();
+            if is_late {
+                self.shorten_view_of_late_leader();
+            }
         } else if self.chain.get_tip() != previous_tip {
             self.view_state.reviewed_block = None;
             self.view_state.has_requested_block = false;
@@ -222,7 +226,9 @@ impl Consensus {
     /// Adapts the timeouts to the way in which the current view ended.
     fn record_view_duration(&mut self, vote: &Vote) {
         match vote {
-            Vote::Nullify(_) if self.view_state.has_timed_out => self.timeouts.record_timeout(),
+            Vote::Nullify(_) if self.view_state.has_timed_out && !self.view_state.is_shortened => {
+                self.timeouts.record_timeout()
+            }
             Vote::Nullify(_) => {}
             Vote::Notarize(block) | Vote::Finalize(block) => {
                 let entered_at = self.view_state.entered_at;

@@ -163,6 +163,7 @@ impl Consensus {
         }
         if !self.view_state.has_timed_out {
             self.view_state.timeout_at = self.now.add_us(self.timeouts.get_view_timeout_us());
+            self.view_state.is_shortened = false;
         }
         self.announce_block(&block.get_reference());
         self.outputs.push(Output::VerifyBlock(block));

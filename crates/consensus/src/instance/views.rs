@@ -19,6 +19,8 @@ pub(super) struct ViewState {
     pub entered_at: MonotonicTime,
     pub timeout_at: MonotonicTime,
     pub has_timed_out: bool,
+    /// The expiry of a shortened timer does not show that timeouts are too short.
+    pub is_shortened: bool,
     /// Set by a timeout, an invalid proposal or a disconnected leader.
     pub is_abandoned: bool,
     /// When this node next asks for nullify votes as a root.
@@ -35,6 +37,7 @@ impl ViewState {
             entered_at: now,
             timeout_at: now.add_us(timeout_us),
             has_timed_out: false,
+            is_shortened: false,
             is_abandoned: false,
             nullify_request_at: MonotonicTime::MAX,
             reviewed_block: None,
@@ -65,6 +68,18 @@ impl Consensus {
         self.update_term();
         if self.term.is_first_block() {
             self.timeouts.record_term_start();
+        }
+    }
+
+    /// The previous view timed out, and then turned out to be notarized. A leader that fails during
+    /// a broadcast causes that, and would otherwise cost two whole timeouts.
+    pub(super) fn shorten_view_of_late_leader(&mut self) {
+        if !self.grid.is_mesh()
+            && self.chain.get_missing_tip().is_none()
+            && !self.term.is_first_block()
+        {
+            self.view_state.timeout_at = self.now.add_us(self.timeouts.get_view_timeout_us() / 2);
+            self.view_state.is_shortened = true;
         }
     }
 
