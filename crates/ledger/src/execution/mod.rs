@@ -50,14 +50,6 @@ impl Ledger {
         self.push_block(input, Some(verifier))
     }
 
-    /// Like [`Self::execute_block`], for a block whose signatures a quorum of validators has checked.
-    pub fn execute_notarized_block(
-        &mut self,
-        input: BlockInput<'_>,
-    ) -> Result<BlockResult, BlockError> {
-        self.push_block(input, None)
-    }
-
     /// Drops the newest speculative block, which must exist.
     pub fn revert_block(&mut self) {
         let frame = self.undo_frames.pop_back().expect("there is a speculative block");

@@ -203,7 +203,7 @@ impl Application for SettlementApplication {
         allows_empty: bool,
     ) -> Option<CompleteBlock<ReceiptBatch>> {
         let executor = self.executor.as_mut()?;
-        executor.switch_to_branch(&branch.ancestors, None).ok()?;
+        executor.switch_to_branch(&branch.ancestors).ok()?;
         let transactions = self.transactions.select_transactions(&executor.ledger);
         self.batches.check_newest_certificate(context, &executor.ledger, &mut executor.verifier);
         let run = self.batches.select_run(context, &executor.ledger, &mut executor.verifier);
@@ -236,9 +236,9 @@ impl Application for SettlementApplication {
                 .map_or_else(|error| Verdict::Invalid(error.to_string()), |()| Verdict::Valid);
         }
         if let Some(mut executor) = self.executor.take() {
-            let (ancestors, proposal) = (branch.ancestors.clone(), proposal.clone());
+            let blocks = [&branch.ancestors[..], std::slice::from_ref(proposal)].concat();
             start_execution::<Self>(context, JobPriority::Execution, move || {
-                let result = executor.switch_to_branch(&ancestors, Some(&proposal));
+                let result = executor.switch_to_branch(&blocks);
                 (executor, ExecutionResult::Verified { digest, result })
             });
         }

@@ -33,25 +33,21 @@ impl Executor {
         }
     }
 
-    /// Makes the notarized `ancestors` and then `proposal` the ledger's speculative blocks.
+    /// Makes `blocks` the ledger's speculative blocks, checking those that are not yet.
     pub fn switch_to_branch(
         &mut self,
-        ancestors: &[CompleteBlock<ReceiptBatch>],
-        proposal: Option<&CompleteBlock<ReceiptBatch>>,
+        blocks: &[CompleteBlock<ReceiptBatch>],
     ) -> Result<(), BlockError> {
-        let blocks = ancestors.iter().chain(proposal);
-        let shared_depth = (self.speculative.iter().zip(blocks.clone()))
+        let shared_depth = (self.speculative.iter().zip(blocks))
             .take_while(|((executed, _), next)| executed.get_digest() == next.block.get_digest())
             .count();
         self.revert_to_depth(shared_depth);
-        (blocks.enumerate().skip(shared_depth))
-            .try_for_each(|(depth, block)| self.execute_proposal(block, depth < ancestors.len()))
+        blocks[shared_depth..].iter().try_for_each(|block| self.execute_proposal(block))
     }
 
     fn execute_proposal(
         &mut self,
         proposal: &CompleteBlock<ReceiptBatch>,
-        is_notarized: bool,
     ) -> Result<(), BlockError> {
         let (header, executed) = (proposal.block.get_header(), proposal.block.get_transactions());
         let mismatch = BlockError::ResultMismatch { height: header.height };
@@ -63,10 +59,7 @@ impl Executor {
             batch_runs: &content.batch_runs,
             batches: &proposal.payloads,
         };
-        let result = match is_notarized {
-            true => self.ledger.execute_notarized_block(input)?,
-            false => self.ledger.execute_block(input, &mut self.verifier)?,
-        };
+        let result = self.ledger.execute_block(input, &mut self.verifier)?;
         let claimed_outcomes = executed.iter().map(|entry| &entry.outcome);
         if result.content != *content || !result.outcomes.iter().eq(claimed_outcomes) {
             self.ledger.revert_block();
