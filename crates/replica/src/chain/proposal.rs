@@ -160,7 +160,7 @@ impl<A: Application> Chain<A> {
         {
             return Verdict::Invalid("timestamp lags this node's clock".into());
         }
-        // Ancestors are not verified, because consensus accepts only a notarized parent. It has no
+        // Ancestors are trusted, because consensus accepts only a notarized parent. It has no
         // certificate for the parent of an epoch's first block.
         if header.parent_view == View(0) && header.parent_digest != self.committed.get_digest() {
             return Verdict::Invalid("parent_view is 0, but the parent is not committed".into());
