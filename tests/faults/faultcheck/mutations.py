@@ -20,7 +20,7 @@ from .chain import (
 from .checks import CHECKERS
 from .codec import Struct, Variant
 from .history import History
-from .protocol import SECOND_US
+from .protocol import GENERATION_SIZE, SECOND_US
 
 Change = tuple[dict[str, Any], dict[str, Any]]
 Mutation = Callable[[History], Change]
@@ -119,6 +119,19 @@ def skip_seal(history: History) -> Change:
 def repeat_stream_item(history: History) -> Change:
     event, _ = find_response(history, "Block")
     return history.events, {"item": [*history.events["item"], event]}
+
+
+@expect_violation("stream_order")
+def continue_stream_in_next_generation(history: History) -> Change:
+    responses = {
+        get_header(pair[1])["height"]: pair for pair in history.list_responses("OrderLogBlock")
+    }
+    next_start = (min(responses) // GENERATION_SIZE + 1) * GENERATION_SIZE + 1
+    event, block = responses[max(height for height in responses if height < next_start)]
+    block = deepcopy(block)
+    get_header(block)["height"] = next_start
+    item = event | {"response": Variant("OrderLogBlock", block)}
+    return history.events, {"item": [*history.events["item"], item]}
 
 
 @expect_violation("extracts")

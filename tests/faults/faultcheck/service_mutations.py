@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from decimal import Decimal
 
+from .chain import index_blocks
 from .checks.gateway import list_fill_messages
 from .codec import Struct
 from .history import History
@@ -120,6 +121,13 @@ def keep_removed_level(history: History) -> Change:
 @expect_violation("gateway_balances")
 def lose_balances(history: History) -> Change:
     return find_call(history, "account")["body"], {"balances": []}
+
+
+@expect_violation("gateway_balances")
+def change_log_settlement_height(history: History) -> Change:
+    log_blocks = index_blocks(history, "OrderLog")
+    event = find_call(history, "account", lambda row: int(row["body"]["log_height"]) in log_blocks)
+    return event["body"], {"log_settlement_height": "-1"}
 
 
 @expect_violation("adapter_trades")

@@ -294,6 +294,8 @@ def check_gateway_balances(history: History) -> Iterator[str]:
         heights = {"available": int(view["height"])}
         if log_block := log_blocks.get(int(view["log_height"])):
             heights["locked"] = get_content(log_block)["settlement_height"]
+            if int(view["log_settlement_height"]) != heights["locked"]:
+                yield f"{event['node']}: {view}, expected log_settlement_height {heights['locked']}"
         if heights["available"] < event["context"]["min_height"]:
             yield f"{event['node']} answered {event['context']} at height {view['height']}"
         for name, height in heights.items():

@@ -5,15 +5,11 @@ from collections.abc import Iterator
 from ..chain import get_header, get_last_generation, index_blocks, list_chain
 from ..codec import Struct
 from ..history import History
-from ..protocol import GENERATION_SIZE, select_receipts
+from ..protocol import select_receipts
 
 
 def check_stream_order(history: History) -> Iterator[str]:
-    """A block stream delivers every height from from_height, once and in order.
-
-    After the last block of a closed generation, the order log continues with the next generation.
-    """
-    log_blocks = index_blocks(history, "OrderLog")
+    """A block stream delivers every height from from_height, once and in order."""
     next_heights = {
         stream["stream_id"]: stream["subscription"].value.get("from_height")
         for stream in history.events["stream"]
@@ -22,8 +18,6 @@ def check_stream_order(history: History) -> Iterator[str]:
         (name, value), expected = item["response"], next_heights[item["stream_id"]]
         if name != "Error" and expected:
             height = (value["header"] if name == "BlockExtract" else get_header(value))["height"]
-            if name == "OrderLogBlock" and expected not in log_blocks:
-                expected += GENERATION_SIZE + 1 - expected % GENERATION_SIZE
             if height != expected:
                 yield f"{item['node']} streamed height {height}, expected {expected}"
             next_heights[item["stream_id"]] = height + 1
