@@ -91,7 +91,7 @@ configured follower's test, which that run did not disable. The cost estimates a
 
 ## Not fixed
 
-`docs/guarantees.md` states the first four.
+`docs/guarantees.md` states the first four. The second review, below, returns to the first.
 
 - A lagging node still stores forged blocks of a retired epoch from a Byzantine active matcher or archive. It replaces its
   state when they contradict the seal, but not the stored blocks, which a block subscription can then return.
@@ -121,3 +121,81 @@ configured follower's test, which that run did not disable. The cost estimates a
 
 After the review above, the first read that gives up on an acked height returns `AckNotReached`, where it
 returned the older state. A caller can no longer take "no such order" for an answer without being told.
+
+# Second model review
+
+Another language model, which wrote none of the code, read the changes from commit 6187676 to bba915a once, in
+under half an hour. This is not an audit. Each fix has a test that was run without it, and failed.
+
+## Findings
+
+| # | Who | Effect | Fix |
+|--:|---|---|---|
+| 17 | One Byzantine leader of an epoch's first block | It could finalize a parent that nobody had verified. In the test's first version, a validator at genesis accepted a proposal on top of **a deposit with a forged signature**. By reading, the same proposal executes unsigned requests, or halts the log, at the start of any matcher epoch. | A proposal with `parent_view` 0 must extend the committed block |
+| 18 | A quorum of any retired epoch's node keys | An archive that lacked blocks of a closed generation inserted that epoch's forgeries at any height, even at the one that a seal names | A block must lie in its epoch's heights, and equal the sealed block there |
+
+Consensus compares a proposal's parent with the notarized tip, and an epoch starts without one. The replica
+compared only `parent_view` with the parent's view, so a forged parent of view 0 passed. That gap was old, and the
+first review missed it. It became a way to mint when validators stopped checking the signatures of notarized ancestors.
+That optimization is now reverted too. The simulator has no leader that forges a parent, so only the unit test covers this.
+
+## Decision: false blocks from retired keys
+
+| Option | Verdict |
+|---|---|
+| **Check the epoch's heights and the sealed digest at insertion** | 20 lines. An epoch's keys can still forge its other blocks. |
+| In a sealed epoch, insert only ancestors of the sealed block | It closes the gap for sealed epochs. But if the epoch's last blocks are destroyed, the archive could never take the earlier ones that survive. Not built. |
+| Replace a stored block that its child does not name | If the child is the forgery, this rewrites true history. It is safe only downward from a seal, which needs a durable cursor per epoch. Not built. |
+
+Both limits therefore remain. `docs/guarantees.md` understated them: it named only the last blocks of a closed generation,
+and omitted that an archive confirms false blocks, so that others may prune the true ones.
+
+## No defect found
+
+| Change | Why it holds |
+|---|---|
+| Ed25519 with AVX2 | The limb bounds and digit counts were recomputed by hand. It never rejects by itself, so only a false acceptance could split the matchers. A new test compares it with `curve25519-dalek` on 3,032 encodings, among them every unreduced `y`, and on sums of extreme terms at each window width. |
+| Requests before settlement blocks | Requests use the parent's ledger and its deadline. The batch closes before any settlement block applies, and applying one issues no receipt. A new `lock_deadline` is clamped at a later clock, so it covers those receipts. A revoked key or a halt takes effect one log block later than before. |
+| Earlier acks | The block is final, and the second step changes no result. Reads and checkpoints wait for that step. |
+| Paced checkpoints | The capture precedes the next commit, and owns its overlays and undo logs. A shared segment is never written. |
+| Insertion and snapshot files | Each is synced, renamed, and then its directory is synced. |
+| Pruning by range | The end is the lowest of the required number of confirmations for that very start, and below a published snapshot. |
+| A wiped matcher's proof | It covers only epochs activated after a block that is at least as new as every block final before the nonce. A damaged log is replaced whole, so the proof goes with the votes. An old copy of a disk that holds the proof counts against f, like any other. |
+| Relays | The last widening step still asks every missing member directly. The tests with the leader's row and column silent, and with no working relay, pass. |
+
+**Own curve code.** It is justified only narrowly. It is about 530 lines, verifies public data, and runs only without IFMA, where
+`journal/matcher-throughput.md` measures 16 µs against 26 to 29 for `ed25519-zebra`. Below 32 signatures it gains nothing.
+The tests sample the limb bounds and do not prove them. With IFMA on every matcher, remove it.
+
+Two small weaknesses were left. A certificate that a relay forwards unverified ends that relay's own summing task in its
+row, which can delay one round until it widens. A successor takes a confirmation of one block for all older ones, so
+it does not retain a block that is damaged on the archives at that time.
+
+## Changed fault checks
+
+| Check | Verdict |
+|---|---|
+| Simulator, History | Stricter: pruning has no exemption, and a stopped holder counts. The exemption that remains needs every honest copy gone, as the old one did. One case is weaker: if only a standby of no epoch holds the block, the operator now adds it to the archive's `followers`. No chain names such a node, so the old demand could not be met. 2,000 seeds never reached that case. |
+| Simulator, lost backlog | Stricter: a restarted holder now forbids the closure, unless its disk failed. |
+| The script in place of seed 10024970 | As strict. With `can_vote_in` always true, it fails with a conflicting vote in epoch 0. |
+| Fault test, order of execution | As strict: it makes the same exact comparisons, at the parent's settlement height. |
+| Fault test, `stream_order` | **Weaker**: it allowed a step into the next generation. Nodes no longer take that step, so the original rule is restored, with a mutation. |
+| Fault test, `gateway_balances` | Exact at the documented heights. It now also checks `log_settlement_height`. |
+
+With these checks, `small` passed with seed 3, and detected all 55 mutations.
+
+## Assumptions checked again
+
+| Source | Result |
+|---|---|
+| blst 0.3.17, source | `key_validate` and `sig_validate(_, true)` refuse infinity and check the subgroup |
+| commonware curve25519 2026.10.0, documentation | Its three ZIP-215 rules are those of the AVX2 code. It asks for an unpredictable seed; the hash of the whole batch stands in for one, as before. |
+| `fsync(2)`, `open(2)` | `O_DIRECT` alone is not durable, and `fdatasync` covers a size set by `ftruncate`. The snapshot writer truncates and then syncs. |
+| TLS | Only Bexley's side was read again: the key that is pinned is the key that verifies the handshake. |
+
+## Not reviewed
+
+The gateway, the adapter, the SDK, the CLI, admission control, the frame budgets and the fault test's other new checkers.
+Of the unchanged core, receipts, seals, closures, deposits and certificates were read again. Governance operations,
+the refund's code, the books and the recovery exchange were not. Nothing ran on ARM or on a CPU without IFMA; the
+AVX2 code was called directly.
