@@ -160,10 +160,6 @@ impl Ledger {
         &self.globals.listings.markets
     }
 
-    pub fn get_asset_count(&self) -> usize {
-        self.globals.listings.assets.len()
-    }
-
     pub fn get_account_count(&self) -> u32 {
         self.accounts.get_count()
     }

@@ -236,13 +236,9 @@ pub struct FrameWriter {
 }
 
 impl FrameWriter {
-    /// Buffers `frame` until `flush`. The caller bounds `get_queued_bytes`.
+    /// Buffers `frame` until `flush`. The caller bounds the bytes between flushes.
     pub fn queue_frame(&mut self, frame: &[u8]) {
         append_frame(&mut self.plaintext, frame);
-    }
-
-    pub fn get_queued_bytes(&self) -> usize {
-        self.plaintext.len() + self.ciphertext.len()
     }
 
     /// Writes all queued frames, with one system call if the socket has room. It is cancel-safe.

@@ -9,9 +9,6 @@ use bexley_types::{
 };
 use bytes::Bytes;
 
-/// Fits an order log block at its limits.
-pub const MAX_PEER_FRAME_BYTES: usize = 32 << 20;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub wall: Timestamp,

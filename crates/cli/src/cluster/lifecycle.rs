@@ -32,10 +32,6 @@ pub struct NodeFilter {
 }
 
 impl NodeFilter {
-    pub fn for_node(name: impl Into<String>) -> Self {
-        Self { node_names: vec![name.into()], host: None }
-    }
-
     fn is_empty(&self) -> bool {
         self.node_names.is_empty() && self.host.is_none()
     }

@@ -8,6 +8,7 @@ use crate::hello::HANDSHAKE_TIMEOUT;
 /// separate budgets, so the second kind cannot displace the first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerLimits {
+    /// The default fits an order log block at its limits.
     pub max_frame_bytes: usize,
     /// Per peer. On overflow the queue is dropped and the link is reset.
     pub max_send_queue_bytes: usize,

@@ -29,7 +29,7 @@ use crate::{
 /// A block's payloads, apart from the last one, stay below this size.
 const MAX_LOG_BLOCK_BYTES: usize = 2 << 20;
 const _: () = assert!(MAX_LOG_BLOCK_BYTES <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
-/// With the limit above, this keeps a block's frame under `MAX_PEER_FRAME_BYTES`.
+/// With the limit above, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
 /// The limit on settlement blocks that are held ahead of the log.
 const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
