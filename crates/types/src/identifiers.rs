@@ -59,6 +59,14 @@ impl MarketId {
     pub const UNLOCK: Self = Self(u16::MAX);
 }
 
+impl BlockHeight {
+    /// Returns the height of the implicit block that starts this height's generation. No node
+    /// stores that block. On the settlement chain it is the genesis block.
+    pub const fn round_down_to_anchor(self) -> Self {
+        BookGeneration::from_log_height(self).get_anchor_height()
+    }
+}
+
 impl BookGeneration {
     /// The order log restarts at this height in each generation, so heights never repeat.
     pub const fn get_anchor_height(self) -> BlockHeight {

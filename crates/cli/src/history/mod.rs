@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use bexley_node::NodeRole;
 use bexley_types::{
-    BlockHeight, BookGeneration, FinalizedBlock, LogPayload, Payload, ReceiptBatch, Tier,
+    BlockHeight, FinalizedBlock, LogPayload, Payload, ReceiptBatch, Tier,
     client_protocol::{Response, Subscription},
 };
 use indicatif::ProgressBar;
@@ -156,5 +156,5 @@ fn is_next_height(previous: BlockHeight, height: BlockHeight) -> bool {
 
 /// Returns the distance from the anchor of the book generation of `height`.
 fn get_generation_offset(height: BlockHeight) -> u64 {
-    height.0 % BookGeneration(1).get_anchor_height().0
+    height.0 - height.round_down_to_anchor().0
 }

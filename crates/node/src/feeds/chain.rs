@@ -6,9 +6,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_types::{
-    BlockHeight, BookGeneration, MarketId, Store, Tier, client_protocol::CallError,
-};
+use bexley_types::{BlockHeight, MarketId, Store, Tier, client_protocol::CallError};
 use tokio::{
     runtime::Handle,
     sync::{OnceCell, watch},
@@ -63,7 +61,7 @@ impl ChainFeed {
         market: Option<MarketId>,
     ) -> CallError {
         let mut receiver = self.recent_blocks.subscribe();
-        let is_anchor = from_height == get_anchor_height(from_height);
+        let is_anchor = from_height == from_height.round_down_to_anchor();
         let mut height = if is_anchor { from_height.next() } else { from_height };
         loop {
             subscriber.outbox.wait_for_capacity().await;
@@ -146,10 +144,4 @@ fn locate_recent_block(
     }
     let (_, cell) = blocks.iter().rfind(|(block_height, _)| *block_height == height)?;
     Some(BlockLocation::Recent(Arc::clone(cell)))
-}
-
-/// Returns the height of the implicit block that starts the generation of `height`. No node stores
-/// that block. On the settlement chain it is the genesis block.
-fn get_anchor_height(height: BlockHeight) -> BlockHeight {
-    BlockHeight(height.0 - height.0 % BookGeneration(1).get_anchor_height().0)
 }

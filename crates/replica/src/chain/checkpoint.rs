@@ -256,7 +256,7 @@ pub(crate) fn load_newest_snapshot<A: Application>(
     heights.retain(|&height| {
         !is_archive
             || height < store.get_durable_end(tier)
-            || height == BookGeneration::from_log_height(height).get_anchor_height()
+            || height == height.round_down_to_anchor()
     });
     heights.into_iter().rev().find_map(|height| {
         let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());

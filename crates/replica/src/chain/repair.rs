@@ -12,8 +12,7 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeight, BookGeneration, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US,
-    compute_quorum_size,
+    BlockHeight, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, compute_quorum_size,
 };
 use rand::seq::IndexedRandom;
 use rangemap::RangeSet;
@@ -80,10 +79,6 @@ impl Repairer {
     }
 }
 
-fn get_anchor_height(height: BlockHeight) -> BlockHeight {
-    BookGeneration::from_log_height(height).get_anchor_height()
-}
-
 impl<A: Application> Chain<A> {
     /// Returns whether every block of this generation is stored here or by the archives. If not,
     /// it starts to fetch them from `predecessors`, until it is called without any.
@@ -116,7 +111,7 @@ impl<A: Application> Chain<A> {
         let height = self.get_height();
         let held_start = held.get(&height).map_or(height.next(), |run| run.start);
         let archived_end = self.pruner.archived_end.max(self.repairer.pruned_end);
-        let heights = archived_end.max(get_anchor_height(height).next())..held_start;
+        let heights = archived_end.max(height.round_down_to_anchor().next())..held_start;
         (!heights.is_empty() && !self.repairer.predecessors.is_empty()).then_some(heights)
     }
 
@@ -188,7 +183,7 @@ impl<A: Application> Chain<A> {
     /// Returns whether a peer claims blocks of `gaps` that this node can verify. Blocks whose
     /// child is known go first.
     fn request_blocks(&mut self, context: &mut Context<'_>, gaps: &[Range<BlockHeight>]) -> bool {
-        let closed_end = get_anchor_height(self.get_height());
+        let closed_end = self.get_height().round_down_to_anchor();
         let (mut linked, mut unlinked) = (Vec::new(), Vec::new());
         let mut skipped_peers = vec![context.environment.node_key];
         if !self.config.is_archive {
