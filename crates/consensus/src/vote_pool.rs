@@ -154,7 +154,7 @@ impl VotePool {
         let unverified = &votes[usize::from(votes[0].0 == own_index)..];
         let message = create_vote_message(committee, &vote);
         let checks = unverified.iter().map(|(member, signature)| Ed25519Check {
-            public_key: committee.get_members()[usize::from(member.0)].node_key,
+            public_key: committee.get_node_key(*member),
             message: message.clone(),
             signature: *signature,
         });

@@ -100,6 +100,15 @@ impl Committee {
         &self.set.members
     }
 
+    /// Panics if `member` is out of range, so an index from a peer needs a check first.
+    pub fn get_node_key(&self, member: MemberIndex) -> NodeKey {
+        self.set.members[usize::from(member.0)].node_key
+    }
+
+    pub fn iter_node_keys(&self) -> impl Iterator<Item = NodeKey> + '_ {
+        self.set.members.iter().map(|member| member.node_key)
+    }
+
     pub fn get_quorum_size(&self) -> usize {
         compute_quorum_size(self.set.members.len())
     }
@@ -187,7 +196,7 @@ impl Committee {
             return Err(CertificateError::SignatureCountMismatch { signature_count, signer_count });
         }
         let checks = signers.iter().zip(signatures).map(|(member, signature)| Ed25519Check {
-            public_key: self.set.members[usize::from(member.0)].node_key,
+            public_key: self.get_node_key(member),
             message: message.clone(),
             signature: *signature,
         });

@@ -69,10 +69,8 @@ impl Validator {
         let mut row = Vec::new();
         if let Some(member) = committee.find_member(&context.environment.node_key) {
             let key = context.load_epoch_key(&committee).ok_or(StartError::ValidatorKey)?;
-            let (grid, members) = (Grid::new(&committee), committee.get_members());
-            row.extend(
-                grid.get_row(member).iter().map(|peer| members[usize::from(peer.0)].node_key),
-            );
+            let grid = Grid::new(&committee);
+            row.extend(grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)));
             chain.start_voting(context, committee, key);
         }
         let mut validator = Self {

@@ -36,10 +36,6 @@ pub(super) struct EpochCommittee {
 
 pub(super) type EpochCommittees = BTreeMap<Epoch, EpochCommittee>;
 
-pub(super) fn list_node_keys(committee: &Committee) -> impl Iterator<Item = NodeKey> + '_ {
-    committee.get_members().iter().map(|member| member.node_key)
-}
-
 #[derive(Default)]
 struct Slot {
     batch: Option<ReceiptBatch>,
@@ -163,7 +159,7 @@ impl Certifier {
         let slot = self.slots.get_mut(&header.batch_sequence);
         if let Some(message) = slot.and_then(|slot| slot.create_share_message(node_key, epochs)) {
             self.last_share_sequences.insert(node_key, header.batch_sequence);
-            context.send_message(list_node_keys(&epochs[&header.epoch].committee), &message);
+            context.send_message(epochs[&header.epoch].committee.iter_node_keys(), &message);
         }
     }
 
@@ -316,9 +312,7 @@ impl Certifier {
                 None => {
                     let (certificate, invalid_members) =
                         committee.aggregate_shares(&message, &shares);
-                    let get_key = |member: MemberIndex| {
-                        committee.get_members()[usize::from(member.0)].node_key
-                    };
+                    let get_key = |member| committee.get_node_key(member);
                     (certificate, invalid_members.into_iter().map(get_key).collect())
                 }
             };

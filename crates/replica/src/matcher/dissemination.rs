@@ -10,7 +10,7 @@ use bexley_consensus::Grid;
 use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
-use super::certifier::{Certifier, list_node_keys};
+use super::certifier::Certifier;
 use crate::{
     BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context,
     settlement::SettlementChain,
@@ -48,9 +48,7 @@ pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey
 
 impl Disseminator {
     pub fn new(validators: &Committee) -> Self {
-        let get_key = |member: &bexley_types::MemberIndex| {
-            validators.get_members()[usize::from(member.0)].node_key
-        };
+        let get_key = |member: &bexley_types::MemberIndex| validators.get_node_key(*member);
         let grid = Grid::new(validators);
         Self {
             rows: grid.list_rows().iter().map(|row| row.iter().map(get_key).collect()).collect(),
@@ -69,7 +67,7 @@ impl Disseminator {
         certified: &CertifiedBatch,
     ) {
         let sequence = get_sequence(certified);
-        let mut members: Vec<_> = list_node_keys(matchers).collect();
+        let mut members: Vec<_> = matchers.iter_node_keys().collect();
         let first_index = sequence as usize % members.len();
         members.rotate_left(first_index);
         let mut signing_members =

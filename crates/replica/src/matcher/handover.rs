@@ -19,11 +19,7 @@ use bexley_types::{
     Payload, Tier, Transaction, compute_quorum_size,
 };
 
-use super::{
-    OrderLogChain,
-    certifier::{EpochCommittee, list_node_keys},
-    dissemination::find_last_proposer,
-};
+use super::{OrderLogChain, certifier::EpochCommittee, dissemination::find_last_proposer};
 use crate::{MatcherMessage, Output, PeerMessage, context::Context, settlement::SettlementChain};
 
 const REPEAT_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -133,7 +129,7 @@ impl Handover {
         message: MatcherMessage,
     ) {
         self.handle_message(context.environment.node_key, &message);
-        context.send_message(list_node_keys(committee), &PeerMessage::Matcher(message));
+        context.send_message(committee.iter_node_keys(), &PeerMessage::Matcher(message));
     }
 
     fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
@@ -205,8 +201,7 @@ impl Handover {
             .create_signing_message(committee.get_chain_id(), committee.get_set_digest());
         let (certificate, invalid_members) = committee.aggregate_shares(&message, &shares);
         for member in invalid_members {
-            let node_key = committee.get_members()[usize::from(member.0)].node_key;
-            self.invalid_signers.insert((committee.get_epoch(), node_key));
+            self.invalid_signers.insert((committee.get_epoch(), committee.get_node_key(member)));
         }
         Some(Transaction::Seal { seal: progress.seal.clone(), certificate: certificate? })
     }
