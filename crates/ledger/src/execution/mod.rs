@@ -10,7 +10,7 @@ mod transactions;
 use std::sync::Arc;
 
 use bexley_types::{
-    BatchRun, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
+    BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
     MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
     SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
 };
@@ -50,6 +50,17 @@ impl Ledger {
         self.push_block(input, Some(verifier))
     }
 
+    /// Like `execute_block`, for a block that another node built: a result that differs from the
+    /// one in `block` is an error. Returns the number of fills that settled.
+    pub fn execute_proposal(
+        &mut self,
+        block: &Block,
+        batches: &[ReceiptBatch],
+        verifier: &mut SignatureVerifier,
+    ) -> Result<u64, BlockError> {
+        self.reexecute_block(block, batches, Some(verifier))
+    }
+
     /// Drops the newest speculative block, which must exist.
     pub fn revert_block(&mut self) {
         let frame = self.undo_frames.pop_back().expect("there is a speculative block");
@@ -70,26 +81,38 @@ impl Ledger {
     /// Returns the number of fills that settled.
     pub fn apply_finalized_block(&mut self, block: &SettlementBlock) -> Result<u64, BlockError> {
         assert!(self.undo_frames.is_empty(), "a speculative block precedes a finalized one");
-        let (header, executed) = (block.block.get_header(), block.block.get_transactions());
-        let height = self.globals.height.next();
-        if header.height != height {
-            return Err(BlockError::UnexpectedHeight { actual: header.height, expected: height });
+        let (actual, expected) = (block.block.get_header().height, self.globals.height.next());
+        if actual != expected {
+            return Err(BlockError::UnexpectedHeight { actual, expected });
         }
+        let fill_count = self.reexecute_block(&block.block, &block.payloads, None)?;
+        self.finalize_block();
+        Ok(fill_count)
+    }
+
+    /// Executes `block` speculatively, and requires the content and outcomes that it states.
+    fn reexecute_block(
+        &mut self,
+        block: &Block,
+        batches: &[ReceiptBatch],
+        verifier: Option<&mut SignatureVerifier>,
+    ) -> Result<u64, BlockError> {
+        let (header, executed) = (block.get_header(), block.get_transactions());
+        let height = header.height;
         let content = header.as_settlement().ok_or(BlockError::ResultMismatch { height })?;
         let transactions: Vec<_> = executed.iter().map(|entry| entry.transaction.clone()).collect();
         let input = BlockInput {
             timestamp: header.timestamp,
             transactions: &transactions,
             batch_runs: &content.batch_runs,
-            batches: &block.payloads,
+            batches,
         };
-        let result = self.push_block(input, None)?;
+        let result = self.push_block(input, verifier)?;
         let expected_outcomes = executed.iter().map(|entry| &entry.outcome);
         if result.content != *content || !result.outcomes.iter().eq(expected_outcomes) {
             self.revert_block();
             return Err(BlockError::ResultMismatch { height });
         }
-        self.finalize_block();
         Ok(result.fill_count)
     }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bexley_ledger::{
-    BlockError, BlockInput, Ledger, SignatureVerifier,
+    BlockError, Ledger, SignatureVerifier,
     fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt, create_unlock_receipt},
 };
 use bexley_types::{
@@ -198,18 +198,7 @@ struct Speculator {
 
 impl Speculator {
     fn execute_block(&mut self, block: &SettlementBlock) {
-        let (header, executed) = (block.block.get_header(), block.block.get_transactions());
-        let content = header.as_settlement().unwrap();
-        let transactions: Vec<_> = executed.iter().map(|entry| entry.transaction.clone()).collect();
-        let input = BlockInput {
-            timestamp: header.timestamp,
-            transactions: &transactions,
-            batch_runs: &content.batch_runs,
-            batches: &block.payloads,
-        };
-        let result = self.ledger.execute_block(input, &mut self.verifier).unwrap();
-        assert_eq!(result.content, *content);
-        assert!(result.outcomes.iter().eq(executed.iter().map(|entry| &entry.outcome)));
+        self.ledger.execute_proposal(&block.block, &block.payloads, &mut self.verifier).unwrap();
     }
 
     fn follow_block(&mut self, block: &SettlementBlock, parent: Ledger, random: &mut ChaCha8Rng) {

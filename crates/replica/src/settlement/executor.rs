@@ -42,30 +42,10 @@ impl Executor {
             .take_while(|((executed, _), next)| executed.get_digest() == next.block.get_digest())
             .count();
         self.revert_to_depth(shared_depth);
-        blocks[shared_depth..].iter().try_for_each(|block| self.execute_proposal(block))
-    }
-
-    fn execute_proposal(
-        &mut self,
-        proposal: &CompleteBlock<ReceiptBatch>,
-    ) -> Result<(), BlockError> {
-        let (header, executed) = (proposal.block.get_header(), proposal.block.get_transactions());
-        let mismatch = BlockError::ResultMismatch { height: header.height };
-        let content = header.as_settlement().ok_or(mismatch.clone())?;
-        let transactions: Vec<_> = executed.iter().map(|entry| entry.transaction.clone()).collect();
-        let input = BlockInput {
-            timestamp: header.timestamp,
-            transactions: &transactions,
-            batch_runs: &content.batch_runs,
-            batches: &proposal.payloads,
-        };
-        let result = self.ledger.execute_block(input, &mut self.verifier)?;
-        let claimed_outcomes = executed.iter().map(|entry| &entry.outcome);
-        if result.content != *content || !result.outcomes.iter().eq(claimed_outcomes) {
-            self.ledger.revert_block();
-            return Err(mismatch);
+        for CompleteBlock { block, payloads } in &blocks[shared_depth..] {
+            let fill_count = self.ledger.execute_proposal(block, payloads, &mut self.verifier)?;
+            self.speculative.push_back((block.clone(), fill_count));
         }
-        self.speculative.push_back((proposal.block.clone(), result.fill_count));
         Ok(())
     }
 
