@@ -1,0 +1,179 @@
+//! The rules of an order log proposal, for its leader and for its voters.
+//!
+//! Settlement blocks come first and in height order, then request batches. A block after the end
+//! of its epoch is empty.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bexley_types::{
+    Block, BlockContent, BlockHeader, BlockHeight, LogPayload, MAX_PAYLOADS_PER_BLOCK,
+    OrderLogContent, Payload, SettlementBlock,
+};
+
+use super::OrderLogApplication;
+use crate::{
+    chain::{Branch, CompleteBlock, Verdict},
+    context::Context,
+    matcher::request_pool::CheckState,
+};
+
+/// A block's payloads, apart from the last one, stay below this size.
+const MAX_LOG_BLOCK_BYTES: usize = 2 << 20;
+const _: () = assert!(MAX_LOG_BLOCK_BYTES <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
+/// With the limit above, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
+const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
+
+fn get_content(header: &BlockHeader) -> OrderLogContent {
+    *header.as_order_log().expect("the order log holds order log blocks")
+}
+
+fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
+    parent.ends_epoch() && parent.epoch == header.epoch
+}
+
+impl OrderLogApplication {
+    pub(super) fn build_proposal(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+        mut header: BlockHeader,
+        allows_empty: bool,
+    ) -> Option<CompleteBlock<LogPayload>> {
+        let parent = branch.parent.get_header();
+        let is_after_end = is_after_end(parent, &header);
+        let payloads =
+            if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
+        let due_in_us = self
+            .summary
+            .next_due_time
+            .filter(|_| self.engine.is_some())
+            .map(|due| due.get_us_since(header.timestamp));
+        let is_engine_due =
+            due_in_us.is_some_and(|due_in_us| context.is_due(context.now.add_us(due_in_us)));
+        // A new epoch's first block makes its members ready for clients.
+        let is_needed = is_engine_due || parent.view.0 == 0 || parent.epoch != header.epoch;
+        if payloads.is_empty()
+            && !allows_empty
+            && !is_needed
+            && (!self.may_end_epoch || is_after_end)
+        {
+            return None;
+        }
+        let settlement_count = payloads.iter().filter(|payload| payload.is_settlement()).count();
+        header.payload_digests = payloads.iter().map(Payload::get_digest).collect();
+        header.content = BlockContent::OrderLog(OrderLogContent {
+            settlement_height: BlockHeight(
+                get_content(parent).settlement_height.0 + settlement_count as u64,
+            ),
+            ends_epoch: is_after_end || self.may_end_epoch,
+        });
+        Some(CompleteBlock { block: Block::new(header, Vec::new()), payloads })
+    }
+
+    fn select_payloads(
+        &self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+    ) -> Vec<LogPayload> {
+        // The other matchers need a moment to verify a settlement block that just arrived.
+        let settling_us = context.environment.config.order_log.min_block_interval_us;
+        let first_height = get_content(branch.parent.get_header()).settlement_height.0 + 1;
+        let settlement =
+            (first_height..).take(MAX_SETTLEMENT_BLOCKS_PER_BLOCK).map_while(|height| {
+                let (block, received_at) = self.settlement_blocks.get(&BlockHeight(height))?;
+                context
+                    .is_due(received_at.add_us(settling_us))
+                    .then(|| LogPayload::Settlement(block.clone()))
+            });
+        let included: BTreeSet<_> = (branch.ancestors.iter())
+            .flat_map(|ancestor| ancestor.block.get_header().payload_digests.iter().copied())
+            .collect();
+        let requests = self.requests.iter_proposable(included).cloned().map(LogPayload::Requests);
+        let mut byte_count = 0;
+        (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
+            .take_while(|payload| {
+                let does_fit = byte_count < MAX_LOG_BLOCK_BYTES;
+                byte_count += payload.count_bytes();
+                does_fit
+            })
+            .collect()
+    }
+
+    pub(super) fn verify_proposal(
+        &mut self,
+        context: &mut Context<'_>,
+        branch: &Branch<LogPayload>,
+        proposal: &CompleteBlock<LogPayload>,
+    ) -> Verdict {
+        let (parent, header) = (branch.parent.get_header(), proposal.block.get_header());
+        let (parent_height, content) = (get_content(parent).settlement_height, get_content(header));
+        let settlement_blocks: Vec<_> = (proposal.payloads.iter())
+            .map_while(|payload| match payload {
+                LogPayload::Settlement(block) => Some(block),
+                LogPayload::Requests(_) => None,
+            })
+            .collect();
+        let leading_bytes: usize =
+            proposal.payloads.iter().rev().skip(1).map(Payload::count_bytes).sum();
+        if !proposal.block.get_transactions().is_empty()
+            || leading_bytes >= MAX_LOG_BLOCK_BYTES
+            || settlement_blocks.len() > MAX_SETTLEMENT_BLOCKS_PER_BLOCK
+            || content.settlement_height.0 != parent_height.0 + settlement_blocks.len() as u64
+        {
+            return Verdict::Invalid("size, transactions or settlement_height is wrong".into());
+        }
+        if is_after_end(parent, header) {
+            return match content.ends_epoch && proposal.payloads.is_empty() {
+                true => Verdict::Valid,
+                false => Verdict::Invalid("a block after the epoch's end is not empty".into()),
+            };
+        }
+        let mut is_pending = content.ends_epoch && !self.may_end_epoch;
+        for payload in &proposal.payloads[settlement_blocks.len()..] {
+            let LogPayload::Requests(batch) = payload else {
+                return Verdict::Invalid("a settlement block follows a request batch".into());
+            };
+            match self.requests.require_check(context.now, batch) {
+                CheckState::Invalid => return Verdict::Invalid("a request is invalid".into()),
+                state => is_pending |= state != CheckState::Valid,
+            }
+        }
+        match self.verify_settlement_payloads(context, parent_height, &settlement_blocks) {
+            Verdict::Valid if is_pending => Verdict::Pending,
+            verdict => verdict,
+        }
+    }
+
+    fn verify_settlement_payloads(
+        &mut self,
+        context: &Context<'_>,
+        parent_height: BlockHeight,
+        blocks: &[&Arc<SettlementBlock>],
+    ) -> Verdict {
+        let tolerance_us = context.environment.config.clock_tolerance_us;
+        let first_held = self.settlement_blocks.get(&parent_height.next());
+        if blocks.is_empty()
+            && first_held.is_some_and(|(_, at)| context.now > at.add_us(tolerance_us))
+        {
+            return Verdict::Invalid("settlement_height lags this node's".into());
+        }
+        for (block, height) in blocks.iter().zip(parent_height.0 + 1..) {
+            let digest = block.block.get_digest();
+            match self.settlement_blocks.get(&BlockHeight(height)) {
+                Some((own, _)) if own.block.get_digest() == digest => {}
+                Some(_) => {
+                    return Verdict::Invalid(format!(
+                        "settlement block {height} is not the final one"
+                    ));
+                }
+                None => {
+                    if std::mem::replace(&mut self.last_unverified_digest, digest) != digest {
+                        self.unverified_settlement.push(Arc::clone(block));
+                    }
+                    return Verdict::Pending;
+                }
+            }
+        }
+        Verdict::Valid
+    }
+}
