@@ -1,18 +1,10 @@
-//! Drives one replica as the node process does, and passes each of its outputs to the checkers.
+//! Starts, stops and polls one replica as the node process does.
 
-use std::{hash::Hash, ops::Range};
-
-use bexley_replica::{
-    Input, Job, JobPriority, Metric, Now, Output, PeerMessage, Replica, ReplicaSetup,
-    create_replica,
-};
-use bexley_types::{BlockHeight, MonotonicTime, NodeKey, Tier, Timestamp, decode_value};
-use bytes::Bytes;
-use tracing::Level;
+use bexley_replica::{Input, Job, Now, Output, Replica, ReplicaSetup, create_replica};
+use bexley_types::{MonotonicTime, Timestamp};
 
 use super::NodeId;
 use crate::{
-    checkers::{RecordSummary, VoteSender},
     report::{CheckResult, create_violation, require},
     simulation::{Event, Simulation},
 };
@@ -20,15 +12,6 @@ use crate::{
 /// The time for which inputs accumulate before a poll.
 const POLL_DELAY_US: u64 = 200;
 const MAX_IDLE_POLL_COUNT: u32 = 5_000;
-
-/// The replicas' log lines that mark a recovery path, by prefix.
-const LOGGED_PATHS: [(&str, &str); 5] = [
-    ("the vote log is complete", "replica.key_requalified"),
-    ("downloading a snapshot", "replica.state_sync"),
-    ("installing a state", "replica.state_installed"),
-    ("deleting a damaged snapshot", "replica.damaged_snapshot"),
-    ("invalid proposal", "replica.invalid_proposal"),
-];
 
 pub(crate) enum ProcessEvent {
     Input(Box<Input>),
@@ -56,11 +39,11 @@ pub(crate) struct Process {
     /// The consecutive polls that had no output and left the deadline in the past.
     idle_poll_count: u32,
     /// The disk's write count at the start, and after each record of this process.
-    record_ends: Vec<u64>,
-    requested_record_count: u64,
+    pub(super) record_ends: Vec<u64>,
+    pub(super) requested_record_count: u64,
     /// The vote log and the background jobs each have one thread.
-    vote_log_busy_until_us: u64,
-    background_busy_until_us: u64,
+    pub(super) vote_log_busy_until_us: u64,
+    pub(super) background_busy_until_us: u64,
 }
 
 impl Simulation {
@@ -75,7 +58,7 @@ impl Simulation {
         Now { wall: Timestamp(wall), monotonic: MonotonicTime(now_us - started_at_us) }
     }
 
-    fn get_process(&mut self, node: NodeId) -> &mut Process {
+    pub(super) fn get_process(&mut self, node: NodeId) -> &mut Process {
         self.nodes[node].process.as_mut().expect("the node is running")
     }
 
@@ -240,168 +223,5 @@ impl Simulation {
         process.poll_at_us = u64::MAX;
         self.schedule_poll(node, deadline_us.max(next_step_us));
         Ok(())
-    }
-
-    fn apply_outputs(&mut self, node: NodeId, outputs: Vec<Output>) -> CheckResult {
-        for (level, line) in self.logs.take_lines() {
-            self.print_trace(format_args!("node {node} {level} {line}"));
-            require!(level != Level::ERROR, NoInternalError, "node {node} logs: {line}");
-            let path = LOGGED_PATHS.iter().find(|(prefix, _)| line.starts_with(prefix));
-            path.inspect(|(_, path)| self.coverage.record_path(path));
-        }
-        outputs.into_iter().try_for_each(|output| self.apply_output(node, output))
-    }
-
-    fn apply_output(&mut self, node: NodeId, output: Output) -> CheckResult {
-        match output {
-            Output::SendFrame { recipients, frame } => self.send_frame(node, recipients, frame)?,
-            Output::AddPeer { peer, is_persistent, .. } => {
-                self.add_peer(node, &peer, is_persistent)
-            }
-            Output::Respond { caller, response } => {
-                self.receive_response(node, caller, response)?
-            }
-            Output::AppendVoteRecord(bytes) => {
-                let summary = RecordSummary::decode(&bytes);
-                let end =
-                    self.nodes[node].disk.lock_contents().append_record(bytes.into(), summary);
-                self.get_process(node).record_ends.push(end);
-            }
-            Output::SyncVoteLog => self.request_vote_log_sync(node, None),
-            Output::CompactVoteLog { record_count } => {
-                self.request_vote_log_sync(node, Some(record_count));
-            }
-            Output::AppendBlock { tier, height, encoded_block } => {
-                self.append_block(node, tier, height, encoded_block.into())?;
-            }
-            Output::SyncBlocks => {
-                let write_count = self.nodes[node].disk.lock_contents().get_write_count();
-                let time_us = self.get_now_us() + self.draw_disk_delay();
-                self.schedule_process_event(
-                    node,
-                    time_us,
-                    ProcessEvent::SyncBlocks { write_count },
-                );
-            }
-            Output::PruneBlocks { tier, heights } => self.prune_blocks(node, tier, heights)?,
-            Output::RunJob { priority, job } => self.schedule_job(node, priority, job),
-            Output::Publish(event) => self.checkers.check_event(node, &event)?,
-            Output::RecordMetric(Metric::Counter { name, increment }) => {
-                self.coverage.add_count(name, increment);
-            }
-            Output::RecordMetric(_) => {}
-            Output::Stop { reason } => {
-                return Err(create_violation!(NoInternalError, "node {node} stops: {reason}"));
-            }
-        }
-        Ok(())
-    }
-
-    fn send_frame(&mut self, node: NodeId, recipients: Vec<NodeKey>, frame: Bytes) -> CheckResult {
-        (self.get_now_us(), node, &frame[frame.len().saturating_sub(128)..])
-            .hash(&mut self.trace_hasher);
-        let message: PeerMessage = decode_value(&frame)
-            .map_err(|error| create_violation!(NoInternalError, "node {node} sends a {error}"))?;
-        if self.verbosity > 1 {
-            let ids: Vec<_> = recipients.iter().flat_map(|key| &self.nodes_by_key[key]).collect();
-            self.print_trace(format_args!("node {node} sends to {ids:?}: {message:?}"));
-        }
-        if self.nodes[node].is_byzantine {
-            self.send_tampered(node, &recipients, &message, &frame);
-            return Ok(());
-        }
-        let (now_us, machine) = (self.get_now_us(), &mut self.nodes[node]);
-        let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
-        if let Some(epoch) = self.checkers.check_message(&sender, &message)? {
-            machine.unrecovered_epochs.remove(&epoch);
-        }
-        if self.apply_message_faults(node, &message) {
-            recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
-        }
-        Ok(())
-    }
-
-    fn append_block(
-        &mut self,
-        node: NodeId,
-        tier: Tier,
-        height: BlockHeight,
-        bytes: Bytes,
-    ) -> CheckResult {
-        let (wall_time, is_new) =
-            (self.get_wall_time(), !self.checkers.chains.has_block(tier, height));
-        let bytes = self.checkers.check_block(
-            node,
-            (tier, height),
-            bytes,
-            wall_time,
-            &mut self.coverage,
-        )?;
-        if is_new {
-            let header = self.checkers.chains.get_tip(tier);
-            let (epoch, view, ends_epoch) = (header.epoch, header.view, header.ends_epoch());
-            self.print_trace(format_args!(
-                "node {node} commits {tier:?} {height}: epoch={epoch} view={view} ends_epoch={ends_epoch}"
-            ));
-        }
-        self.nodes[node].disk.lock_contents().append_block(tier, height, bytes);
-        Ok(())
-    }
-
-    fn prune_blocks(
-        &mut self,
-        node: NodeId,
-        tier: Tier,
-        heights: Range<BlockHeight>,
-    ) -> CheckResult {
-        self.check_pruning(node, tier, &heights)?;
-        let block_count = self.nodes[node].disk.lock_contents().prune_blocks(tier, heights);
-        self.coverage.add_count("replica.block_pruned", block_count as u64);
-        Ok(())
-    }
-
-    fn draw_disk_delay(&mut self) -> u64 {
-        let now_us = self.get_now_us();
-        self.random.draw_integer(200..3_000)
-            + self.conditions.disk_delay_us.draw_value(now_us, &mut self.random)
-    }
-
-    /// With `deleted_record_count`, it also compacts the log.
-    fn request_vote_log_sync(&mut self, node: NodeId, deleted_record_count: Option<u64>) {
-        let write_count = self.nodes[node].disk.lock_contents().get_write_count();
-        let earliest_us = self.get_now_us() + self.draw_disk_delay();
-        let process = self.get_process(node);
-        let record_count = process.record_ends.len() as u64 - 1;
-        let event = match deleted_record_count {
-            Some(count) => {
-                let deleted_count = process.record_ends[count as usize];
-                ProcessEvent::CompactVoteLog { write_count, deleted_count }
-            }
-            None if process.requested_record_count == record_count => return,
-            None => {
-                process.requested_record_count = record_count;
-                ProcessEvent::SyncVoteLog { write_count, record_count }
-            }
-        };
-        process.vote_log_busy_until_us = process.vote_log_busy_until_us.max(earliest_us);
-        let time_us = process.vote_log_busy_until_us;
-        self.schedule_process_event(node, time_us, event);
-    }
-
-    fn schedule_job(&mut self, node: NodeId, priority: JobPriority, job: Job) {
-        let now_us = self.get_now_us();
-        let duration_us = match priority {
-            JobPriority::Critical | JobPriority::Execution => self.random.draw_integer(50..4_000),
-            JobPriority::Deferred => self.random.draw_integer(50..30_000),
-            JobPriority::Read => self.draw_disk_delay(),
-            JobPriority::Background => self.random.draw_duration(1..300) + self.draw_disk_delay(),
-        } + self.conditions.job_delay_us.draw_value(now_us, &mut self.random);
-        let mut time_us = now_us + duration_us;
-        if priority == JobPriority::Background {
-            let busy_until_us = &mut self.get_process(node).background_busy_until_us;
-            time_us = time_us.max(*busy_until_us + duration_us);
-            *busy_until_us = time_us;
-        }
-        self.schedule_process_event(node, time_us, ProcessEvent::RunJob(job));
     }
 }

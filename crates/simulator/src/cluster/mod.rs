@@ -3,6 +3,7 @@
 mod disk;
 mod driver;
 mod network;
+mod outputs;
 mod topology;
 
 use std::{
