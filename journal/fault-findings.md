@@ -1,6 +1,6 @@
 # Findings of the black-box fault test
 
-The test was written from the brief and `docs/` alone, by a model that did not read `crates/`. All runs were on
+The test was written from the requirements and `docs/` alone, by a model that did not read `crates/`. All runs were on
 a shared 32-core machine at a load average of 100 to 170.
 
 ## Design
@@ -82,7 +82,7 @@ that exit.
 
 ## Second review
 
-A second model, which also did not read `crates/`, listed the promises from the brief and `docs/` before it opened
+A second model, which also did not read `crates/`, listed the promises from the requirements and `docs/` before it opened
 the test. The first list covered the two chains and the ledger. It lacked the gateway, the adapter, forced closures
 and damage to archives, which now have 13 checkers, 8 faults and their own mutations. The promises that remain
 unchecked are in `docs/failure-testing.md`.

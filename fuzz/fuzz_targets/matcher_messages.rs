@@ -1,4 +1,4 @@
-//! Peer messages of a matcher or a stranger, into a live cluster.
+//! Peer messages of a matcher or an unregistered peer, into a live cluster.
 #![no_main]
 
 use std::sync::LazyLock;

@@ -25,7 +25,7 @@ pub const TICK_COUNT: u8 = 40;
 /// A run continues this long after its last injection.
 const TRAILING_TICK_COUNT: u8 = 4;
 const ALL_NODES: u8 = u8::MAX;
-const STRANGER: u8 = u8::MAX - 1;
+const UNREGISTERED_PEER: u8 = u8::MAX - 1;
 /// A frame of this sender is a `ClientFrame`.
 pub const CLIENT: u8 = u8::MAX;
 const FRAMES_PER_SEED: usize = 2;
@@ -37,7 +37,7 @@ const MATCHER_COUNT: usize = 5;
 pub struct Route {
     pub tick: u8,
     position: u16,
-    /// Any index above the nodes' is a stranger, except `CLIENT`.
+    /// Any index above the nodes' is an unregistered peer, except `CLIENT`.
     pub sender: u8,
     /// Any index above the nodes' selects every node.
     pub recipient: u8,
@@ -85,7 +85,7 @@ impl Scenario {
     }
 
     /// Returns the history in short sequences of one link's frames. Some are repeated for every
-    /// recipient, from a stranger, or ahead of pending jobs.
+    /// recipient, from an unregistered peer, or ahead of pending jobs.
     pub fn create_seeds(&self, is_selected: impl Fn(&Route) -> bool) -> Vec<Vec<u8>> {
         let mut links = BTreeMap::<_, Vec<_>>::new();
         for entry @ (route, _) in self.get_history().iter().filter(|(r, _)| is_selected(r)) {
@@ -102,7 +102,9 @@ impl Scenario {
             add_seed(|route| route);
             match index % 8 {
                 0 => add_seed(|route| Route { recipient: ALL_NODES, ..route }),
-                1 | 2 => add_seed(|route| Route { sender: route.sender.max(STRANGER), ..route }),
+                1 | 2 => {
+                    add_seed(|route| Route { sender: route.sender.max(UNREGISTERED_PEER), ..route })
+                }
                 3 => add_seed(|route| Route { completion_count: 0, ..route }),
                 4 => add_seed(|route| Route { completion_count: 1, ..route }),
                 _ => {}
@@ -311,8 +313,8 @@ fn inject_frame(cluster: &mut Cluster, route: Route, frame: Bytes) {
 }
 
 fn deliver_frame(cluster: &mut Cluster, SentFrame { sender, recipients, frame }: SentFrame) {
-    let stranger_key = Ed25519PublicKey([sender as u8; 32]);
-    let sender_key = cluster.node_keys.get(sender).copied().unwrap_or(stranger_key);
+    let unregistered_key = Ed25519PublicKey([sender as u8; 32]);
+    let sender_key = cluster.node_keys.get(sender).copied().unwrap_or(unregistered_key);
     for recipient in recipients {
         if sender != usize::from(CLIENT) {
             cluster.deliver_frame(sender_key, recipient, frame.clone());

@@ -1,4 +1,4 @@
-//! A local endpoint that speaks the Binance spot API for one account; see `docs/adapter.md`.
+//! A local endpoint that implements the Binance spot API for one account; see `docs/adapter.md`.
 //!
 //! Requests go to the matchers through the SDK. Market data, order changes and fills come from a
 //! gateway, which cannot sign anything. No response or event counts a fill before it has settled.

@@ -25,7 +25,7 @@ pub enum SubmitError {
     OutcomeUnknown { book_generation: BookGeneration },
 }
 
-/// The last obstacle that a refused request met.
+/// Why the last attempt of a request was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefusalReason {
     #[error(transparent)]

@@ -3,7 +3,7 @@
 //! Members lead in a fixed, shuffled order. A term lasts until its block limit, its time limit or
 //! its first nullified view, so a failed leader costs one view. Each block lists the upcoming
 //! members that its proposer found absent, and they are skipped. A skip costs one credit and a
-//! term earns one, so Byzantine leaders, at most a third of the order, cannot keep the lead.
+//! term adds one, so Byzantine members, at most a third of the order, cannot lead every term.
 
 use bexley_crypto::Committee;
 use bexley_types::{
@@ -31,7 +31,7 @@ pub(crate) struct Term {
     block_index: u16,
     /// The timestamp of the term's first block, or 0 in that block.
     started_at: Timestamp,
-    skip_debt: u8,
+    used_credit_count: u8,
     /// Bit `i` is set if the member `i + 1` after the leader is absent. Any value is valid.
     absent_mask: u32,
 }
@@ -45,7 +45,7 @@ impl Term {
 pub(crate) struct LeaderSchedule {
     order: Vec<MemberIndex>,
     max_term_blocks: u16,
-    max_skip_debt: u8,
+    max_credit_count: u8,
 }
 
 impl LeaderSchedule {
@@ -55,8 +55,8 @@ impl LeaderSchedule {
             Tier::Settlement => MAX_VALIDATOR_TERM_BLOCKS,
             Tier::OrderLog => MAX_MATCHER_TERM_BLOCKS,
         };
-        let max_skip_debt = compute_fault_limit(order.len()).min(MAX_SKIP_CREDIT) as u8;
-        Self { order, max_term_blocks, max_skip_debt }
+        let max_credit_count = compute_fault_limit(order.len()).min(MAX_SKIP_CREDIT) as u8;
+        Self { order, max_term_blocks, max_credit_count }
     }
 
     /// Returns the term of a block in `view`. `parent` is `None` at the epoch's anchor.
@@ -73,7 +73,7 @@ impl LeaderSchedule {
                 || parent.timestamp.get_us_since(term.started_at) >= MAX_TERM_US;
             change_count = change_count.saturating_sub(parent.view.0) + u64::from(is_complete);
         }
-        // After this many changes the mask is empty and the debt is repaid.
+        // After this many changes the mask is empty and `used_credit_count` is 0.
         let stepped_count = change_count.min(u64::from(u32::BITS) + MAX_SKIP_CREDIT as u64);
         for _ in 0..stepped_count {
             term = self.start_next_term(term);
@@ -83,12 +83,12 @@ impl LeaderSchedule {
     }
 
     fn start_next_term(&self, term: Term) -> Term {
-        let skip_debt = term.skip_debt.saturating_sub(1);
-        let credit = self.max_skip_debt.saturating_sub(skip_debt);
+        let used_credit_count = term.used_credit_count.saturating_sub(1);
+        let credit = self.max_credit_count.saturating_sub(used_credit_count);
         let skip_count = (term.absent_mask.trailing_ones() as u8).min(credit);
         Term {
             order_index: self.add_to_index(term.order_index, u64::from(skip_count) + 1),
-            skip_debt: skip_debt + skip_count,
+            used_credit_count: used_credit_count + skip_count,
             absent_mask: term.absent_mask >> (skip_count + 1),
             ..Term::default()
         }

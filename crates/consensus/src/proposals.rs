@@ -38,7 +38,7 @@ impl ProposalStore {
         self.proposals.iter().filter(move |stored| stored.block.get_header().view == view)
     }
 
-    pub fn has_room_to_announce(&self, view: View, proposer: MemberIndex) -> bool {
+    pub fn has_announcement_capacity(&self, view: View, proposer: MemberIndex) -> bool {
         let announced = || self.iter_view(view).filter(|stored| stored.is_announced);
         let by_proposer =
             announced().filter(|stored| stored.block.get_header().proposer == proposer);

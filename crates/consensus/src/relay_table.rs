@@ -72,7 +72,7 @@ impl RelayTable {
     }
 
     /// Returns the relay of each row. One that is silent since before `silence_limit` is
-    /// replaced, so that its row hears the leader even if quorums form without that row.
+    /// replaced, so that its row receives broadcasts even if quorums form without that row.
     pub fn select_relays(
         &mut self,
         grid: &Grid,

@@ -90,7 +90,7 @@ impl Timeouts {
         self.apply_backoff(self.get_base_timeout_us(), 2).min(MAX_TIMEOUT_US)
     }
 
-    /// The view timeout by which a recovering node judges that views stall. It has a low cap,
+    /// The view timeout by which a recovering node detects that views stall. It has a low cap,
     /// because Byzantine members can slow each round for as long as this node does not vote.
     pub fn get_stall_timeout_us(&self) -> u64 {
         self.get_view_timeout_us().min(self.max_stall_timeout_us)

@@ -22,7 +22,7 @@ pub(crate) struct Contribution {
     pub is_sum: bool,
 }
 
-/// This node's duty to sum its row's votes for one root.
+/// The state of this node's sum of its row's votes for one root.
 pub(crate) struct RelayTask {
     pub vote: Vote,
     pub sent_count: usize,
@@ -192,7 +192,7 @@ pub(crate) fn verify_total(
 }
 
 /// Bisects `contributions`, whose total is invalid. Invalid shares that cancel within a half are
-/// not found, and do no harm while they stay together.
+/// not found, and leave any sum that includes all of them valid.
 pub(crate) fn find_invalid_senders(
     committee: &Committee,
     message: &SigningMessage,

@@ -55,7 +55,7 @@ impl Write {
     }
 }
 
-/// With 64-byte elements, just under 1 MiB, which leaves room for the allocator's header.
+/// With 64-byte elements, just under 1 MiB, which leaves space for the allocator's header.
 const SEGMENT_LENGTH: usize = 16_256;
 
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use bexley_types::{Amount, AssetId, OverlayVector};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A longer page makes an insertion and a copy dearer; see `journal/lock-model.md`.
+/// A longer page makes an insertion and a copy slower; see `journal/lock-model.md`.
 const PAGE_LENGTH: usize = 32;
 const COMPACTION_PAGE_COUNT: usize = 256;
 
@@ -66,7 +66,7 @@ impl Page {
     fn insert_amount(&mut self, slot: usize, position: usize, entry: AssetAmount) {
         let Range { start, end } = self.get_range(slot);
         if end == self.offsets[slot + 1] as usize {
-            // Growth moves every later slot, so a large account takes room for more insertions.
+            // Growth moves every later slot, so a large account reserves extra capacity.
             self.grow_slot(slot, 1 + (end - start) / 4);
         }
         self.amounts.copy_within(start + position..end, start + position + 1);

@@ -241,7 +241,7 @@ impl FrameWriter {
         append_frame(&mut self.plaintext, frame);
     }
 
-    /// Writes all queued frames, with one system call if the socket has room. It is cancel-safe.
+    /// Writes all queued frames, with one system call if the send buffer fits them. It is cancel-safe.
     pub async fn flush(&mut self) -> Result<(), NetworkError> {
         {
             let mut session = self.session.lock();

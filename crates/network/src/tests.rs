@@ -57,10 +57,12 @@ fn run_handshake(dialer: &Identity, listener: &Identity) -> Result<(), NetworkEr
 
 #[test]
 fn refuses_a_public_key_without_its_secret() {
-    let [honest, victim, mut forged] = [1, 2, 3].map(|seed| Identity::new(&SecretSeed([seed; 32])));
-    forged.node_key = victim.node_key;
-    std::sync::Arc::make_mut(&mut forged.certified_key).cert = victim.certified_key.cert.clone();
-    run_handshake(&victim, &honest).unwrap();
+    let [honest, impersonated, mut forged] =
+        [1, 2, 3].map(|seed| Identity::new(&SecretSeed([seed; 32])));
+    forged.node_key = impersonated.node_key;
+    std::sync::Arc::make_mut(&mut forged.certified_key).cert =
+        impersonated.certified_key.cert.clone();
+    run_handshake(&impersonated, &honest).unwrap();
     assert!(matches!(run_handshake(&forged, &honest), Err(NetworkError::Tls(_))));
     assert!(matches!(run_handshake(&honest, &forged), Err(NetworkError::Tls(_))));
 }

@@ -42,8 +42,8 @@ pub struct ChainConfig {
     pub min_view_timeout_us: u64,
     /// How long a leader waits for its parent block to be final before it proposes. With 0, a
     /// block's execution overlaps its parent's finalize votes. That can be faster when round
-    /// trips are long, but is 80 ms slower at 4 validators per core, so it
-    /// is off for settlement. See `journal/latency-under-load.md`.
+    /// trips are long, but is 80 ms slower at 4 validators per core, so settlement waits.
+    /// See `journal/latency-under-load.md`.
     pub max_finality_wait_us: u64,
     /// The mean length of the snapshot data that one background job hashes and writes. It is
     /// positive.

@@ -22,7 +22,7 @@ struct Peer {
     is_down: bool,
 }
 
-/// Who pays for a request. An unregistered peer can make new keys, so its host pays.
+/// The budget key of a request. An unregistered peer can make new keys, so its host is the key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Requester {
     Registered(NodeKey),
@@ -142,7 +142,7 @@ impl<'a> Context<'a> {
         is_due
     }
 
-    /// Returns from half of `interval_us` to 1.5 times it, so that nodes do not act in unison.
+    /// Returns from half of `interval_us` to 1.5 times it, so that nodes do not synchronize.
     pub fn add_jitter(&mut self, interval_us: u64) -> u64 {
         interval_us / 2 + self.environment.rng.random_range(0..=interval_us)
     }

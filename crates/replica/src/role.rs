@@ -93,11 +93,11 @@ pub fn create_replica(
     outputs: &mut Vec<Output>,
 ) -> Result<Box<dyn Replica>, StartError> {
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
-    let (mut certificates, mut fresh_epoch) = (Vec::new(), None);
+    let (mut certificates, mut proven_epoch) = (Vec::new(), None);
     for bytes in std::mem::take(&mut setup.vote_records) {
         match decode_record(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
-            Record::LogPrecedesEnd(epoch) => fresh_epoch = Some(epoch),
+            Record::LogPrecedesEnd(epoch) => proven_epoch = Some(epoch),
             Record::OrderLog(record) => order_log_records.push(record),
             Record::BatchCertificate { header_digest, certificate } => {
                 certificates.push((header_digest, certificate));
@@ -116,7 +116,7 @@ pub fn create_replica(
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
         Role::Validator => Box::new(Validator::load(context, settlement_records)?),
         Role::Matcher => {
-            Box::new(Matcher::load(context, order_log_records, certificates, fresh_epoch)?)
+            Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
         }
     };
     Ok(Box::new(RoleReplica {

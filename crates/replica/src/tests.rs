@@ -99,7 +99,7 @@ impl Fixture {
 }
 
 #[test]
-fn budget_refuses_only_the_sender_in_debt_until_it_repays() {
+fn budget_refuses_only_the_sender_over_its_limit_until_its_bucket_drains() {
     let mut budget = Budget::new(10);
     budget.charge_sender(START, 1, 10);
     assert!(budget.has_allowance(START, &1));

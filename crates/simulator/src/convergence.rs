@@ -34,13 +34,13 @@ pub(crate) struct Convergence {
 }
 
 /// Why a goal is not reached yet.
-type Obstacle = (Promise, String);
+type UnmetCondition = (Promise, String);
 
 impl Simulation {
     pub fn check_convergence(&mut self) -> CheckResult {
         while self.is_healed() && !self.convergence.is_complete {
             let now_us = self.get_now_us();
-            let Some((promise, obstacle)) = self.find_obstacle()? else {
+            let Some((promise, condition)) = self.find_unmet_condition()? else {
                 self.advance_goal();
                 continue;
             };
@@ -52,7 +52,7 @@ impl Simulation {
                 let status = self.nodes[node].process.as_ref().map(|p| p.replica.get_status());
                 self.print_trace(format_args!("node {node} {status:?}"));
             }
-            let detail = format!("{:?} timed out: {obstacle}", self.convergence.goal);
+            let detail = format!("{:?} timed out: {condition}", self.convergence.goal);
             return Err(Violation { promise, detail });
         }
         Ok(())
@@ -73,8 +73,8 @@ impl Simulation {
         self.clients.is_stopped = true;
     }
 
-    fn find_obstacle(&mut self) -> CheckResult<Option<Obstacle>> {
-        let obstacle = match self.convergence.goal {
+    fn find_unmet_condition(&mut self) -> CheckResult<Option<UnmetCondition>> {
+        let condition = match self.convergence.goal {
             Goal::Rotations => self.operator.describe_pending_step(),
             Goal::Probe => self.run_probe(),
             Goal::ViewCount => {
@@ -94,17 +94,17 @@ impl Simulation {
             Goal::Nodes => {
                 self.restart_block_holders();
                 for node in self.list_nodes(|node| node.is_deployed && !node.is_byzantine) {
-                    if let Some(obstacle) = self.find_node_obstacle(node)? {
-                        return Ok(Some(obstacle));
+                    if let Some(condition) = self.find_unmet_node_condition(node)? {
+                        return Ok(Some(condition));
                     }
                 }
                 None
             }
         };
-        Ok(obstacle.map(|obstacle| (Promise::Liveness, obstacle)))
+        Ok(condition.map(|condition| (Promise::Liveness, condition)))
     }
 
-    fn find_node_obstacle(&self, node: NodeId) -> CheckResult<Option<Obstacle>> {
+    fn find_unmet_node_condition(&self, node: NodeId) -> CheckResult<Option<UnmetCondition>> {
         let machine = &self.nodes[node];
         let Some(status) = machine.process.as_ref().map(|process| process.replica.get_status())
         else {

@@ -16,7 +16,7 @@ use crate::error::{IoContext, Result};
 /// The alignment of `O_DIRECT` writes, and the most that a power loss can tear around a write.
 pub(crate) const PAGE_BYTES: usize = 4 << 10;
 
-/// Clears `buffer`, and returns the index of a page-aligned address with room for `byte_count`.
+/// Clears `buffer`, and returns the index of a page-aligned address with capacity for `byte_count`.
 pub(crate) fn align_buffer(buffer: &mut Vec<u8>, byte_count: usize) -> usize {
     buffer.clear();
     buffer.reserve(byte_count + PAGE_BYTES);

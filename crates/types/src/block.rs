@@ -232,7 +232,7 @@ impl Block {
         Self(Arc::new(BlockParts { digest: header.compute_digest(), header, transactions }))
     }
 
-    /// Wraps a header whose transactions are not at hand, as in a snapshot. The result has the
+    /// Wraps a header whose transactions are unavailable, as in a snapshot. The result has the
     /// header's digest, and must not be sent to a peer.
     pub fn from_header(header: BlockHeader) -> Self {
         Self(Arc::new(BlockParts {

@@ -1,7 +1,7 @@
 """Aggregate BLS certificates, on the pure-Python `py_ecc`.
 
 Signatures are in G1 and keys in G2, so the ciphersuite classes of `py_ecc` do not apply. Member
-keys are not checked for subgroup membership: genesis or a final block vouches for them.
+keys are not checked for subgroup membership: genesis or a final block authenticates them.
 """
 
 import functools

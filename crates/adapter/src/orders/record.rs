@@ -98,7 +98,7 @@ pub struct OrderRecord {
     pub closed_by_us: Option<u64>,
     /// The order log height of `book_state`.
     pub log_height: u64,
-    /// Set while `book_state` is in doubt: the log time after which a lookup is definite.
+    /// Set while `book_state` is uncertain: the log time after which a lookup is definite.
     pub lookup_time_us: Option<u64>,
     pub created_ms: u64,
     pub updated_ms: u64,

@@ -79,7 +79,7 @@ impl ChainAuditor {
             scope.spawn(|_| self.sequences.check_blocks(blocks));
             let violations: Vec<_> = (blocks.par_iter())
                 .map(|block| verify_finality(&self.validators, block))
-                .chain(certificate_checks.par_iter().map(CertificateCheck::verify))
+                .chain(certificate_checks.par_iter().map(CertificateCheck::verify_certificate))
                 .filter_map(Result::err)
                 .collect();
             self.report.add_violations(violations);

@@ -22,7 +22,7 @@ pub struct CertificateCheck {
 }
 
 impl CertificateCheck {
-    pub fn verify(&self) -> Result<(), Violation> {
+    pub fn verify_certificate(&self) -> Result<(), Violation> {
         self.committee.verify_aggregate(&self.message, &self.certificate).map_err(|error| {
             let message = format!("epoch {}: {error}", self.committee.get_epoch());
             Violation::new(self.check, message).with_height(self.height)

@@ -88,8 +88,8 @@ impl TestLedger {
             self.markets[(account.0 as usize + offset) % self.markets.len()].base_asset
         };
         for asset in [QUOTE_ASSET, get_base_asset(0), get_base_asset(1)] {
-            let has_room = asset == QUOTE_ASSET || balances.len() < BALANCES_PER_ACCOUNT;
-            if has_room && balances.iter().all(|balance| balance.asset != asset) {
+            let has_capacity = asset == QUOTE_ASSET || balances.len() < BALANCES_PER_ACCOUNT;
+            if has_capacity && balances.iter().all(|balance| balance.asset != asset) {
                 balances.push(create_balance(asset, DEFAULT_AMOUNT));
             }
         }

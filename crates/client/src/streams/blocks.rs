@@ -18,7 +18,11 @@ pub const FIRST_HEIGHT: BlockHeight = BlockHeight(1);
 pub trait ChainItem: Send + Sync + 'static {
     fn parse_response(response: Response) -> Result<Arc<Self>, ClientError>;
     fn get_header(&self) -> &BlockHeader;
-    fn verify(&self, verifier: &Verifier, sets: &[MatcherSet]) -> Result<(), VerificationError>;
+    fn verify_finality(
+        &self,
+        verifier: &Verifier,
+        sets: &[MatcherSet],
+    ) -> Result<(), VerificationError>;
 }
 
 impl ChainItem for SettlementBlock {
@@ -30,7 +34,11 @@ impl ChainItem for SettlementBlock {
         self.block.get_header()
     }
 
-    fn verify(&self, verifier: &Verifier, sets: &[MatcherSet]) -> Result<(), VerificationError> {
+    fn verify_finality(
+        &self,
+        verifier: &Verifier,
+        sets: &[MatcherSet],
+    ) -> Result<(), VerificationError> {
         verifier.verify_block(self, sets)
     }
 }
@@ -44,7 +52,11 @@ impl ChainItem for BlockExtract {
         &self.header
     }
 
-    fn verify(&self, verifier: &Verifier, sets: &[MatcherSet]) -> Result<(), VerificationError> {
+    fn verify_finality(
+        &self,
+        verifier: &Verifier,
+        sets: &[MatcherSet],
+    ) -> Result<(), VerificationError> {
         verifier.verify_block_extract(self, sets)
     }
 }
@@ -161,6 +173,6 @@ impl Client {
         let runs = item.get_header().as_settlement().map_or(&[][..], |block| &block.batch_runs);
         let epochs: BTreeSet<_> = runs.iter().map(|run| run.epoch).collect();
         let sets: Vec<_> = epochs.into_iter().filter_map(|e| self.find_matcher_set(e)).collect();
-        self.run_verifier(move |verifier| item.verify(verifier, &sets)).await
+        self.run_verifier(move |verifier| item.verify_finality(verifier, &sets)).await
     }
 }

@@ -67,7 +67,7 @@ struct Position {
 
 impl Position {
     /// Moves past `receipt`, and returns the `Certified` events of its fills that are new.
-    fn advance(
+    fn consume_receipt(
         &mut self,
         batch: &BatchHeader,
         receipt: &Receipt,
@@ -162,7 +162,7 @@ impl FillTracker {
         let digest = header.compute_digest();
         for receipt in batch.receipts.iter().filter_map(|r| Receipt::decode(&r.receipt).ok()) {
             let mut position = self.certified_position;
-            let result = position.advance(header, &receipt);
+            let result = position.consume_receipt(header, &receipt);
             if is_resolved {
                 self.has_missed_receipt |= !result.is_ok_and(|events| events.is_empty());
                 continue;
@@ -214,7 +214,7 @@ impl FillTracker {
         if found.receipt.market != self.final_position.next_fill.market {
             return Ok(());
         }
-        for event in self.final_position.advance(found.batch, &found.receipt)? {
+        for event in self.final_position.consume_receipt(found.batch, &found.receipt)? {
             if self.unresolved.pop_front_if(|oldest| *oldest == (batch_digest, event)).is_none() {
                 // Anything else that was certified conflicts with the ledger, and cannot settle.
                 self.void_unresolved_fills(height);

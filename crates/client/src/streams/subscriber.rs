@@ -14,7 +14,7 @@ use crate::{
     options::compute_failover_delay,
 };
 
-/// A subscription that is quiet this long gets a status probe.
+/// A subscription that is idle this long gets a status probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The first validators are archives: at least this many, and more if their status says so.
 const MIN_ARCHIVE_COUNT: usize = 7;
@@ -123,7 +123,7 @@ impl Subscriber {
             }
         };
         match from_height {
-            // Even an idle chain makes blocks, so a node that sends none is partitioned or lying.
+            // Even an idle chain makes blocks, so a node that sends none is partitioned or faulty.
             Some(_) => node.run_with_timeout(directory.options.attempt_timeout, receive).await,
             None => receive.await,
         }

@@ -1,4 +1,4 @@
-//! The unsent orders that wait for room in one link's window.
+//! The unsent orders that wait for capacity in one link's window.
 //!
 //! This is controlled delay: a burst may queue, but a queue that never drains only adds latency.
 //! No operation visits more requests than it removes, so a long queue does not slow the client.

@@ -98,7 +98,7 @@ impl<'a> Dispatcher<'a> {
         if !signed.request.is_cancel_only()
             && let Some(index) = self.router.select_link(signed.request.account)
             && let Backlog { requests, .. } = &mut self.backlogs[index]
-            && !(requests.is_empty() && self.router.links[index].has_room_for(signed))
+            && !(requests.is_empty() && self.router.links[index].has_capacity_for(signed))
         {
             pending.wait_for_window();
             return requests.push_back(pending);
@@ -112,7 +112,7 @@ impl<'a> Dispatcher<'a> {
         self.requests.insert(self.last_call_id, pending);
     }
 
-    /// Refuses the overdue orders, and sends those for which a window has room.
+    /// Refuses the overdue orders, and sends those for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
         let max_burst = self.router.directory.options.max_burst_duration;
         for index in 0..self.backlogs.len() {
@@ -121,7 +121,7 @@ impl<'a> Dispatcher<'a> {
                 self.report_outcome(pending, Err(error));
             }
             while let Some(pending) = (self.backlogs[index].requests)
-                .pop_front_if(|oldest| self.router.links[index].has_room_for(&oldest.request))
+                .pop_front_if(|oldest| self.router.links[index].has_capacity_for(&oldest.request))
             {
                 self.start_request(pending, now);
             }

@@ -3,7 +3,7 @@
 //! A link starts usable, so accounts spread over all matchers before any has answered. After a
 //! failure it is usable again once its penalty has passed and a status probe says so.
 //!
-//! A window bounds the unanswered requests, so that a backlog cannot bury the probes, and a
+//! A window bounds the unanswered requests, so that a backlog cannot delay the probes, and a
 //! failover resends one window and not the whole backlog. The matcher's limit is shared with its
 //! other clients, so each `Overloaded` shrinks the window for orders, and acks restore it.
 
@@ -24,7 +24,7 @@ use crate::{
 
 /// No request has this `call_id`.
 pub const PROBE_CALL_ID: u64 = 0;
-/// A link that has been quiet this long is probed if it is unusable or owes an answer.
+/// A link that has been idle this long is probed if it is unusable or has a pending request.
 const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that is silent this long is replaced, because its packets may be dropped.
@@ -61,8 +61,8 @@ pub struct Link {
     scaled_window: usize,
     /// Set by each suspension, until the dispatcher has moved the link's backlog.
     pub has_new_failure: bool,
-    /// The later of the last frame and the first request since the link owed no answer.
-    quiet_since: Instant,
+    /// The later of the last frame and the first request since none was pending.
+    idle_since: Instant,
     /// Set until any frame arrives.
     probed_at: Option<Instant>,
     /// Failures since the last ack.
@@ -83,7 +83,7 @@ impl Link {
             has_blocked_request: false,
             scaled_window: WINDOW_REQUEST_COUNT * ACKS_PER_WINDOW_INCREMENT,
             has_new_failure: false,
-            quiet_since: now,
+            idle_since: now,
             probed_at: None,
             failure_count: 0,
             penalty_ends_at: now,
@@ -98,7 +98,7 @@ impl Link {
         }
     }
 
-    pub fn has_room_for(&self, signed: &SignedRequest) -> bool {
+    pub fn has_capacity_for(&self, signed: &SignedRequest) -> bool {
         self.used_window_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT
             || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
                 && signed.request.is_cancel_only())
@@ -111,7 +111,7 @@ impl Link {
 
     pub fn send_request(&mut self, call_id: u64, signed: SignedRequest, now: Instant) {
         if self.unanswered_count == 0 {
-            self.quiet_since = now;
+            self.idle_since = now;
         }
         self.send_query(call_id, Query::SubmitRequest(signed));
         self.unanswered_count += 1;
@@ -124,7 +124,7 @@ impl Link {
         if !self.has_blocked_request {
             self.reopen_window();
         }
-        (self.quiet_since, self.probed_at) = (now, None);
+        (self.idle_since, self.probed_at) = (now, None);
     }
 
     pub fn record_ack(&mut self) {
@@ -181,14 +181,14 @@ impl Link {
             } else if silence > silence_timeout && self.is_usable {
                 self.suspend(now);
             }
-        } else if now - self.quiet_since >= probe_interval {
+        } else if now - self.idle_since >= probe_interval {
             self.send_probe(now);
         }
     }
 
     fn dial(&mut self, directory: &Directory, events: &EventSender, now: Instant) {
         (self.tag.opened_at, self.unanswered_count) = (now, 0);
-        // Room for the largest window and a probe.
+        // Capacity for the largest window and a probe.
         let capacity = CANCEL_WINDOW_REQUEST_COUNT + 1;
         let (endpoint, events) = (self.endpoint.clone(), events.clone());
         self.channel =

@@ -45,7 +45,7 @@ pub struct PendingRequest {
     pub results: Vec<(usize, RequestResult)>,
     /// Attempts sent minus answers received.
     pub unanswered_count: u32,
-    /// Bit `i` is set while link `i` owes an answer, even to an abandoned attempt.
+    /// Bit `i` is set while link `i` has an unanswered attempt, even an abandoned one.
     pub awaited_links: u64,
     pub delay_count: u32,
     has_waited_for_window: bool,

@@ -109,7 +109,7 @@ impl<'a> Router<'a> {
             if missing_count == 0 || !link.is_usable || pending.has_used_link(link_index) {
                 continue;
             }
-            if !link.has_room_for(&pending.request) {
+            if !link.has_capacity_for(&pending.request) {
                 // Another link would reorder the account's requests.
                 link.has_blocked_request = true;
                 return pending.wait_for_window();

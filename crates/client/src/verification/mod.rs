@@ -98,7 +98,7 @@ impl Verifier {
     }
 
     /// Checks that `matcher_set` certified the receipts. No header binds `matcher_set` here, so
-    /// the caller vouches for it.
+    /// the caller must authenticate it.
     pub fn verify_certified_extract(
         &self,
         extract: &CertifiedExtract,
@@ -120,7 +120,7 @@ impl Verifier {
         self.verify_finality(&final_header.header, &final_header.proof).map(drop)
     }
 
-    /// Checks that `matcher_set`, for which the caller vouches, finalized an order log header.
+    /// Checks that `matcher_set`, which the caller trusts, finalized an order log header.
     pub fn verify_order_log_header(
         &self,
         final_header: &FinalHeader,

@@ -1,7 +1,8 @@
 //! One member's consensus state machine.
 //!
-//! Handlers check and store what arrives, and forward what must travel at once. `advance` then
-//! derives the next votes from the state alone, so the order of arrival does not matter.
+//! Handlers check and store what arrives, and forward what must travel at once.
+//! `run_protocol_steps` then derives the next votes from the state alone, so the order of arrival
+//! does not matter.
 
 mod certificates;
 mod collection;
@@ -136,7 +137,7 @@ impl Consensus {
             }
             Input::BlockCommitted { header, proof } => self.handle_commit(header, proof),
         }
-        self.advance();
+        self.run_protocol_steps();
         outputs.append(&mut self.outputs);
     }
 
@@ -159,7 +160,7 @@ impl Consensus {
             self.poll_recovery();
         }
         self.poll_recovery_relay();
-        self.advance();
+        self.run_protocol_steps();
         outputs.append(&mut self.outputs);
     }
 
@@ -242,7 +243,7 @@ impl Consensus {
         }
     }
 
-    fn advance(&mut self) {
+    fn run_protocol_steps(&mut self) {
         self.cast_finalize_vote();
         self.review_proposals();
         self.request_block();

@@ -88,7 +88,7 @@ impl Consensus {
         self.synchronizer.record_peer_view(sender, claimed_view);
         if self.proposals.find_proposal(&block.get_digest()).is_none() {
             let is_announced = self.is_from_leader(header)
-                && self.proposals.has_room_to_announce(header.view, header.proposer);
+                && self.proposals.has_announcement_capacity(header.view, header.proposer);
             if is_announced {
                 self.outputs.push(Output::BlockReceived(block.clone()));
             }

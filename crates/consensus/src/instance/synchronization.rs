@@ -1,4 +1,4 @@
-//! Repair after loss: a node that is stuck, lags, or lacks a nullification or the tip's header
+//! Repair after loss: a node that stalls, lags, or lacks a nullification or the tip's header
 //! exchanges certificates with one peer after another.
 
 use bexley_types::{BlockHeader, MemberIndex, MonotonicTime, SECOND_US, View, VoteCertificate};

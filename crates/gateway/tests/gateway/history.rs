@@ -7,7 +7,12 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 /// Follows `next_cursor` from `first_query`, and returns the fills in the order of the pages.
-fn walk_pages(gateway: &TestGateway, path: &str, first_query: &str, parameter: &str) -> Vec<Value> {
+fn collect_pages(
+    gateway: &TestGateway,
+    path: &str,
+    first_query: &str,
+    parameter: &str,
+) -> Vec<Value> {
     let (mut fills, mut query) = (Vec::new(), first_query.to_owned());
     loop {
         let page = gateway.get_json(&format!("{path}?limit=1{query}"));
@@ -23,10 +28,10 @@ fn four_fills_with_one_timestamp_each_come_back_once_in_pages_of_one() {
     gateway.make_trades(4);
     gateway.settle_fills();
     for path in ["/v1/markets/0/trades", "/v1/accounts/1/fills", "/v1/accounts/2/markets/0/fills"] {
-        let forward = walk_pages(&gateway, path, "&after=start", "after").into();
+        let forward = collect_pages(&gateway, path, "&after=start", "after").into();
         assert_eq!(list_fields(&forward, "id"), list_fill_ids(1..=4));
         assert!(list_fields(&forward, "time_us").windows(2).all(|pair| pair[0] == pair[1]));
-        let backward = walk_pages(&gateway, path, "", "before").into();
+        let backward = collect_pages(&gateway, path, "", "before").into();
         assert_eq!(list_fields(&backward, "id"), list_fill_ids((1..=4).rev()));
     }
 }

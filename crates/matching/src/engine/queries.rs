@@ -50,7 +50,8 @@ impl MatchingEngine {
             let (reserved, pending) = (Amount(claims.reserved), Amount(claims.pending));
             TradingFundsView { asset, locked, reserved, pending }
         };
-        let orders = self.books.iter_account_slots(account, None).map(|slot| self.view_order(slot));
+        let orders =
+            self.books.iter_account_slots(account, None).map(|slot| self.create_order_view(slot));
         Some(TradingAccountView {
             funds: view.balances.iter().map(create_funds_view).collect(),
             open_orders: orders.filter(|order| order.status == OrderStatus::Resting).collect(),
@@ -62,7 +63,7 @@ impl MatchingEngine {
     /// still retained.
     pub fn get_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
         let log_time = self.clearing.get_log_time();
-        (self.books.find_slot(account, id).map(|slot| self.view_order(slot)))
+        (self.books.find_slot(account, id).map(|slot| self.create_order_view(slot)))
             .or_else(|| self.clearing.closed_orders.find_value((account, id.0), log_time))
     }
 
@@ -82,7 +83,7 @@ impl MatchingEngine {
         })
     }
 
-    fn view_order(&self, slot: OrderSlot) -> OrderView {
+    fn create_order_view(&self, slot: OrderSlot) -> OrderView {
         let order = self.books.get_order(slot);
         order.to_view(self.clearing.find_closing_status(order).unwrap_or(OrderStatus::Resting))
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::frame::{PREFIX_BYTES, encode_prefix};
 
-/// An empty queue keeps room for this many frames.
+/// An empty queue keeps capacity for this many frames.
 const RETAINED_FRAME_COUNT: usize = 16;
 
 #[derive(Default)]

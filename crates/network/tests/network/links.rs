@@ -110,11 +110,11 @@ fn redials_a_persistent_peer_after_a_failure() {
 
 #[test]
 fn refuses_a_listener_with_another_key_and_drops_the_queue() {
-    let [mut dialer, mut expected, mut impostor] = [1, 2, 3].map(TestPeer::new);
-    dialer.transport.add_peer(expected.key, impostor.get_address().to_string(), false);
+    let [mut dialer, mut expected, mut other_peer] = [1, 2, 3].map(TestPeer::new);
+    dialer.transport.add_peer(expected.key, other_peer.get_address().to_string(), false);
     dialer.send_frame(&expected, "dropped");
-    poll_until([&mut dialer, &mut impostor], |[dialer, _]| dialer.has_failure());
-    assert!(impostor.link_changes.is_empty() && impostor.frames.is_empty());
+    poll_until([&mut dialer, &mut other_peer], |[dialer, _]| dialer.has_failure());
+    assert!(other_peer.link_changes.is_empty() && other_peer.frames.is_empty());
 
     dialer.add_peer(&expected, false);
     dialer.send_frame(&expected, "delivered");

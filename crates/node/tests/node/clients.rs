@@ -45,7 +45,7 @@ async fn keeps_each_connections_order_and_routes_its_responses() {
         };
         responses.push(Output::Respond { caller, response: create_ack(signed.request.request_id) });
     }
-    node.emit(responses).await;
+    node.emit_outputs(responses).await;
     for (client, parity) in clients.iter_mut().zip(0..) {
         for call_id in 0..REQUEST_COUNT {
             assert_eq!(client.receive_response(call_id).await, create_ack(2 * call_id + parity));
@@ -75,7 +75,7 @@ async fn refuses_over_each_limit_but_admits_cancels() {
     client.send_call(7, Call::Query(Query::GetLedger { min_height: BlockHeight(0) })).await;
     assert_eq!(client.receive_response(7).await, Response::Error(CallError::Overloaded));
     let respond = |caller| Output::Respond { caller, response: create_ack(0) };
-    node.emit([first_caller, cancel_caller].map(respond)).await;
+    node.emit_outputs([first_caller, cancel_caller].map(respond)).await;
     admit_request(&mut node, &mut client, 8, false).await;
 }
 
@@ -149,8 +149,11 @@ async fn drops_a_client_that_does_not_read() {
         callers.push(admit_request(&mut node, &mut slow_client, request_id, false).await);
     }
     for caller in callers {
-        node.emit([Output::Respond { caller, response: Response::Block(Arc::clone(&block)) }])
-            .await;
+        node.emit_outputs([Output::Respond {
+            caller,
+            response: Response::Block(Arc::clone(&block)),
+        }])
+        .await;
         other_client.assert_idle().await;
     }
     node.wait_for_metric("bexley_client_connections_dropped_total{reason=\"slow_reader\"} 1").await;

@@ -12,14 +12,15 @@ async fn delivers_peer_frames_in_order() {
     let (sender_node, mut recipient) = (files[0].start().await, files[1].start().await);
     for (node, peer) in [(&sender_node, &recipient), (&recipient, &sender_node)] {
         let address = peer.handle.get_addresses().peer.to_string();
-        node.emit([Output::AddPeer { peer: peer.node_key, address, is_persistent: false }]).await;
+        node.emit_outputs([Output::AddPeer { peer: peer.node_key, address, is_persistent: false }])
+            .await;
     }
     let recipients = vec![recipient.node_key];
     let send_frame = |index| Output::SendFrame {
         recipients: recipients.clone(),
         frame: Bytes::from(vec![index; 10]),
     };
-    sender_node.emit((0..100).map(send_frame)).await;
+    sender_node.emit_outputs((0..100).map(send_frame)).await;
     assert!(matches!(
         recipient.receive_input().await,
         Input::LinkChanged { is_connected: true, source: Some(source), .. } if source.is_loopback()
@@ -40,11 +41,13 @@ async fn synced_records_and_blocks_survive_a_restart() {
     register_epoch_key(&files.config.data_directory, Epoch(0)).unwrap();
     let mut node = files.start().await;
     let records = vec![vec![1], vec![2, 2]];
-    node.emit(records.iter().cloned().map(Output::AppendVoteRecord).chain([Output::SyncVoteLog]))
-        .await;
+    node.emit_outputs(
+        records.iter().cloned().map(Output::AppendVoteRecord).chain([Output::SyncVoteLog]),
+    )
+    .await;
     assert!(matches!(node.receive_input().await, Input::VoteLogSynced { record_count: 2 }));
     node.wait_for_metric("bexley_vote_log_sync_seconds_count 1").await;
-    node.emit(finalize_empty_blocks(1..4)).await;
+    node.emit_outputs(finalize_empty_blocks(1..4)).await;
     drop(node);
 
     let (node, recovered_records) = files.start_and_inspect(|setup| setup.vote_records).await;
@@ -67,7 +70,7 @@ async fn publishes_events_within_the_process() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let node = files.start().await;
     let mut events = node.handle.subscribe_events();
-    node.emit(execute_log_block(1)).await;
+    node.emit_outputs(execute_log_block(1)).await;
     assert!(matches!(
         events.try_recv(),
         Ok(Event::OrderLogExecuted { height: BlockHeight(1), .. })
@@ -84,7 +87,7 @@ async fn exports_replica_and_process_metrics() {
         Metric::Gauge { name: "unresolved_receipts", value: 7 },
         Metric::Duration { name: "stage_match_seconds", duration_us: 1_100 },
     ];
-    node.emit(metrics.map(Output::RecordMetric)).await;
+    node.emit_outputs(metrics.map(Output::RecordMetric)).await;
     let page = node.fetch_page("/metrics").await;
     for expected in [
         "\nbexley_fills_applied_total 5\n",
@@ -116,7 +119,7 @@ async fn runs_jobs_on_their_own_threads_and_stops_if_one_panics() {
             sender.send((thread_name, store.read_snapshot_chunk(SnapshotId::GENESIS, 0))).unwrap();
             panic!("an injected failure");
         });
-        node.emit([Output::RunJob { priority, job }]).await;
+        node.emit_outputs([Output::RunJob { priority, job }]).await;
         assert_eq!(receiver.recv().unwrap(), (Some(expected.into()), Some(vec![1])));
         assert!(matches!(*node.handle.wait().unwrap_err(), NodeError::Panicked { .. }));
     }

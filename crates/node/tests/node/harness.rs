@@ -45,7 +45,7 @@ pub async fn connect_client(
     connect_to_node(&address, node_key, &node.get_genesis().compute_chain_id()).await.ok()
 }
 
-/// Makes the replica emit the queued outputs. As a cancel, it passes a full query queue.
+/// Makes the replica emit_outputs the queued outputs. As a cancel, it passes a full query queue.
 fn create_trigger() -> Query {
     create_request(u64::MAX, true)
 }
@@ -175,7 +175,7 @@ impl TestNode {
     }
 
     /// Returns once the driver has applied `outputs`.
-    pub async fn emit(&self, outputs: impl IntoIterator<Item = Output>) {
+    pub async fn emit_outputs(&self, outputs: impl IntoIterator<Item = Output>) {
         self.outputs.lock().extend(outputs);
         await_result(self.handle.query(create_trigger())).await;
     }

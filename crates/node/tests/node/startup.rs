@@ -74,7 +74,7 @@ async fn reports_a_replica_that_fails() {
     drop(failed_node);
 
     let node = files.start().await;
-    node.emit([Output::Stop { reason: "diverged".into() }]).await;
+    node.emit_outputs([Output::Stop { reason: "diverged".into() }]).await;
     assert!(node.handle.wait().unwrap_err().to_string().contains("diverged"));
     assert!(!node.handle.get_status().is_ready);
 }

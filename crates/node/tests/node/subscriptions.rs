@@ -46,7 +46,7 @@ async fn streams_history_and_live_blocks_without_gap_or_duplicate() {
     let node = files.start().await;
     let mut readers = Vec::new();
     for height in 1..=600 {
-        node.emit(finalize_empty_blocks(height..=height)).await;
+        node.emit_outputs(finalize_empty_blocks(height..=height)).await;
         if height % 50 == 0 {
             for from_height in [0, height, (height + 10).min(600)] {
                 let mut client = subscribe(&node, select_blocks(from_height)).await;
@@ -66,13 +66,13 @@ async fn streams_history_and_live_blocks_without_gap_or_duplicate() {
 async fn reports_absent_heights_as_pruned() {
     let files = NodeFiles::create(NodeRole::Validator);
     let node = files.start().await;
-    node.emit(finalize_empty_blocks(5..8)).await;
+    node.emit_outputs(finalize_empty_blocks(5..8)).await;
     let mut client = subscribe(&node, select_blocks(4)).await;
     expect_error(&mut client, CALL_ID, CallError::Pruned { first_height: BlockHeight(5) }).await;
     client.subscribe(CALL_ID, select_blocks(5)).await;
     expect_heights(&mut client, 5..8).await;
     // The replica installed a snapshot.
-    node.emit(finalize_empty_blocks(20..21)).await;
+    node.emit_outputs(finalize_empty_blocks(20..21)).await;
     expect_error(&mut client, CALL_ID, CallError::Pruned { first_height: BlockHeight(20) }).await;
 }
 
@@ -81,7 +81,7 @@ async fn extracts_one_market_with_valid_paths() {
     let files = NodeFiles::create(NodeRole::Validator);
     let node = files.start().await;
     let batches = vec![create_batch(0, 0, &[2, 1, 3, 1, 2]), create_batch(0, 1, &[2])];
-    node.emit(finalize_block(create_block(1, 0, batches.clone()))).await;
+    node.emit_outputs(finalize_block(create_block(1, 0, batches.clone()))).await;
     let mut clients = Vec::new();
     for (market, expected) in
         [(9, [vec![], vec![]]), (1, [vec![1, 3], vec![]]), (2, [vec![0, 4], vec![0]])]
@@ -98,7 +98,7 @@ async fn extracts_one_market_with_valid_paths() {
             assert_eq!(extract.header.height.0, height);
             assert_eq!(extract.batches.iter().map(verify_extract).collect::<Vec<_>>(), *expected);
         }
-        node.emit(finalize_block(create_block(height + 1, 0, batches.clone()))).await;
+        node.emit_outputs(finalize_block(create_block(height + 1, 0, batches.clone()))).await;
     }
 }
 
@@ -119,17 +119,17 @@ async fn certified_receipts_start_with_the_unresolved_batches() {
     let create_match = |generation, sequence| create_batch(generation, sequence, &[0, 1]);
     let batches =
         [create_match(0, 0), create_match(0, 1), create_batch(0, 2, &[0]), create_match(0, 3)];
-    node.emit(batches.map(certify_batch)).await;
-    node.emit(finalize_block(create_block(1, 0, vec![create_match(0, 0)]))).await;
+    node.emit_outputs(batches.map(certify_batch)).await;
+    node.emit_outputs(finalize_block(create_block(1, 0, vec![create_match(0, 0)]))).await;
     let mut client = subscribe(&node, subscription.clone()).await;
     expect_certified(&mut client, 0, 1).await;
     expect_certified(&mut client, 0, 3).await;
 
     // A forced closure voids batches 1 to 3, and generation 1 reuses their sequences.
-    node.emit(finalize_block(create_block(2, 1, Vec::new()))).await;
+    node.emit_outputs(finalize_block(create_block(2, 1, Vec::new()))).await;
     let mut late_client = subscribe(&node, subscription).await;
     late_client.assert_idle().await;
-    node.emit([create_match(0, 4), create_match(1, 1)].map(certify_batch)).await;
+    node.emit_outputs([create_match(0, 4), create_match(1, 1)].map(certify_batch)).await;
     expect_certified(&mut client, 1, 1).await;
     expect_certified(&mut late_client, 1, 1).await;
 }
@@ -138,11 +138,11 @@ async fn certified_receipts_start_with_the_unresolved_batches() {
 async fn order_log_ends_explicitly_before_a_new_generation() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let node = files.start().await;
-    node.emit((1..3).flat_map(execute_log_block)).await;
+    node.emit_outputs((1..3).flat_map(execute_log_block)).await;
     let mut client = subscribe(&node, Subscription::OrderLog { from_height: BlockHeight(0) }).await;
     expect_heights(&mut client, 1..3).await;
     let first_height = BookGeneration(1).get_anchor_height().0 + 1;
-    node.emit([3, first_height].into_iter().flat_map(execute_log_block)).await;
+    node.emit_outputs([3, first_height].into_iter().flat_map(execute_log_block)).await;
     expect_heights(&mut client, 3..4).await;
     let from_height = BlockHeight(first_height);
     expect_error(&mut client, CALL_ID, CallError::Pruned { first_height: from_height }).await;
@@ -163,7 +163,7 @@ async fn limits_subscriptions_and_frees_an_ended_one() {
     client.send_call(1, Call::Unsubscribe).await;
     client.subscribe(CALL_ID, select_blocks(2)).await;
     client.assert_idle().await;
-    node.emit(finalize_empty_blocks(1..3)).await;
+    node.emit_outputs(finalize_empty_blocks(1..3)).await;
     expect_heights(&mut client, 2..3).await;
     client.subscribe(CALL_ID, select_blocks(u64::MAX)).await;
     client.assert_idle().await;

@@ -56,7 +56,7 @@ pub(crate) trait Application: Sized + 'static {
     type Payload: Payload;
     /// The state that a snapshot holds.
     type State: Send + 'static;
-    /// What an execution job returns, the lent state included.
+    /// What an execution job returns, including the state that it took.
     type Execution: Send + 'static;
 
     const TIER: Tier;

@@ -89,7 +89,7 @@ impl CatchUp {
         self.final_height
     }
 
-    pub fn note_final_height(&mut self, height: BlockHeight) {
+    pub fn record_final_height(&mut self, height: BlockHeight) {
         self.final_height = self.final_height.max(height);
     }
 
@@ -327,12 +327,12 @@ impl<A: Application> Chain<A> {
         {
             self.catch_up.peer_tip = trusted_tip.map(|tip| tip.block.clone());
         }
-        self.catch_up.note_final_height(tip_header.height);
+        self.catch_up.record_final_height(tip_header.height);
         let lag_us = tip_header.timestamp.get_us_since(self.committed.get_header().timestamp);
         // A pause of the whole chain separates two consecutive blocks by any time.
         self.has_caught_up &=
             lag_us <= MAX_READY_LAG_US || tip_header.height.0 <= self.get_height().0 + 2;
-        self.consider_state_sync(tip_header, last_height.is_some());
+        self.start_state_sync_if_needed(tip_header, last_height.is_some());
     }
 }
 

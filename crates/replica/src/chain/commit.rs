@@ -45,7 +45,7 @@ impl<A: Application> Chain<A> {
         if height <= committed.height || !can_follow(committed, epoch) {
             return false;
         }
-        self.catch_up.note_final_height(height);
+        self.catch_up.record_final_height(height);
         if height.0 - committed.height.0 > MAX_PROOF_DISTANCE {
             return false;
         }

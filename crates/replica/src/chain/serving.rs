@@ -37,7 +37,7 @@ struct Subscriber {
 
 pub(super) struct Server {
     response_bytes: Budget<Requester>,
-    /// The peers with a read job in progress. The requester pays even if the link closes.
+    /// The peers with a read job in progress. The requester is charged even if the link closes.
     readers: BTreeMap<NodeKey, Requester>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
 }

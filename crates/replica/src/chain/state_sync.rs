@@ -54,7 +54,7 @@ pub(super) struct StateSync<State> {
 
 impl<A: Application> Chain<A> {
     /// `tip` is a verified final header, from a peer that has the next block or lacks it.
-    pub(super) fn consider_state_sync(&mut self, tip: &BlockHeader, has_next_block: bool) {
+    pub(super) fn start_state_sync_if_needed(&mut self, tip: &BlockHeader, has_next_block: bool) {
         let checkpoint = tip.checkpoints.published.filter(|it| it.height <= tip.height);
         let Some(checkpoint) = checkpoint else { return };
         let committed = self.committed.get_header();

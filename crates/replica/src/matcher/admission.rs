@@ -96,7 +96,7 @@ impl Admission {
         let request = &waiting.signed.request;
         if request.is_cancel_only() {
             self.release_named_requests(now, request);
-        } else if !(self.held.is_empty() && self.has_room()) {
+        } else if !(self.held.is_empty() && self.has_capacity()) {
             let sequence = self.next_sequence;
             self.next_sequence += 1;
             self.held_keys.extend(iter_order_keys(request).map(|key| (key, sequence)));
@@ -132,7 +132,7 @@ impl Admission {
         self.release_request(now, waiting);
     }
 
-    fn has_room(&self) -> bool {
+    fn has_capacity(&self) -> bool {
         self.pipeline_action_count < self.completed_action_count.max(MIN_WINDOW_ACTION_COUNT)
             || self.pipeline_action_count + self.held_action_count < OVERLOAD_ACTION_COUNT
     }
@@ -157,10 +157,10 @@ impl Admission {
         }
     }
 
-    /// Takes `action_count` actions out of the pipeline, and releases held requests in their stead.
+    /// Takes `action_count` actions out of the pipeline, and releases the held requests that fit.
     pub fn finish_actions(&mut self, now: MonotonicTime, action_count: usize) {
         self.pipeline_action_count -= action_count;
-        while self.has_room()
+        while self.has_capacity()
             && let Some((&sequence, _)) = self.held.first_key_value()
         {
             self.release_held(now, sequence);

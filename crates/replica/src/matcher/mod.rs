@@ -73,7 +73,7 @@ impl Matcher {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<LogPayload>>,
         certificates: Vec<(Digest, AggregateCertificate)>,
-        fresh_epoch: Option<Epoch>,
+        proven_epoch: Option<Epoch>,
     ) -> Result<Self, StartError> {
         let config = context.environment.config.order_log.clone();
         let restored = load_newest_snapshot::<OrderLogApplication>(
@@ -96,7 +96,7 @@ impl Matcher {
             settlement,
             certifier: Certifier::new(certificates),
             handover: Handover::default(),
-            vote_log_proof: VoteLogProof::new(fresh_epoch),
+            vote_log_proof: VoteLogProof::new(proven_epoch),
             disk_pressure: DiskPressure::default(),
             epochs: EpochCommittees::new(),
             schedule: None,

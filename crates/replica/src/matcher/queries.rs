@@ -46,7 +46,7 @@ impl Matcher {
         }
     }
 
-    /// Returns whether the active epoch or the last seal vouches for the committed block.
+    /// Returns whether the active epoch or the last seal authenticates the committed block.
     pub(super) fn is_log_trusted(&self) -> bool {
         self.order_log.application.is_trusted_tip(self.order_log.get_committed())
     }

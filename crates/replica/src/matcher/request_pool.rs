@@ -172,7 +172,7 @@ impl RequestPool {
         }
     }
 
-    /// Returns the state of a batch that a vote needs, and hastens its check.
+    /// Returns the state of a batch that a vote needs, and prioritizes its check.
     pub fn require_check(&mut self, now: MonotonicTime, batch: &RequestBatch) -> CheckState {
         let digest = batch.get_digest();
         if !self.entries.contains_key(&digest) {

@@ -67,7 +67,7 @@ fn a_copy_with_a_false_predecessor_does_not_block_the_batch() {
 }
 
 #[test]
-fn an_invalid_batch_does_not_taint_the_others_of_its_job() {
+fn an_invalid_batch_does_not_invalidate_the_others_of_its_job() {
     let (mut fixture, mut pool) = (Fixture::new(), RequestPool::new());
     let [valid] = create_batches(&fixture);
     let mut forged = sign_request(&fixture, vec![CANCEL]);

@@ -1,6 +1,6 @@
 //! The receipt batches that wait for a block.
 //!
-//! Each source has its own slot per `batch_sequence`, so a forged batch never displaces or taints
+//! Each source has its own slot per `batch_sequence`, so a forged batch never displaces or invalidates
 //! the genuine one. Only a leader checks certificates here, under a budget per source.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,7 +107,7 @@ impl BatchPool {
         let key = (batch.get_header().batch_sequence, source);
         let known = self.candidates.get(&key);
         if known.is_some_and(|known| known.is_verified && known.batch == batch)
-            || self.invalid_certificates.get_debt_us(now, &source) > 0
+            || self.invalid_certificates.get_backlog_us(now, &source) > 0
         {
             return;
         }
@@ -292,8 +292,8 @@ impl BatchPool {
         let (&key, candidate) = (ends.into_iter())
             .filter(|(key, _)| Some(key.0) > verified_sequence)
             .min_by_key(|((sequence, source), _)| {
-                let debt_us = self.invalid_certificates.get_debt_us(context.now, source);
-                (debt_us, source.is_indirect, !*sequence)
+                let backlog_us = self.invalid_certificates.get_backlog_us(context.now, source);
+                (backlog_us, source.is_indirect, !*sequence)
             })?;
         let (header_digest, certificate) =
             (candidate.batch.get_digest(), candidate.certificate.clone()?);
@@ -305,8 +305,8 @@ impl BatchPool {
             );
             return None;
         }
-        let is_trusted =
-            !key.1.is_indirect && self.invalid_certificates.get_debt_us(context.now, &key.1) == 0;
+        let is_trusted = !key.1.is_indirect
+            && self.invalid_certificates.get_backlog_us(context.now, &key.1) == 0;
         Some((is_trusted, move || {
             let is_valid = committee.verify_batch_certificate(&header_digest, &certificate).is_ok();
             CertificateChecked { key, header_digest, certificate, is_valid }

@@ -1,4 +1,4 @@
-//! The ledger with its speculative blocks. The application lends it to a job to execute a block.
+//! The ledger with its speculative blocks. The application moves it into the job that executes a block.
 
 use std::collections::VecDeque;
 

@@ -161,7 +161,7 @@ fn checks_one_certificate_for_a_run_within_the_block_limit() {
 }
 
 #[test]
-fn forgeries_neither_displace_nor_taint_the_genuine_batch() {
+fn forgeries_neither_displace_nor_invalidate_the_genuine_batch() {
     let mut pools = Pools::new();
     let (genuine, forged) = (pools.create_batch(None, 1), pools.create_batch(None, 2));
     pools.add_batch(1, &forged, &genuine);

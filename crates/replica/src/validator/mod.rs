@@ -41,7 +41,7 @@ pub(crate) struct Validator {
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
     submission_job_count: usize,
-    /// From peers, until the ledger is at hand. Their senders repeat dropped ones.
+    /// From peers, until no job holds the ledger. Their senders repeat dropped ones.
     received_transactions: Vec<(NodeKey, Transaction)>,
 }
 
@@ -148,8 +148,9 @@ impl RoleLogic for Validator {
             PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
-                let room = MAX_RECEIVED_TRANSACTION_COUNT - self.received_transactions.len();
-                let accepted = transactions.into_iter().take(room.min(MAX_TRANSACTIONS_PER_BLOCK));
+                let free_count = MAX_RECEIVED_TRANSACTION_COUNT - self.received_transactions.len();
+                let accepted =
+                    transactions.into_iter().take(free_count.min(MAX_TRANSACTIONS_PER_BLOCK));
                 self.received_transactions
                     .extend(accepted.map(|transaction| (sender, transaction)));
             }
@@ -228,7 +229,7 @@ impl RoleLogic for Validator {
             }
         }
         self.chain.poll(context);
-        // A late history response lands here, and only a matcher has a use for it.
+        // A late history response adds to this list, which only a matcher reads.
         self.chain.fetched_history.clear();
         self.refresh_matchers(context);
         let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());

@@ -1,4 +1,4 @@
-//! One whole replica against a peer that the test plays.
+//! One whole replica against a peer that the test simulates.
 
 mod catch_up;
 mod limits;

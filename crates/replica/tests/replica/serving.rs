@@ -6,7 +6,7 @@ use bexley_types::*;
 
 use crate::node::*;
 
-const STRANGER: NodeKey = Ed25519PublicKey([7; 32]);
+const UNREGISTERED_PEER: NodeKey = Ed25519PublicKey([7; 32]);
 
 #[test]
 fn frame_tags_identify_exactly_the_requests() {
@@ -31,8 +31,11 @@ fn serves_a_repeated_payload_once() {
     let block = chain.commit_block(1, &[], std::slice::from_ref(&batch)).unwrap();
     node.announce_block(&chain, block);
     let digests = vec![batch.get_digest(), Digest::ZERO, batch.get_digest()];
-    node.receive_message(STRANGER, &PeerMessage::Settlement(ChainMessage::GetPayloads { digests }));
-    let response = node.messages.iter().find(|(peer, _)| *peer == STRANGER);
+    node.receive_message(
+        UNREGISTERED_PEER,
+        &PeerMessage::Settlement(ChainMessage::GetPayloads { digests }),
+    );
+    let response = node.messages.iter().find(|(peer, _)| *peer == UNREGISTERED_PEER);
     let Some((_, PeerMessage::Settlement(ChainMessage::Payloads(payloads)))) = response else {
         panic!("{response:?}")
     };
@@ -56,7 +59,9 @@ fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHe
     let mut node = TestNode::start(&chain, config, store);
     let request =
         ChainMessage::GetDurableHeights { heights: BlockHeight(first_height)..BlockHeight(9) };
-    (0..2).for_each(|_| node.receive_message(STRANGER, &PeerMessage::Settlement(request.clone())));
+    (0..2).for_each(|_| {
+        node.receive_message(UNREGISTERED_PEER, &PeerMessage::Settlement(request.clone()))
+    });
     node.messages.iter().find_map(|(_, message)| match message {
         PeerMessage::Settlement(ChainMessage::DurableHeights(heights)) => Some(heights.end),
         _ => None,

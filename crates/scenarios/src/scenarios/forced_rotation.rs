@@ -1,4 +1,4 @@
-//! The matcher set loses its quorum for good, and governance replaces it by force.
+//! The matcher set loses its quorum permanently, and governance replaces it by force.
 
 use std::time::Duration;
 

@@ -102,7 +102,7 @@ impl Simulation {
         let block = Block::new(header, original.block.get_transactions().to_vec());
         let message = create_proposal_message(&committee, &block.get_reference());
         let variant = Proposal { block, signature: self.nodes[node].signer.sign_message(&message) };
-        let accomplices = self
+        let colluders = self
             .list_nodes(|other| other.is_byzantine && committee.find_member(&other.key).is_some());
         let variant_percent = if behavior == Behavior::Equivocation { 50 } else { 100 };
         for recipient in recipients {
@@ -115,10 +115,10 @@ impl Simulation {
                 recipient,
                 Message::Broadcast { hop, content },
             );
-            for accomplice in &accomplices {
+            for colluder in &colluders {
                 for vote in [Vote::Notarize(block), Vote::Finalize(block)] {
-                    let message = Message::Vote(self.sign_vote(*accomplice, &committee, vote));
-                    self.send_consensus_message(*accomplice, &committee, recipient, message);
+                    let message = Message::Vote(self.sign_vote(*colluder, &committee, vote));
+                    self.send_consensus_message(*colluder, &committee, recipient, message);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! Peers that lie about blocks, history and snapshots.
+//! Peers that send forged blocks, history and snapshots.
 
 use bexley_replica::{ChainMessage, ProvenBlock};
 use bexley_types::{

@@ -150,8 +150,8 @@ impl Simulation {
             Fault::ClockStep => return Some(self.step_clocks(until_us)),
             Fault::Pause => return Some(self.pause_nodes(until_us)),
             Fault::Crash => {
-                let victims = self.choose_victims();
-                self.crash_nodes(&victims);
+                let targets = self.choose_target_nodes();
+                self.crash_nodes(&targets);
                 return Some("fault.crash");
             }
             Fault::TotalPowerLoss => {
@@ -162,8 +162,8 @@ impl Simulation {
                 if fault == Fault::DamagedDisk {
                     self.damage_archived_block();
                 }
-                let victims = self.choose_victims().into_iter();
-                return victims.filter_map(|node| self.fail_disk(node, fault, until_us)).max();
+                let targets = self.choose_target_nodes().into_iter();
+                return targets.filter_map(|node| self.fail_disk(node, fault, until_us)).max();
             }
         };
         *condition = Condition { severity: random.draw_integer(severity_range), until_us };
@@ -179,17 +179,17 @@ impl Simulation {
     }
 
     fn pause_nodes(&mut self, until_us: u64) -> &'static str {
-        for node in self.choose_victims() {
+        for node in self.choose_target_nodes() {
             self.nodes[node].paused_until_us = until_us.max(self.nodes[node].paused_until_us);
         }
         "fault.pause"
     }
 
     /// Returns one node, the leaders, some nodes of one role, a whole role, or a line of the grid.
-    fn choose_victims(&mut self) -> Vec<NodeId> {
+    fn choose_target_nodes(&mut self) -> Vec<NodeId> {
         let role = self.random.choose_item(&[Role::Validator, Role::Matcher]);
         let nodes = self.list_nodes(|node| node.role == role && node.is_deployed);
-        let victims = match self.random.draw_index(10) {
+        let targets = match self.random.draw_index(10) {
             0..4 => self.random.choose_several(nodes, 1),
             4..6 => self.list_nodes(|node| {
                 let status = node.process.as_ref().map(|process| process.replica.get_status());
@@ -200,8 +200,8 @@ impl Simulation {
             6..9 => self.random.choose_subset(&nodes),
             _ => nodes,
         };
-        self.print_trace(format_args!("victims {victims:?}"));
-        victims
+        self.print_trace(format_args!("targets {targets:?}"));
+        targets
     }
 
     fn choose_grid_line(&mut self) -> Vec<NodeId> {
@@ -219,7 +219,7 @@ impl Simulation {
         }
         if side_count == 1 {
             let side = self.random.choose_item(&[0, 2]);
-            self.choose_victims()
+            self.choose_target_nodes()
                 .into_iter()
                 .for_each(|node| self.nodes[node].partition_side = side);
         }
@@ -238,7 +238,7 @@ impl Simulation {
     fn step_clocks(&mut self, until_us: u64) -> &'static str {
         let step_us = self.random.draw_duration(0..12_000) as i64 - 6_000_000;
         self.print_trace(format_args!("step_us={step_us}"));
-        for node in self.choose_victims() {
+        for node in self.choose_target_nodes() {
             self.nodes[node].clock_step = (step_us, until_us);
             self.checkers.chains.record_honest_clock(self.nodes[node].clock_skew_us + step_us);
         }
@@ -275,14 +275,14 @@ impl Simulation {
             && !self.is_healed()
         {
             self.coverage.record_path(HANDOVER_STEPS[step]);
-            let victims = match self.random.draw_index(4) {
+            let targets = match self.random.draw_index(4) {
                 0 => vec![sender],
-                1 => self.choose_victims(),
+                1 => self.choose_target_nodes(),
                 2 => self.list_nodes(|node| node.role == Role::Matcher),
                 _ => self.list_nodes(|_| true),
             };
             let delay_us = self.random.draw_integer(0..8 * self.scenario.latency_us + 20_000);
-            self.events.schedule_after(delay_us, Event::CrashNodes(victims));
+            self.events.schedule_after(delay_us, Event::CrashNodes(targets));
         }
         true
     }

@@ -122,7 +122,7 @@ impl LogState {
 pub(crate) struct BlockLog {
     directory: PathBuf,
     state: Mutex<LogState>,
-    queue_has_room: Condvar,
+    queue_has_capacity: Condvar,
     /// Held exclusively while a sealed segment's file name differs from the one in the state.
     rename_lock: RwLock<()>,
     insertion_lock: Mutex<()>,
@@ -140,7 +140,8 @@ impl BlockLog {
 
     pub fn queue_block(&self, BlockHeight(height): BlockHeight, block: Vec<u8>) {
         let mut state = self.state.lock();
-        self.queue_has_room.wait_while(&mut state, |state| state.queued_bytes >= MAX_QUEUED_BYTES);
+        self.queue_has_capacity
+            .wait_while(&mut state, |state| state.queued_bytes >= MAX_QUEUED_BYTES);
         state.remove_heights(height..u64::MAX);
         state.heights.insert(height..height + 1);
         state.durable_end = state.durable_end.min(height);

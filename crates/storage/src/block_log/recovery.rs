@@ -24,7 +24,7 @@ impl BlockLog {
         Self {
             directory,
             state: Default::default(),
-            queue_has_room: Default::default(),
+            queue_has_capacity: Default::default(),
             rename_lock: Default::default(),
             insertion_lock: Default::default(),
         }

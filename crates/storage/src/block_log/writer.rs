@@ -42,7 +42,7 @@ impl BlockLogWriter {
         state.open_segment.as_mut().expect("a segment is open").offsets.push(offset);
         state.queued_blocks.pop_front();
         state.queued_bytes -= get_record_bytes(block.len());
-        self.log.queue_has_room.notify_all();
+        self.log.queue_has_capacity.notify_all();
         Ok(())
     }
 

@@ -23,13 +23,13 @@ pub(super) struct CommitGroup {
 pub(crate) struct VoteQueue {
     group: Mutex<CommitGroup>,
     has_work: Condvar,
-    has_room: Condvar,
+    has_capacity: Condvar,
 }
 
 impl VoteQueue {
     pub fn push_record(&self, record: Vec<u8>) {
         let mut group = self.group.lock();
-        self.has_room.wait_while(&mut group, |group| group.record_bytes >= MAX_QUEUED_BYTES);
+        self.has_capacity.wait_while(&mut group, |group| group.record_bytes >= MAX_QUEUED_BYTES);
         group.record_bytes += get_record_bytes(record.len());
         group.records.push(record);
         if group.record_bytes >= WRITE_AHEAD_BYTES {
@@ -56,7 +56,7 @@ impl VoteQueue {
         self.has_work.wait_while(&mut group, |group| {
             !group.needs_sync && group.record_bytes < WRITE_AHEAD_BYTES
         });
-        self.has_room.notify_all();
+        self.has_capacity.notify_all();
         std::mem::take(&mut *group)
     }
 }

@@ -40,7 +40,7 @@ pub(super) struct OrderLogApplication {
     /// The matcher drains these: batches to certify, and blocks that only a proposal has shown.
     pub closed_batches: Vec<ReceiptBatch>,
     pub unverified_settlement: Vec<Arc<SettlementBlock>>,
-    /// Set when the engine's unresolved batches must be taken anew.
+    /// Set when the engine's unresolved batches must be reloaded.
     pub has_new_engine: bool,
     validators: Arc<Committee>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
@@ -48,7 +48,7 @@ pub(super) struct OrderLogApplication {
     last_unverified_digest: Digest,
 }
 
-/// What the ledger vouches for. The keys of any other epoch may be compromised.
+/// The epoch that the ledger authorizes. The keys of any other epoch may be compromised.
 pub(super) struct ActiveEpoch {
     pub epoch: Epoch,
     pub book_generation: BookGeneration,
@@ -206,7 +206,7 @@ impl Application for OrderLogApplication {
         })
     }
 
-    /// A voter has its own copy of each settlement block, so only a lagging node pays a pairing.
+    /// A voter has its own copy of each settlement block, so only a lagging node needs a pairing.
     fn authenticate_payload(&self, payload: &mut LogPayload) -> bool {
         let LogPayload::Settlement(embedded) = payload else { return true };
         let header = embedded.block.get_header();

@@ -75,14 +75,14 @@ impl OrderLogApplication {
         context: &mut Context<'_>,
         branch: &Branch<LogPayload>,
     ) -> Vec<LogPayload> {
-        // The other matchers need a moment to verify a settlement block that just arrived.
-        let settling_us = context.environment.config.order_log.min_block_interval_us;
+        // The other matchers need time to verify a settlement block that just arrived.
+        let verification_delay_us = context.environment.config.order_log.min_block_interval_us;
         let first_height = get_content(branch.parent.get_header()).settlement_height.0 + 1;
         let settlement =
             (first_height..).take(MAX_SETTLEMENT_BLOCKS_PER_BLOCK).map_while(|height| {
                 let (block, received_at) = self.settlement_blocks.get(&BlockHeight(height))?;
                 context
-                    .is_due(received_at.add_us(settling_us))
+                    .is_due(received_at.add_us(verification_delay_us))
                     .then(|| LogPayload::Settlement(block.clone()))
             });
         let included: BTreeSet<_> = (branch.ancestors.iter())

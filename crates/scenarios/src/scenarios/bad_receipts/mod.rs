@@ -1,4 +1,4 @@
-//! Forged, corrupt and unpayable receipts arrive among good ones.
+//! Forged, corrupt and unpayable receipts arrive among valid ones.
 //!
 //! Clean and faulty windows alternate. The first stage runs the production path. In the second, the
 //! matchers act as a compromised quorum in every window, which is the only source of certified
@@ -38,7 +38,7 @@ struct Windows {
 }
 
 impl Windows {
-    fn plan(size: Size) -> Self {
+    fn for_size(size: Size) -> Self {
         let (pair_count, length_us) = size.select_value((3, SECOND_US), (5, 4 * SECOND_US));
         let start = get_wall_time().add_us(length_us);
         let create_window = |index: u64| {
@@ -56,11 +56,11 @@ pub async fn run_checks(harness: &Harness, size: Size, has_floods: bool) -> Resu
     let (matchers, _) = harness.split_matchers(&set);
     let floods = if has_floods { ", a flooding matcher and a flooding client" } else { "" };
     report.print_note(format_args!("stage 1: forged and corrupt deliveries{floods}"));
-    run_stage(harness, &matchers, &Windows::plan(size), has_floods).await?;
+    run_stage(harness, &matchers, &Windows::for_size(size), has_floods).await?;
     report.print_note(
         "stage 2: the same, and a certified unpayable receipt in the middle of each batch",
     );
-    let (first_sequence, windows) = (harness.hold_batches().await?, Windows::plan(size));
+    let (first_sequence, windows) = (harness.hold_batches().await?, Windows::for_size(size));
     let plan = create_rewrite_plan(harness, set, first_sequence, &windows)?;
     harness.send_command(&matchers, FaultCommand::Rewrite(plan)).await?;
     harness.release_batches().await?;

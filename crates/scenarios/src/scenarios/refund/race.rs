@@ -1,4 +1,4 @@
-//! Races settlement against expiry, refund and each thing that a trader can do to a lock.
+//! Races settlement against expiry, refund and each of a trader's operations on a lock.
 //!
 //! While batches are held, one group of traders after another gets a receipt and, at the same time,
 //! shortens its lock as far as it can. The groups' deadlines are thus a block or less apart. In the

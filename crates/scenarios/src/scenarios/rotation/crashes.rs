@@ -7,21 +7,21 @@ use super::{create_backlog, finish_rotation};
 use crate::{harness::Harness, node::HandoverStep};
 
 #[derive(Clone, Copy, Debug)]
-enum Victims {
+enum CrashTargets {
     OldSet,
     NewSet,
     BothSets,
     Validators,
 }
 
-const CRASHES: [(HandoverStep, Victims); 7] = [
-    (HandoverStep::CaughtUp, Victims::NewSet),
-    (HandoverStep::LogEnded, Victims::BothSets),
-    (HandoverStep::ReadyForSeal, Victims::NewSet),
-    (HandoverStep::SealSigned, Victims::OldSet),
-    (HandoverStep::SealSubmitted, Victims::OldSet),
-    (HandoverStep::SealFinalized, Victims::BothSets),
-    (HandoverStep::SealFinalized, Victims::Validators),
+const CRASHES: [(HandoverStep, CrashTargets); 7] = [
+    (HandoverStep::CaughtUp, CrashTargets::NewSet),
+    (HandoverStep::LogEnded, CrashTargets::BothSets),
+    (HandoverStep::ReadyForSeal, CrashTargets::NewSet),
+    (HandoverStep::SealSigned, CrashTargets::OldSet),
+    (HandoverStep::SealSubmitted, CrashTargets::OldSet),
+    (HandoverStep::SealFinalized, CrashTargets::BothSets),
+    (HandoverStep::SealFinalized, CrashTargets::Validators),
 ];
 
 /// Governance replaces a set that never starts, and one that dies after the old log has ended.
@@ -49,27 +49,27 @@ pub async fn check_absent_sets(harness: &Harness) -> Result<()> {
     finish_rotation(harness, &set, 1).await
 }
 
-/// Each handover is to a disjoint set, and has a backlog that only the victims' disks preserve.
+/// Each handover is to a disjoint set, and has a backlog that only the targets' disks preserve.
 pub async fn check_each_step(harness: &Harness) -> Result<()> {
-    for (step, victims) in CRASHES {
+    for (step, targets) in CRASHES {
         let (old_nodes, mut new_nodes) = harness.split_matchers(&harness.get_active_set().await?);
         new_nodes.truncate(old_nodes.len());
-        let victim_nodes = match victims {
-            Victims::OldSet => old_nodes,
-            Victims::NewSet => new_nodes.clone(),
-            Victims::BothSets => [old_nodes, new_nodes.clone()].concat(),
-            Victims::Validators => harness.list_nodes(NodeRole::Validator),
+        let target_nodes = match targets {
+            CrashTargets::OldSet => old_nodes,
+            CrashTargets::NewSet => new_nodes.clone(),
+            CrashTargets::BothSets => [old_nodes, new_nodes.clone()].concat(),
+            CrashTargets::Validators => harness.list_nodes(NodeRole::Validator),
         };
         create_backlog(harness).await?;
-        harness.arm_crash(&victim_nodes, step).await?;
+        harness.arm_crash(&target_nodes, step).await?;
         let crash_and_restart = async {
-            harness.complete_crash(&victim_nodes).await?;
-            harness.start_nodes(&victim_nodes).await
+            harness.complete_crash(&target_nodes).await?;
+            harness.start_nodes(&target_nodes).await
         };
         let (set, ()) = tokio::try_join!(harness.schedule_set(&new_nodes), crash_and_restart)?;
         harness.wait_for_set(&set).await?;
         harness.report.print_note(format_args!(
-            "epoch {} trades after kill -9 of {victims:?} at step {step:?}",
+            "epoch {} trades after kill -9 of {targets:?} at step {step:?}",
             set.epoch
         ));
         finish_rotation(harness, &set, 1).await?;

@@ -27,7 +27,7 @@ enum Step {
     },
     /// Continues after a random delay, and stops the scheduled set's new members.
     AbandonSchedule,
-    /// Stops more than `f` active members for good.
+    /// Stops more than `f` active members permanently.
     DestroyQuorum,
     CloseEpoch,
     WaitForProposal,
