@@ -76,11 +76,18 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
     wait_for_order(adapter, order, "PARTIALLY_FILLED", "1.000")
     cluster.run_command("cluster stop --node matcher-0 --node matcher-1")
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=stalled"
-    assert adapter.call_signed("POST", "order", query).json()["code"] in (-1007, -1008)
+    error_code = adapter.call_signed("POST", "order", query).json()["code"]
+    assert error_code in (-1007, -1008)
     cluster.run_command("admin rotate-matchers --force")
     wait_for_order(adapter, order, "EXPIRED", "1.000")
-    query = "origClientOrderId=stalled"
-    wait_until(lambda: adapter.call_signed("GET", "order", query).json()["code"] == -2013)
+
+    def get_stalled_order():
+        response = adapter.call_signed("GET", "order", "origClientOrderId=stalled").json()
+        return response.get("code"), response.get("status"), response.get("executedQty")
+
+    # After -1007, the order may have executed in the closed generation. After -1008, it has not.
+    expected = (None, "EXPIRED", "0.000") if error_code == -1007 else (-2013, None, None)
+    wait_until(lambda: get_stalled_order() == expected)
     adapter.counterparty = cluster.create_trader(adapter.market - 1)
     adapter.place_native_order(Side.SELL, 10, 1)
     wait_for_order(adapter, exchange.create_order(symbol, "limit", "buy", 1, 10), "FILLED", "1.000")
