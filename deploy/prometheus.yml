@@ -8,6 +8,9 @@ rule_files:
 
 scrape_configs:
   - job_name: bexley
+    # For nodes on other machines: a copy of their metrics_token_file.
+    # authorization:
+    #   credentials_file: metrics.key
     static_configs:
       # The metrics_address of each node.
       - targets: ["127.0.0.1:7002"]

@@ -1,6 +1,6 @@
 //! A client of the gateway's REST and WebSocket API. Each call has a timeout and a size limit.
 
-use std::time::Duration;
+use std::{iter::successors, time::Duration};
 
 use axum::{body::Bytes, http::Uri};
 use bexley_gateway::{MessageBody, ServerMessage, model::Status};
@@ -61,6 +61,16 @@ impl GatewayClient {
         .await
     }
 
+    /// Fails if the gateway has deleted fills, because its pages would then omit them silently.
+    pub async fn check_retention(&self) -> ApiResult<()> {
+        match self.get_json::<Status>("/status").await?.first_fill_height.0 {
+            ..=1 => Ok(()),
+            height => Err(ApiError::for_gateway(format!(
+                "it has deleted the fills below height {height}; use a gateway with fill_retention_hours = 0"
+            ))),
+        }
+    }
+
     pub async fn wait_for_status(&self, is_expected: impl Fn(&Status) -> bool) -> ApiResult<()> {
         run_with_timeout(async {
             while !is_expected(&self.get_json("/status").await?) {
@@ -103,5 +113,14 @@ impl GatewayStream {
 }
 
 async fn run_with_timeout<T>(call: impl Future<Output = Result<T, BoxedError>>) -> ApiResult<T> {
-    timeout(CALL_TIMEOUT, call).await.map_err(ApiError::for_gateway)?.map_err(ApiError::for_gateway)
+    timeout(CALL_TIMEOUT, call).await.map_err(ApiError::for_gateway)?.map_err(|error| {
+        let causes = successors(error.source(), |cause| cause.source());
+        match causes.last() {
+            Some(cause) => ApiError::for_gateway(cause),
+            None => ApiError::for_gateway(error),
+        }
+    })
 }
+
+#[cfg(test)]
+mod tests;

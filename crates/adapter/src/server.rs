@@ -41,7 +41,7 @@ impl AdapterOptions {
             .map_err(|source| StartError::Credentials { path, source })
     }
 
-    /// Checks that the gateway follows `chain_id`, and knows `account`.
+    /// Checks that the gateway follows `chain_id`, retains every fill, and knows `account`.
     async fn connect_gateway(
         &self,
         chain_id: &str,
@@ -58,6 +58,7 @@ impl AdapterOptions {
                 status.chain_id
             )));
         }
+        gateway.check_retention().await.map_err(convert)?;
         gateway.get_json::<Account>(&format!("/accounts/{account}")).await.map_err(convert)?;
         Ok(gateway)
     }

@@ -1,6 +1,9 @@
 //! The options that select a chain and an account.
 
-use std::path::PathBuf;
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{Client, Trader};
@@ -20,6 +23,8 @@ use crate::{
     keys::load_signer,
 };
 
+const GENESIS_VARIABLE: &str = "BEXLEY_GENESIS";
+pub const DIRECTORY_VARIABLE: &str = "BEXLEY_DIRECTORY";
 const SELECTION_ERROR: &str =
     "set exactly one of --genesis (BEXLEY_GENESIS) and --directory (BEXLEY_DIRECTORY)";
 
@@ -31,7 +36,7 @@ pub struct ChainOptions {
         long,
         global = true,
         value_name = "FILE",
-        env = "BEXLEY_GENESIS",
+        env = GENESIS_VARIABLE,
         hide_env_values = true
     )]
     genesis: Option<PathBuf>,
@@ -40,15 +45,28 @@ pub struct ChainOptions {
         long,
         global = true,
         value_name = "DIR",
-        env = "BEXLEY_DIRECTORY",
+        env = DIRECTORY_VARIABLE,
         hide_env_values = true
     )]
     directory: Option<PathBuf>,
 }
 
 impl ChainOptions {
+    /// Returns the genesis file and the directory. One's flag overrides the other's variable.
+    fn select_paths(&self) -> (Option<&Path>, Option<&Path>) {
+        let (genesis, directory) = (self.genesis.as_deref(), self.directory.as_deref());
+        let is_flag = |path: Option<&Path>, variable| {
+            path.is_some_and(|path| env::var_os(variable).is_none_or(|value| value != path))
+        };
+        match (is_flag(genesis, GENESIS_VARIABLE), is_flag(directory, DIRECTORY_VARIABLE)) {
+            (true, false) => (genesis, None),
+            (false, true) => (None, directory),
+            _ => (genesis, directory),
+        }
+    }
+
     pub fn read_genesis(&self) -> Result<GenesisHeader> {
-        match (&self.genesis, &self.directory) {
+        match self.select_paths() {
             (Some(path), None) => Ok(read_genesis(path)?),
             (None, Some(directory)) => Ok(read_genesis(directory.join(GENESIS_FILE))?),
             _ => bail!(SELECTION_ERROR),
@@ -56,7 +74,7 @@ impl ChainOptions {
     }
 
     pub fn open_cluster(&self) -> Result<Cluster> {
-        match (&self.genesis, &self.directory) {
+        match self.select_paths() {
             (Some(path), None) => Cluster::from_genesis_file(path),
             (None, Some(directory)) => Cluster::open(directory),
             _ => bail!(SELECTION_ERROR),
@@ -68,7 +86,7 @@ impl ChainOptions {
     }
 
     pub fn get_generated_issuer_key_path(&self) -> Option<PathBuf> {
-        self.directory.as_deref().map(get_issuer_key_path)
+        self.select_paths().1.map(get_issuer_key_path)
     }
 }
 
@@ -125,7 +143,7 @@ impl AccountOptions {
 
     pub async fn create_trader(&self, client: &Client) -> Result<Trader> {
         let account = self.find_account_id(client).await?;
-        let signer = match (&self.key, &self.chain.directory) {
+        let signer = match (&self.key, self.chain.select_paths().1) {
             (Some(path), _) => load_signer(path)?,
             (None, Some(directory)) => {
                 let manifest = Cluster::open(directory)?.manifest;

@@ -103,10 +103,18 @@ pub fn run_main() -> ExitCode {
     match Arguments::parse().run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", format_error(&error));
             ExitCode::FAILURE
         }
     }
+}
+
+/// Joins the chain of causes, without those that an outer message already quotes.
+fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| {
+        if text.ends_with(&cause) { text } else { format!("{text}: {cause}") }
+    })
 }
 
 /// Runs `future` on a new multi-threaded runtime.

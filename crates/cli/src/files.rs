@@ -3,11 +3,18 @@
 use std::{
     fs::{self, File},
     io::Write,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use bexley_types::PROTOCOL_VERSION;
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{Map, Value};
+
+const VERSION_FIELD: &str = "protocol_version";
+const PUBLIC_MODE: u32 = 0o644;
+const PRIVATE_MODE: u32 = 0o600;
 
 /// Reads UTF-8 text, without the byte order mark that some editors add.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -21,8 +28,21 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
         .with_context(|| format!("{} is malformed", path.display()))
 }
 
-pub fn read_json_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
-    paths.iter().map(|path| read_json(path)).collect()
+/// Reads a file from `create_versioned_file`.
+pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let mut fields: Map<String, Value> = read_json(path)?;
+    let version = fields.remove(VERSION_FIELD).unwrap_or_default();
+    ensure!(
+        version == PROTOCOL_VERSION,
+        "{} has {VERSION_FIELD} {version}, but this build has {PROTOCOL_VERSION}",
+        path.display()
+    );
+    serde_json::from_value(fields.into())
+        .with_context(|| format!("{} is malformed", path.display()))
+}
+
+pub fn read_versioned_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
+    paths.iter().map(|path| read_versioned_file(path)).collect()
 }
 
 /// Creates `path` and its missing ancestors.
@@ -32,14 +52,37 @@ pub fn create_directory(path: &Path) -> Result<()> {
 
 /// Durably creates `path`, and fails if it exists.
 pub fn create_file(path: &Path, content: &[u8]) -> Result<()> {
+    create_file_with_mode(path, content, PUBLIC_MODE)
+}
+
+fn create_file_with_mode(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     let write_file = || {
-        let mut file = File::create_new(path)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(content)?;
         file.sync_all()
     };
     write_file().with_context(|| format!("cannot create {}", path.display()))
 }
 
+fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into())
+}
+
 pub fn create_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    create_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    create_file(path, &encode_json(value)?)
+}
+
+pub fn create_private_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    create_file_with_mode(path, &encode_json(value)?, PRIVATE_MODE)
+}
+
+/// Returns the struct `value` as a JSON object, with the protocol version as a further field.
+pub fn add_version(value: &impl Serialize) -> Result<Value> {
+    let mut object = serde_json::to_value(value)?;
+    object[VERSION_FIELD] = PROTOCOL_VERSION.into();
+    Ok(object)
+}
+
+pub fn create_versioned_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    create_json_file(path, &add_version(value)?)
 }

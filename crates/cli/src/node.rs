@@ -33,7 +33,7 @@ impl NodeCommand {
         }
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
-        install_initial_data(&self.config, &config.data_directory)?;
+        install_initial_data(&self.config, &config)?;
         if config.role != NodeRole::Validator {
             shorten_time_slice();
         }

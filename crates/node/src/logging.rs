@@ -3,8 +3,12 @@
 use std::io::{self, IsTerminal};
 
 use tracing::Level;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::{LogFormat, LogLevel, LogSettings};
+
+/// The embedded database logs each file that it opens, so only its errors pass by default.
+const DATABASE_TARGETS: [&str; 2] = ["fjall", "lsm_tree"];
 
 /// Installs the global subscriber. It has no effect if the process already has one.
 pub fn init_logging(settings: &LogSettings) {
@@ -15,12 +19,16 @@ pub fn init_logging(settings: &LogSettings) {
         LogLevel::Debug => Level::DEBUG,
         LogLevel::Trace => Level::TRACE,
     };
+    let database_level = if level > Level::INFO { level } else { Level::ERROR };
+    let filter = Targets::new()
+        .with_default(level)
+        .with_targets(DATABASE_TARGETS.map(|target| (target, database_level)));
     let builder = tracing_subscriber::fmt()
         .with_max_level(level)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal());
     _ = match settings.format {
-        LogFormat::Text => builder.try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+        LogFormat::Text => builder.finish().with(filter).try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).finish().with(filter).try_init(),
     };
 }

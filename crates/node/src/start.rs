@@ -23,7 +23,7 @@ use crate::{
     feeds::Feeds,
     genesis::verify_genesis_snapshot,
     key_source::FileKeySource,
-    keys::{KeyDirectory, generate_seed},
+    keys::{KeyDirectory, generate_seed, read_seed_file},
     metrics::{NodeMetrics, serve_metrics},
     process::{bind_listener, raise_descriptor_limit, stop_on_signals},
     read_genesis,
@@ -156,6 +156,7 @@ struct Services {
     acceptor: ClientAcceptor,
     client_listener: TcpListener,
     metrics_listener: Option<TcpListener>,
+    metrics_token: Option<SecretSeed>,
 }
 
 impl Sockets {
@@ -177,10 +178,11 @@ impl Sockets {
         let (metrics_listener, metrics) =
             config.metrics_address.map(bind_metrics).transpose()?.unzip();
         let addresses = ListenAddresses { peer: transport.get_local_address(), client, metrics };
+        let metrics_token = config.metrics_token_file.as_ref().map(read_seed_file).transpose()?;
         let acceptor = ClientAcceptor::new(node_seed, chain_id);
         Ok(Self {
             transport,
-            services: Services { acceptor, client_listener, metrics_listener },
+            services: Services { acceptor, client_listener, metrics_listener, metrics_token },
             addresses,
         })
     }
@@ -202,7 +204,8 @@ impl Services {
             tokio::spawn(crate::disk_space::report_low_disk_space(Arc::clone(context)));
         }
         if let Some(listener) = self.metrics_listener {
-            tokio::spawn(serve_metrics(Arc::clone(context), register_listener(listener)?));
+            let listener = register_listener(listener)?;
+            tokio::spawn(serve_metrics(Arc::clone(context), listener, self.metrics_token));
         }
         Ok(())
     }

@@ -52,7 +52,7 @@ wire_types! {
         InvalidAmount,
         #[error("{required} atoms of asset {asset} are required, but {spendable} are spendable")]
         InsufficientFunds { asset: AssetId, required: Amount, spendable: Amount },
-        #[error("the account's lock_deadline is before the receipt deadline; extend it")]
+        #[error("the account's lock_deadline is before the receipt deadline; lock funds, or extend it")]
         LockDeadlineTooNear,
         #[error("client_order_id {client_order_id} is in use")]
         DuplicateClientOrderId { client_order_id: ClientOrderId },

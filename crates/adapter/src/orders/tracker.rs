@@ -112,6 +112,10 @@ async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
             state.orders.get_fill_cursor().map_or("start".into(), |cursor| cursor.id.to_string());
         let path = format!("/accounts/{}/fills?after={cursor}&limit={MAX_LIMIT}", state.account);
         let page: FillPage = state.gateway.get_json(&path).await?;
+        // The gateway refuses any other cursor that precedes a deleted fill.
+        if cursor == "start" {
+            state.gateway.check_retention().await?;
+        }
         page.fills.iter().try_for_each(|fill| state.orders.apply_final_fill(fill))?;
         if page.next_cursor.is_none() {
             return Ok(());

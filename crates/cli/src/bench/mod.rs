@@ -29,18 +29,18 @@ pub use report::BenchReport;
 use serde::Deserialize;
 
 use self::{measurements::Measurements, plan::Shard};
-use crate::{cluster::Cluster, files::read_json, output::Output};
+use crate::{chain::DIRECTORY_VARIABLE, cluster::Cluster, files::read_json, output::Output};
 
 #[derive(Debug, Args)]
 pub struct BenchArguments {
     /// The directory of a generated cluster
-    #[arg(long, required_unless_present = "merge")]
+    #[arg(long, value_name = "DIR", env = DIRECTORY_VARIABLE, hide_env_values = true, required_unless_present = "merge")]
     directory: Option<PathBuf>,
     /// The CSV file to replay
     #[arg(long, value_name = "FILE", required_unless_present = "merge")]
     trace: Option<PathBuf>,
     /// Combine the --json outputs of every --shard of one run, instead of running
-    #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with_all = ["directory", "trace"])]
+    #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with = "trace")]
     merge: Vec<PathBuf>,
     #[command(flatten)]
     options: BenchOptions,

@@ -7,7 +7,7 @@ use std::{
 
 use rayon::prelude::*;
 
-use crate::cluster::NodeEntry;
+use crate::cluster::{Cluster, NodeEntry};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const SCRAPE_THREAD_COUNT: usize = 16;
@@ -19,12 +19,17 @@ pub struct Scrape {
 }
 
 /// Returns one entry per node: `None` if it did not answer.
-pub fn scrape_nodes(nodes: &[NodeEntry]) -> Vec<Option<Scrape>> {
+pub fn scrape_nodes(cluster: &Cluster, nodes: &[NodeEntry]) -> Vec<Option<Scrape>> {
+    let token = cluster.read_metrics_token().unwrap_or_else(|error| {
+        eprintln!("warning: only nodes on loopback report metrics: {error:#}");
+        String::new()
+    });
     let config = ureq::Agent::config_builder().timeout_global(Some(SCRAPE_TIMEOUT)).proxy(None);
     let agent = config.max_idle_connections(0).build().new_agent();
     let scrape_node = |node: &NodeEntry| {
+        let request = agent.get(format!("http://{}/metrics", node.metrics_address));
         let mut response =
-            agent.get(format!("http://{}/metrics", node.metrics_address)).call().ok()?;
+            request.header("Authorization", format!("Bearer {token}")).call().ok()?;
         Some(Scrape { text: response.body_mut().read_to_string().ok()?, time: Instant::now() })
     };
     // The global pool signs requests, so it must not wait for the network.

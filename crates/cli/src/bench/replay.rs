@@ -259,7 +259,11 @@ fn observe_resources(
             thread::sleep(run.compute_delay(time_us));
             let cpu_time =
                 Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-            (Instant::now(), cpu_time, should_scrape.then(|| scrape_nodes(&cluster.manifest.nodes)))
+            (
+                Instant::now(),
+                cpu_time,
+                should_scrape.then(|| scrape_nodes(cluster, &cluster.manifest.nodes)),
+            )
         });
     let nodes = before
         .zip(after)

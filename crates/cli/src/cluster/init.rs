@@ -20,7 +20,7 @@ use super::{
     manifest::{self, MANIFEST_FILE, MANIFEST_VERSION},
 };
 use crate::{
-    files::{create_directory, create_file, create_json_file},
+    files::{create_directory, create_file, create_private_json_file},
     keys::create_key_file,
     operator::GenesisDraft,
     progress::create_progress_bar,
@@ -60,7 +60,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
     let directory = &options.directory;
     let intervals = select_block_intervals(layouts, options);
     let ledger = TestLedger::new(options.accounts, options.markets, options.trace.as_deref())?;
-    let chain_name = format!("cluster-{:016x}", generate_integer()?);
+    let chain_name = format!("{}{:016x}", manifest::CHAIN_NAME_PREFIX, generate_integer()?);
     let account_seed = options.account_seed.map_or_else(generate_integer, Ok)?;
     let governance = create_governance_keys(options)?;
     let (nodes, members) = create_node_keys(options, layouts, &chain_name)?;
@@ -70,6 +70,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
     };
     let issuer_key = create_key_file(&manifest::get_issuer_key_path(directory))?;
     let fee_account_key = create_key_file(&manifest::get_fee_account_key_path(directory))?;
+    create_key_file(&directory.join(manifest::METRICS_TOKEN_FILE))?;
     let draft = GenesisDraft {
         chain_name: chain_name.clone(),
         parameters: select_parameters(options, &ledger, intervals),
@@ -93,7 +94,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
         market_count,
         nodes,
     };
-    create_json_file(&directory.join(MANIFEST_FILE), &manifest)
+    create_private_json_file(&directory.join(MANIFEST_FILE), &manifest)
 }
 
 /// Returns 53 random bits, which every JSON parser reads exactly.

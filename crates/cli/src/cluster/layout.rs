@@ -19,7 +19,7 @@ use super::{
     capacity::{BlockIntervals, Machine, NodeCounts, apply_block_interval},
     hosts::{Host, HostAllocator, is_local_host, read_hosts},
     initial_data::INITIAL_DATA_DIRECTORY,
-    manifest::{GENESIS_FILE, GENESIS_SNAPSHOT_FILE, get_node_directory},
+    manifest::{GENESIS_FILE, GENESIS_SNAPSHOT_FILE, METRICS_TOKEN_FILE, get_node_directory},
     ports::{PORTS_PER_NODE, reserve_ports},
 };
 use crate::operator::{NodeKeys, get_tier};
@@ -223,6 +223,7 @@ impl NodeLayout {
         let get_address = |offset| SocketAddr::new(listen_address, self.first_port + offset);
         let mut config = NodeConfig::new(&self.name, self.role, get_address(0), get_address(1));
         config.metrics_address = Some(get_address(2));
+        config.metrics_token_file = Some(Path::new("../..").join(METRICS_TOKEN_FILE));
         config.genesis_file = Path::new("../..").join(GENESIS_FILE);
         config.genesis_snapshot_file = Path::new("../..").join(GENESIS_SNAPSHOT_FILE);
         if let Some(root) = &self.data_root {

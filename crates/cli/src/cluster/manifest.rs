@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.json  genesis.json  genesis.snapshot
-//! keys/{issuer,fee-account,governance-N}.key
+//! keys/{issuer,fee-account,metrics,governance-N}.key
 //! nodes/NAME/{config.toml,keys/,data/,node.log,node.pid}
 //! ```
 //!
@@ -19,17 +19,20 @@ use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_types::{GenesisHeader, NodeKey};
 use serde::{Deserialize, Serialize};
 
-use crate::files::read_json;
+use crate::files::{read_json, read_text};
 
 pub const MANIFEST_VERSION: u16 = 1;
+/// Starts the `chain_name` of every generated cluster.
+pub const CHAIN_NAME_PREFIX: &str = "cluster-";
 pub const MANIFEST_FILE: &str = "cluster.json";
 pub const GENESIS_FILE: &str = "genesis.json";
 pub const GENESIS_SNAPSHOT_FILE: &str = "genesis.snapshot";
 pub const CONFIG_FILE: &str = "config.toml";
+pub const METRICS_TOKEN_FILE: &str = "keys/metrics.key";
 pub const LOG_FILE: &str = "node.log";
 pub const PID_FILE: &str = "node.pid";
 
-/// The content of `cluster.json`.
+/// The content of `cluster.json`, which has mode 0600 because `account_seed` is a secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterManifest {
@@ -131,6 +134,10 @@ impl Cluster {
     pub fn find_node(&self, name: &str) -> Result<&NodeEntry> {
         let node = self.manifest.nodes.iter().find(|node| node.name == name);
         node.with_context(|| format!("{} has no node named {name:?}", self.directory.display()))
+    }
+
+    pub fn read_metrics_token(&self) -> Result<String> {
+        Ok(read_text(&self.directory.join(METRICS_TOKEN_FILE))?.trim().to_owned())
     }
 
     pub fn get_genesis_snapshot_path(&self) -> PathBuf {

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::{ProposalFile, operation::OperationOptions};
 use crate::{
     chain::{ChainOptions, connect_client},
-    files::{create_json_file, read_json_files},
+    files::{create_versioned_file, read_versioned_files},
     keys::load_signer,
     output::Output,
     trader::format_transaction,
@@ -76,19 +76,22 @@ impl GovernanceCommand {
                     }
                 };
                 let file = ProposalFile::new(&genesis, nonce, operation)?;
-                create_json_file(&path, &file)?;
+                create_versioned_file(&path, &file)?;
                 file
             }
             GovernanceAction::Show { proposal } => ProposalFile::read(&proposal, &genesis)?,
             GovernanceAction::Sign { proposal, key, output: path } => {
                 let file = ProposalFile::read(&proposal, &genesis)?;
-                create_json_file(&path, &file.create_approval(&genesis, &*load_signer(&key)?)?)?;
+                create_versioned_file(
+                    &path,
+                    &file.create_approval(&genesis, &*load_signer(&key)?)?,
+                )?;
                 file
             }
             GovernanceAction::Submit { proposal, approvals } => {
                 let file = ProposalFile::read(&proposal, &genesis)?;
                 let transaction =
-                    file.create_transaction(&genesis, &read_json_files(&approvals)?)?;
+                    file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
                 let result = connect_client(genesis).await?.submit_transaction(transaction).await?;
                 return output.print_result(&result, format_transaction(&result));
             }

@@ -9,7 +9,7 @@ use bexley_types::{
 };
 use clap::{Args, Subcommand, ValueEnum};
 
-use crate::{files::read_json_files, keys::parse_public_key};
+use crate::{files::read_versioned_files, keys::parse_public_key};
 
 #[derive(Subcommand)]
 pub enum OperationOptions {
@@ -125,7 +125,7 @@ impl OperationOptions {
             Self::ScheduleMatchers { epoch, members } => {
                 GovernanceOperation::ScheduleMatchers(MatcherSet {
                     epoch,
-                    members: read_json_files(&members)?,
+                    members: read_versioned_files(&members)?,
                 })
             }
             Self::CloseEpoch { epoch, sealed, drain_period_ms } => {

@@ -11,7 +11,7 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::files::read_json;
+use crate::files::read_versioned_file;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,7 +33,7 @@ impl ProposalFile {
     }
 
     pub fn read(path: &Path, genesis: &GenesisHeader) -> Result<Self> {
-        let file: Self = read_json(path)?;
+        let file: Self = read_versioned_file(path)?;
         file.check_content(genesis).with_context(|| format!("{} is invalid", path.display()))?;
         Ok(file)
     }

@@ -16,7 +16,7 @@ use super::{GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier,
 use crate::{
     block_on,
     cluster::{ClusterDirectory, initial_data::install_initial_data, manifest::CONFIG_FILE},
-    files::{create_directory, create_file, create_json_file, read_json_files},
+    files::{add_version, create_directory, create_file, create_json_file, read_versioned_files},
     keys::parse_public_key,
     output::Output,
 };
@@ -152,13 +152,14 @@ impl CreateMember {
                 read_genesis(&config.genesis_file)?.compute_chain_id()
             }
         };
-        install_initial_data(&self.config, &config.data_directory)?;
+        install_initial_data(&self.config, &config)?;
         let member = NodeKeys::for_config(&config).create_member(
             &registration_id,
             get_tier(config.role),
             Epoch(self.epoch.unwrap_or(0)),
             (self.peer_address, self.client_address),
         )?;
+        let member = add_version(&member)?;
         self.output.map_or(Ok(()), |path| create_json_file(&path, &member))?;
         output.print_result(&member, serde_json::to_string_pretty(&member)?)
     }
@@ -177,8 +178,8 @@ impl AssembleGenesis {
                 keys: self.governance_keys,
                 threshold: self.governance_threshold,
             },
-            validators: read_json_files(&self.validators)?,
-            matchers: read_json_files(&self.matchers)?,
+            validators: read_versioned_files(&self.validators)?,
+            matchers: read_versioned_files(&self.matchers)?,
             ledger,
         };
         create_directory(&self.directory)?;

@@ -131,14 +131,15 @@ pub fn create_matcher_set(
 fn create_member(cluster: &Cluster, epoch: Epoch, node: &NodeEntry) -> Result<Member> {
     let NodeEntry { name, host, .. } = node;
     ensure!(node.role == NodeRole::Matcher, "{name} is not a matcher");
-    let keys = NodeKeys::for_config(&cluster.load_node_config(node)?);
+    let config = cluster.load_node_config(node)?;
+    let keys = NodeKeys::for_config(&config);
     if !keys.key_directory.get_epoch_key_path(epoch).exists() {
         ensure!(
             is_local_host(host),
             "{name} runs on {host} and has no prepared key for epoch {epoch}; run `admin \
              create-member` there, and `governance propose schedule-matchers`"
         );
-        install_initial_data(&cluster.get_config_path(node), &keys.data_directory)?;
+        install_initial_data(&cluster.get_config_path(node), &config)?;
     }
     let addresses = (node.peer_address.clone(), node.client_address.clone());
     keys.create_member(&cluster.genesis.compute_chain_id(), Tier::OrderLog, epoch, addresses)

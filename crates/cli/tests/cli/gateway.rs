@@ -12,7 +12,7 @@ use crate::support::{TestCluster, wait_until};
 const BUYER: AccountId = AccountId(1);
 
 /// Posts `borsh` if there is one. It returns the body whatever the status.
-fn call_gateway(test: &TestCluster, path: &str, borsh: Option<Vec<u8>>) -> Value {
+pub fn call_gateway(test: &TestCluster, path: &str, borsh: Option<Vec<u8>>) -> Value {
     let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
     let agent = config.timeout_global(Some(Duration::from_secs(90))).build().new_agent();
     let url = test.cluster.find_node("gateway-0").unwrap().url.as_ref().unwrap();
@@ -25,7 +25,7 @@ fn call_gateway(test: &TestCluster, path: &str, borsh: Option<Vec<u8>>) -> Value
     serde_json::from_reader(response.unwrap().into_body().into_reader()).unwrap()
 }
 
-fn wait_for_json(test: &TestCluster, path: &str, condition: impl Fn(&Value) -> bool) -> Value {
+pub fn wait_for_json(test: &TestCluster, path: &str, condition: impl Fn(&Value) -> bool) -> Value {
     let mut body = Value::Null;
     wait_until(path, || {
         body = call_gateway(test, path, None);

@@ -49,7 +49,7 @@ fn generates_private_random_keys_and_archives() {
     });
     assert_ne!(first.manifest.nodes[0].node_key, second.manifest.nodes[0].node_key);
     assert_ne!(first.genesis.governance.keys[0], second.genesis.governance.keys[0]);
-    for name in ["keys/governance-0.key", "nodes/validator-8/keys/epoch-0.key"] {
+    for name in ["cluster.json", "keys/governance-0.key", "nodes/validator-8/keys/epoch-0.key"] {
         assert_eq!(
             fs::metadata(first.directory.join(name)).unwrap().permissions().mode() & 0o777,
             0o600
@@ -91,10 +91,11 @@ fn refuses_bad_options_and_leaves_no_partial_cluster() {
 fn moves_an_external_data_directory_once() {
     let test = TestCluster::generate(Workspace::new(), "--archive-directory external");
     let node = test.cluster.find_node("validator-0").unwrap();
-    let data_directory = test.cluster.load_node_config(node).unwrap().data_directory;
+    let config = test.cluster.load_node_config(node).unwrap();
+    let data_directory = config.data_directory.clone();
     assert!(data_directory.starts_with(test.get_path("external")));
     let install_and_check = || {
-        install_initial_data(&test.cluster.get_config_path(node), &data_directory).unwrap();
+        install_initial_data(&test.cluster.get_config_path(node), &config).unwrap();
         has_complete_vote_log(&data_directory, Epoch(0))
     };
     assert!(install_and_check());
@@ -110,4 +111,8 @@ fn moves_an_external_data_directory_once() {
 
     fs::remove_dir_all(&data_directory).unwrap();
     assert!(!install_and_check());
+
+    bexley_storage::register_epoch_key(&source, Epoch(0)).unwrap();
+    assert!(!install_and_check(), "a second copy of the source must not replace a lost disk");
+    assert!(!source.exists());
 }

@@ -153,6 +153,10 @@ fn refuses_bad_records_and_approvals_offline() {
         workspace
             .assert_failure(&format!("governance {command} --genesis genesis.json"), expected_text);
     }
+    let text = fs::read_to_string(workspace.get_path("p0")).unwrap();
+    let text = text.replace("\"protocol_version\": 1", "\"protocol_version\": 9");
+    fs::write(workspace.get_path("p9"), text).unwrap();
+    workspace.assert_failure("governance show p9 --genesis genesis.json", "protocol_version 9");
     workspace.run_json("cluster init --directory other");
     workspace.assert_failure("governance show p0 --directory other", "is for chain");
     workspace.assert_failure("key create --output g0.key", "exists");

@@ -83,20 +83,24 @@ pub struct TestCluster {
     workspace: Workspace,
     launcher: Launcher,
     _pipe_writer: PipeWriter,
-    _ports: PortReservation,
+    _ports: Option<PortReservation>,
 }
 
 impl TestCluster {
     /// It has 4 matchers, up to 4 standbys, 4 validators, 4 test accounts and 2 markets.
     pub fn generate(workspace: Workspace, options: &str) -> Self {
-        let _ports = reserve_ports(14).unwrap();
+        let ports = reserve_ports(14).unwrap();
         let gateway_option = if options.contains("--gateways") { "" } else { "--gateways 0" };
         let account_option = if options.contains("--accounts") { "" } else { "--accounts 4" };
         workspace.run_json(&format!(
             "cluster init --directory net --matchers 4 --validators 4 {account_option} --markets 2 \
              --base-port {} {gateway_option} {options}",
-            _ports.base_port
+            ports.base_port
         ));
+        Self::open(workspace, Some(ports))
+    }
+
+    pub fn open(workspace: Workspace, _ports: Option<PortReservation>) -> Self {
         let cluster = Cluster::open(&workspace.get_path("net")).unwrap();
         let (pipe_reader, _pipe_writer) = io::pipe().unwrap();
         let launcher = Launcher { executable: EXECUTABLE.into(), parent_pipe: Some(pipe_reader) };
@@ -110,9 +114,15 @@ impl TestCluster {
 
     pub fn start_in(workspace: Workspace, options: &str) -> Self {
         let test = Self::generate(workspace, options);
-        let filter = NodeFilter::default();
-        bexley::block_on(start_cluster(&test.cluster, &filter, &test.launcher, TIMEOUT)).unwrap();
+        test.start_nodes(None);
         test
+    }
+
+    /// Starts every node, or only the one named `name`.
+    pub fn start_nodes(&self, name: Option<&str>) {
+        let filter =
+            NodeFilter { node_names: name.into_iter().map(Into::into).collect(), host: None };
+        bexley::block_on(start_cluster(&self.cluster, &filter, &self.launcher, TIMEOUT)).unwrap();
     }
 
     #[track_caller]

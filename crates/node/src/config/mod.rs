@@ -16,10 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 
+const CONFIG_VERSION: u16 = 1;
+
 /// `docs/configuration.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
+    #[serde(default = "get_default_version")]
+    pub version: u16,
     pub name: String,
     pub role: NodeRole,
     pub genesis_file: PathBuf,
@@ -29,6 +33,7 @@ pub struct NodeConfig {
     pub peer_listen_address: SocketAddr,
     pub client_listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
+    pub metrics_token_file: Option<PathBuf>,
     #[serde(default = "get_default_clock_tolerance_us")]
     pub clock_tolerance_us: u64,
     #[serde(default)]
@@ -153,6 +158,11 @@ fn get_default_max_weight_per_second() -> NonZeroU32 {
     const { NonZeroU32::new(2_000).unwrap() }
 }
 
+/// A file without a `version` has the first one.
+fn get_default_version() -> u16 {
+    1
+}
+
 fn get_default_max_connections() -> u32 {
     20_000
 }
@@ -170,6 +180,7 @@ impl NodeConfig {
         client_listen_address: SocketAddr,
     ) -> Self {
         Self {
+            version: CONFIG_VERSION,
             name: name.into(),
             role,
             genesis_file: "genesis.json".into(),
@@ -179,6 +190,7 @@ impl NodeConfig {
             peer_listen_address,
             client_listen_address,
             metrics_address: None,
+            metrics_token_file: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
             followers: Vec::new(),
             log: LogSettings::default(),
@@ -209,7 +221,7 @@ impl NodeConfig {
             &mut self.key_directory,
             &mut self.data_directory,
         ];
-        for path in paths.into_iter().chain(demo_key_file) {
+        for path in paths.into_iter().chain(demo_key_file).chain(&mut self.metrics_token_file) {
             *path = base_directory.join(&*path);
         }
     }
@@ -219,6 +231,20 @@ impl NodeConfig {
     }
 
     fn check_fields(&self) -> Result<(), String> {
+        if self.version != CONFIG_VERSION {
+            return Err(format!(
+                "version is {}, but this build reads {CONFIG_VERSION}",
+                self.version
+            ));
+        }
+        if let (Some(address), None) = (self.metrics_address, &self.metrics_token_file)
+            && !address.ip().is_loopback()
+        {
+            return Err(format!(
+                "metrics_address {address} is not loopback, so it requires metrics_token_file; \
+                 create one with `bexley key create`"
+            ));
+        }
         if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
             return Err("role = \"gateway\" and the [gateway] table require each other".into());
         }

@@ -6,6 +6,7 @@ use crate::NodeError;
 const PREAMBLE: &str = "# A Bexley node. Relative paths start at this file's directory.\n\n";
 
 const KEY_COMMENTS: &[(&str, &str)] = &[
+    ("version", "The format of this file."),
     ("name", "Labels the node in logs and metrics."),
     ("role", "\"validator\", \"matcher\" or \"gateway\"."),
     ("genesis_file", "The genesis header, which determines the chain ID."),
@@ -14,7 +15,8 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("data_directory", "Holds the vote log, blocks and snapshots. One process may use it."),
     ("peer_listen_address", "Accepts other nodes."),
     ("client_listen_address", "Accepts SDK clients."),
-    ("metrics_address", "Serves /metrics and /health without authentication. Optional."),
+    ("metrics_address", "Serves /metrics and /health. Optional."),
+    ("metrics_token_file", "The bearer token for metrics clients that are not on loopback."),
     ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),
     ("followers", "Gateways and standby matchers that unknown peers cannot displace."),
     ("format", "\"text\" or \"json\", on stderr."),

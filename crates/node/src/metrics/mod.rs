@@ -3,23 +3,16 @@
 mod registry;
 mod replica;
 mod sampled;
+mod server;
+#[cfg(test)]
+mod tests;
 
-use std::sync::Arc;
-
-use axum::{
-    Json, Router,
-    extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
-    response::IntoResponse,
-    routing::get,
-};
 use bexley_network::PeerStatistics;
 use prometheus::{Counter, Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts};
 pub(crate) use replica::ReplicaMetrics;
-use tokio::net::TcpListener;
+pub(crate) use server::serve_metrics;
 
 use self::registry::{MetricRegistry, prefix_name};
-use crate::context::NodeContext;
 
 /// The driver's own metrics. Byte counts are of frames, without TLS and TCP overhead.
 pub(crate) struct NodeMetrics {
@@ -83,27 +76,4 @@ impl NodeMetrics {
     pub fn record_dropped_client(&self, reason: &str) {
         self.dropped_clients.with_label_values(&[reason]).inc();
     }
-}
-
-pub(crate) async fn serve_metrics(context: Arc<NodeContext>, listener: TcpListener) {
-    let router =
-        Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
-    if let Err(error) = axum::serve(listener, router.with_state(context)).await {
-        tracing::error!(%error, "the metrics server stopped");
-    }
-}
-
-async fn get_metrics(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
-    // Encoding takes about a millisecond, which must not delay clients.
-    let encode_text = move || {
-        context.metrics.registry.encode_text() + &sampled::sample_metrics(&context).encode_text()
-    };
-    let text = tokio::task::spawn_blocking(encode_text).await;
-    text.map(|text| ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
-        .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
-}
-
-async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
-    let status = context.status.get_status();
-    (if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))
 }

@@ -52,7 +52,9 @@ fn rendered_file_comments_each_key_and_loads_unchanged() {
     let mut config = load_text(MINIMAL_CONFIG).unwrap();
     config.role = NodeRole::Gateway;
     config.gateway = Some(GatewaySettings::new(config.peer_listen_address));
-    config.metrics_address = Some(config.peer_listen_address);
+    config.metrics_address = Some("0.0.0.0:7002".parse().unwrap());
+    assert!(config.validate().unwrap_err().to_string().contains("requires metrics_token_file"));
+    config.metrics_token_file = Some("/metrics.key".into());
     config.order_log.archives.push(PeerEndpoint { node_key: NodeKey::ZERO, address: "a:1".into() });
     let text = config.render_toml().unwrap();
     assert_eq!(load_text(&text).unwrap(), config);

@@ -10,9 +10,12 @@ mod rewriter;
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, Result};
-use bexley::{cluster::Cluster, node::NodeCommand};
-use bexley_node::NodeOptions;
+use anyhow::{Context, Result, ensure};
+use bexley::{
+    cluster::{Cluster, manifest::CHAIN_NAME_PREFIX},
+    node::NodeCommand,
+};
+use bexley_node::{NodeConfig, NodeOptions, read_genesis};
 use bexley_replica::{Input, Now, Output, Replica, ReplicaSetup, Role, create_replica};
 use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
 
@@ -34,6 +37,11 @@ struct FaultyReplica {
 }
 
 pub fn run_node(command: NodeCommand) -> Result<()> {
+    let chain_name = read_genesis(NodeConfig::load(&command.config)?.genesis_file)?.chain_name;
+    ensure!(
+        chain_name.starts_with(CHAIN_NAME_PREFIX),
+        "chain {chain_name:?} is not from `cluster init`, and any client can inject faults into this node"
+    );
     let node_directory = command.config.parent().context("--config has no parent")?.to_owned();
     command.run_command(NodeOptions::new(move |setup: ReplicaSetup, now, outputs| {
         let hold_bytes = fs::read(node_directory.join(HOLD_FILE)).unwrap_or_default();

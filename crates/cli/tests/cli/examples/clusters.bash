@@ -1,7 +1,11 @@
 # include clusters.md: cluster init
 check_json '.outcome == "settled" and .fill.quantity_lots == 2' proof verify fill.json
+# A flag overrides BEXLEY_DIRECTORY.
+check_json '.outcome == "settled"' proof verify fill.json --genesis net/genesis.json
 
 bexley cluster start
+message=$(bexley order cancel --account 0 --market 0 --client-order-id 7 2>&1) && exit 1
+[[ $message == *'error: the action was rejected: order 7 is not resting in that market' ]]
 bexley order place --account 1 --market 0 --side buy --price-ticks 100 --quantity-lots 1
 bexley proof fill --market 0 --fill-sequence 2 --output second.json
 has_trade() {

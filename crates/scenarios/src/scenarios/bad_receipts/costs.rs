@@ -21,8 +21,9 @@ pub struct Costs {
 
 async fn scrape_validators(harness: &Harness, time: Timestamp) -> Result<Vec<Option<Scrape>>> {
     let nodes: Vec<_> = harness.sample_validators().into_iter().cloned().collect();
+    let cluster = harness.get_cluster().clone();
     harness.sleep_until(time).await;
-    Ok(tokio::task::spawn_blocking(move || scrape_nodes(&nodes)).await?)
+    Ok(tokio::task::spawn_blocking(move || scrape_nodes(&cluster, &nodes)).await?)
 }
 
 async fn measure_changes(
