@@ -11,6 +11,3 @@ EXAMPLE
 run_example "s#DIRECTORY#$TMPDIR#" <<'EXAMPLE'
 # include storage.md: cargo run
 EXAMPLE
-run_example "s/--(rate|accounts) [0-9]+/--\1 2000/g; s/--prefault-mib [0-9]+//; s#/tmp/#$TMPDIR/#" <<'EXAMPLE'
-# include trading-rules.md: cargo run
-EXAMPLE

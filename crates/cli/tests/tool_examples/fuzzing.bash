@@ -1,8 +1,4 @@
 cd "$CHECKOUT"
-run_example "s#target/release/bexley#$BEXLEY#" <<'EXAMPLE'
-# include fuzzing.md: probe-limits
-EXAMPLE
-
 lower_priority
 export FUZZ_SECONDS=1 CARGO_INSTALL_ROOT=$CHECKOUT/target/tools
 PATH=$CARGO_INSTALL_ROOT/bin:$PATH

@@ -51,9 +51,11 @@ macro_rules! define_tests {
 
 define_tests! {
     runs_the_component_benchmarks: "benchmarks.bash",
+    runs_the_connection_limit_probe: "connection_limits.bash",
     runs_the_fault_test_examples: "faults.bash",
     runs_the_fuzzing_examples: "fuzzing.bash",
     runs_the_installation_examples: "installation.bash",
+    runs_the_matching_comparison: "matching_peers.bash",
     runs_the_monitoring_files: "monitoring.bash",
     runs_the_scenario_examples: "scenarios.bash",
     runs_the_simulator_examples: "simulator.bash",

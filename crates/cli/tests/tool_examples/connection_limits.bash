@@ -1,0 +1,4 @@
+cd "$CHECKOUT"
+run_example "s#target/release/bexley#$BEXLEY#" <<'EXAMPLE'
+# include fuzzing.md: probe-limits
+EXAMPLE
