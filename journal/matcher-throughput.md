@@ -94,6 +94,19 @@ before a rebase. Every audit passed.
 `/dev/shm`, one run gave 147 / 241 and no refusal, although its host was contended. Spreading the snapshots over
 44 s instead of 16 (`--checkpoint-delay-ms 55000`, a 95 s run) only made the disturbance longer: 1.1% were refused.
 
+With 1,000 validators, 50,000 accounts and 5,000/s, alternately, against `729cd87`. Every action was acked, and
+every audit passed. An earlier single run of `555a908` gave 786 / 1,499.
+
+| Baseline's seed | Final p50 / p99 | Candidate's seed | Final p50 / p99 |
+|--:|--:|--:|--:|
+| 2907874630 | 1,950 / 8,585 | 809129379 | 823 / 1,991 |
+| 1095943068 | 2,163 / 6,357 | 1787121861 | 799 / 2,195 |
+| 2132530526 | 1,606 / 6,455 | 357935438 | 807 / 2,195 |
+
+The slowest seconds are 39 to 45 in each candidate run, probably the checkpoint again. `quote-heavy` at 60,000/s
+ran twice on `729cd87`, without the baseline: 97 / 145 (seed 3600668333) and 99 / 141 (seed 1583890888), with no
+refusal. Its checkpoint did not show, and I do not know why it differs so much from `fill-heavy`.
+
 ## Where an ack goes on separate machines
 
 From consensus traces of 12 four-core matchers, whose views take 15 ms with tracing on: the leader builds for 1 ms
