@@ -4,6 +4,8 @@
 //! choice of a block's parent and on syncing each vote before it is sent. Leader selection,
 //! routing and timeouts affect only liveness. `docs/consensus.md` describes the protocol.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod certificate_queue;
 mod chain;
 mod grid;

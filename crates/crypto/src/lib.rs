@@ -2,6 +2,8 @@
 //!
 //! Every result is a function of the arguments: this crate reads no clock and no randomness.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod aggregation;
 mod bls;
 mod committee;

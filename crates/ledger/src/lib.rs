@@ -4,6 +4,8 @@
 //! block as a whole, so no outcome depends on a signature check, and a follower that skips those
 //! checks for a finalized block computes the same result. `docs/ledger.md` has the rules.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod account_record;
 mod account_store;
 mod account_table;

@@ -3,6 +3,8 @@
 //! [`MatchingEngine`] is a pure function of the order log. Hash tables use a per-process key, but
 //! no result depends on their layout. `docs/trading-rules.md` states the rules for traders.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod book;
 mod collections;
 mod engine;

@@ -1,5 +1,7 @@
 //! Sans-I/O matcher and validator logic. The node process and the simulator drive the same code.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod budget;
 mod chain;
 mod config;

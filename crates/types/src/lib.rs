@@ -3,6 +3,8 @@
 //! Structures are encoded with Borsh, except [`Receipt`], which uses Postcard varints because
 //! every validator downloads every fill. This crate checks no signature.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod amount;
 mod batch_hash;
 mod block;
