@@ -100,18 +100,7 @@ impl<A: Application> Chain<A> {
         };
         let epoch = committee.get_epoch();
         tracing::info!(tier = ?A::TIER, %epoch, key.has_complete_vote_log, "joining consensus");
-        let config = ConsensusConfig {
-            committee: committee.clone(),
-            member_index,
-            node_signer: context.environment.node_signer.clone(),
-            bls_signer: key.signer,
-            committed: self.committed.get_header().clone(),
-            has_complete_vote_log: key.has_complete_vote_log,
-            idle_block_interval_us: self.config.idle_block_interval_us,
-            min_block_interval_us: self.config.min_block_interval_us,
-            min_view_timeout_us: self.config.min_view_timeout_us,
-            random_seed: context.environment.rng.random(),
-        };
+        let config = self.create_consensus_config(context, &committee, member_index, key);
         let records = self.voting.inactive_records.remove(&epoch).unwrap_or_default();
         let consensus = Consensus::new(config, records, context.now);
         let members = committee.get_members();
@@ -143,6 +132,27 @@ impl<A: Application> Chain<A> {
             self.handle_consensus_message(context, sender, epoch, message);
         }
         context.schedule_poll(context.now);
+    }
+
+    fn create_consensus_config(
+        &self,
+        context: &mut Context<'_>,
+        committee: &Arc<Committee>,
+        member_index: MemberIndex,
+        key: EpochKey,
+    ) -> ConsensusConfig {
+        ConsensusConfig {
+            committee: committee.clone(),
+            member_index,
+            node_signer: context.environment.node_signer.clone(),
+            bls_signer: key.signer,
+            committed: self.committed.get_header().clone(),
+            has_complete_vote_log: key.has_complete_vote_log,
+            idle_block_interval_us: self.config.idle_block_interval_us,
+            min_block_interval_us: self.config.min_block_interval_us,
+            min_view_timeout_us: self.config.min_view_timeout_us,
+            random_seed: context.environment.rng.random(),
+        }
     }
 
     pub fn stop_voting(&mut self) {

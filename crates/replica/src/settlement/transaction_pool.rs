@@ -59,6 +59,25 @@ fn check_destination(transaction: &Transaction) -> Result<(), TransactionError> 
     Ok(())
 }
 
+/// Returns whether `transaction`, whose counter value is `sequence`, can execute next.
+fn check_sequence(
+    ledger: &Ledger,
+    transaction: &Transaction,
+    sequence: u64,
+) -> Result<bool, TransactionError> {
+    match ledger.check_transaction(transaction) {
+        Ok(()) => Ok(true),
+        // A used sequence may be of a speculative block, so a commit decides.
+        Err(TransactionError::SequenceUsed { .. }) => Ok(false),
+        Err(TransactionError::SequenceAhead { expected })
+            if sequence - expected <= MAX_SEQUENCE_LEAD =>
+        {
+            Ok(false)
+        }
+        Err(error) => Err(error),
+    }
+}
+
 struct Entry {
     transaction: Transaction,
     byte_count: usize,
@@ -111,24 +130,15 @@ impl TransactionPool {
             entry.should_forward |= should_forward;
             return Ok(());
         }
+        let is_next = check_sequence(ledger, &transaction, key.1).map_err(refuse)?;
         // Entries that are not next in sequence may never execute, so they get only half of the pool.
-        let capacity_divisor = match ledger.check_transaction(&transaction) {
-            // A used sequence may be of a speculative block, so a commit decides.
-            Ok(()) => 1,
-            Err(TransactionError::SequenceUsed { .. }) => 2,
-            Err(TransactionError::SequenceAhead { expected })
-                if key.1 - expected <= MAX_SEQUENCE_LEAD =>
-            {
-                2
-            }
-            Err(error) => return Err(refuse(error)),
-        };
+        let capacity_divisor = if is_next { 1 } else { 2 };
         let byte_count = borsh::object_length(&transaction).unwrap_or(usize::MAX);
         let is_full = self.entries.len() >= MAX_ENTRY_COUNT / capacity_divisor
             || self.total_bytes >= MAX_POOL_BYTES / capacity_divisor;
         if byte_count > MAX_BLOCK_TRANSACTION_BYTES
             || (is_full && key.0 > Counter::Governance)
-            || self.is_counter_full(&key, capacity_divisor == 1)
+            || self.is_counter_full(&key, is_next)
         {
             return Err(Response::Error(CallError::Overloaded));
         }
