@@ -100,7 +100,12 @@ impl Committee {
         &self.set.members
     }
 
-    /// Panics if `member` is out of range, so an index from a peer needs a check first.
+    /// Returns `None` if `member` is out of range.
+    pub fn find_node_key(&self, member: MemberIndex) -> Option<NodeKey> {
+        self.set.members.get(usize::from(member.0)).map(|member| member.node_key)
+    }
+
+    /// Panics if `member` is out of range. An index from a peer needs [`Self::find_node_key`].
     pub fn get_node_key(&self, member: MemberIndex) -> NodeKey {
         self.set.members[usize::from(member.0)].node_key
     }

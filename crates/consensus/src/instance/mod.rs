@@ -294,7 +294,7 @@ impl Consensus {
         message: SigningMessage,
         signature: Ed25519Signature,
     ) -> Option<Ed25519Check> {
-        let public_key = self.config.committee.get_members().get(usize::from(member.0))?.node_key;
+        let public_key = self.config.committee.find_node_key(member)?;
         Some(Ed25519Check { public_key, message, signature })
     }
 

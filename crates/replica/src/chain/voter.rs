@@ -36,7 +36,7 @@ pub(super) struct Voter {
 
 impl Voter {
     pub fn get_node_key(&self, member: MemberIndex) -> Option<NodeKey> {
-        self.committee.get_members().get(usize::from(member.0)).map(|member| member.node_key)
+        self.committee.find_node_key(member)
     }
 }
 

@@ -42,8 +42,7 @@ struct Resend {
 
 pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey> {
     let proposer = settlement.get_committed().get_header().proposer;
-    let validators = settlement.application.validators.get_members();
-    validators.get(usize::from(proposer.0)).map(|member| member.node_key)
+    settlement.application.validators.find_node_key(proposer)
 }
 
 impl Disseminator {
