@@ -14,6 +14,20 @@ minutes, so they are a test binary that `cargo test` omits and `.ci/run` names. 
 Sharing a target directory made the Git install finish in 3 s, because Cargo reused the path build and
 compiled nothing. It now builds in its own.
 
+## The duration of CI
+
+Measured once each on 32 shared cores, with no build cache and a load average of mostly 60 to 200, which differed
+between the runs.
+
+| Arrangement | Wall time |
+|---|---|
+| Each step timed separately, and added up as the sequential script would run them | 26 min: lints 5.6, build 3.4, Rust tests 5.5, Python 1.8, web 0.3, examples 10.1 |
+| Five concurrent suites, with the limit probe and the matching comparison as tests of their own | 8.4 min, and 137 CPU minutes |
+
+The examples alone went from 606 s to 360 s. The probe waits minutes for timeouts, and the fuzz build had followed
+it in one script. Below 16 cores the suites still run in sequence, so that builds do not starve the clusters. The
+whole script has not run on two cores. `cargo test --workspace` has: 10 minutes without the build.
+
 ## What running them found
 
 | Run | Finding |

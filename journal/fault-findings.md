@@ -22,9 +22,9 @@ The first run without faults agreed with the product on every ack, fill, balance
 | 1 | **A rotation halted trading for good after disk losses that had healed.** With prepared keys, a wipe also removes the `complete-EPOCH` marks of future epochs. Two of the four new members had been wiped earlier, reported ready, and then could never get a quorum of other voters. | `liveness`; `small`, seed 1, the first run with faults | Fixed. Seed 1 passes with two wiped members in the new set. |
 | 2 | **`Expired` for a request that then executed.** Ingress compared `expires_at` with the wall clock, and reported that as `log_time`. In a 2-2 partition, three of four matchers answered `Expired` while the request was in a notarized block, which finalized after healing. A trader who placed the order again would have traded twice. | `acks`; `small`, seed 2, and `full`, seed 1 | Fixed |
 | 3 | `admin rotate-matchers` exited with 0 for an epoch that never finalized a block. | The run of bug 1 | Fixed. In the case of bug 6 it now exits with 1. |
-| 4 | On a full disk the replica thread panics while the storage thread exits with 74, so the exit status is a race. It was 74 in every run. | Node logs, `fill_disks` | Open. Seen twice, and in none of the three complete `full` runs |
+| 4 | On a full disk the replica thread panics while the storage thread exits with 74, so the exit status is a race. It was 74 in every run. | Node logs, `fill_disks` | Fixed: the replica thread waits for that exit. Seen twice, and in none of the three complete `full` runs |
 | 5 | An archive does not fetch a damaged block of a sealed segment again. It answers `Pruned` for that height, and `audit` passes without reporting it. | Trying the runbook | Fixed. `corrupt_archives` covers open segments only, because no run seals one. |
-| 6 | `rotate-matchers --force` onto more than f wiped members with prepared keys starts an epoch that never trades, and then advises `--force`. | Trying the runbook | Open; the runbook has a workaround |
+| 6 | `rotate-matchers --force` onto more than f wiped members with prepared keys starts an epoch that never trades, and then advises `--force`. | Trying the runbook | Fixed; see [simulator-findings.md](simulator-findings.md) |
 
 Bug 2 showed in only 3 of 86 and 1 of 1,967 `Expired` answers, because the request must be in a block at the moment
 of the fault. The `expiry` checker now also requires `log_time` to be a block's timestamp, which flagged 78 of
@@ -100,16 +100,16 @@ unchecked are in `docs/failure-testing.md`.
 |---|---|---|---|
 | 7 | **The adapter reported settled orders as `EXPIRED` with nothing executed**, and then as `FILLED`. Its gateway's order log was ahead of the settlement chain. | `adapter_quantities`; `small`, seed 2. The new fault `partition_gateways_from_validators` gave 29 and 22 wrong answers. | Fixed. `small` shows it no more with seeds 1, 2 and 4. |
 | 8 | **A gateway answered from a partial index during a rebuild**, instead of `syncing`: 404 for a settled fill, and a newest page that ended early. By the rule of that time, a 404 could mean void. | `gateway_statuses` in `small`, seed 1; `gateway_pages` in `full`, seed 1 | Fixed. The same three runs do not show it. |
-| 9 | An `OrderLog` subscription skips, without an error, the blocks of a closed generation that the node lacks. A refilling archive streamed 99 and then 2^40 + 1, although 100 to 292 exist. | `stream_order`; seed 4 with 16 selected faults | Fixed after the last run, so not confirmed here |
+| 9 | An `OrderLog` subscription skips, without an error, the blocks of a closed generation that the node lacks. A refilling archive streamed 99 and then 2^40 + 1, although 100 to 292 exist. | `stream_order`; seed 4 with 16 selected faults | Fixed, and confirmed below |
 | 10 | `/accounts/{account}` has `available` at `height`, but `locked` at the older settlement height of `log_height`. | `gateway_balances` | Documented. The checker compares each field at its own height. |
-| 11 | The adapter answers "unknown order" for an order that executed. The guess is that its ack was lost, it had no settled fill, and a forced closure removed it 5 s later. | `adapter_orders`, once in `small`; the history was not kept | The guessed path is fixed: such an order is now `EXPIRED`. A unit test covers it; the failure was not reproduced. |
+| 11 | The adapter answers "unknown order" for an order that executed. The guess is that its ack was lost, it had no settled fill, and a forced closure removed it 5 s later. | `adapter_orders`, once in `small`; the history was not kept | Fixed: such an order is now `EXPIRED`. The guessed path is reproduced below. |
 
 `corrupt_archives` reproduced bug 5 with seed 2, which passed that fault after the fix.
 
 ### Changes to the test after a failure
 
-- `stream_order` first refused any step from a closed generation to the next. It now allows one only where no
-  node has served a later block of the old generation.
+- `stream_order` first refused any step from a closed generation to the next. It then allowed one where no
+  node had served a later block of the old generation. Since the fix of bug 9 it refuses every such step again.
 - The model executes a log block's requests before its settlement blocks, because the trading rules changed.
 - The mutation `lose_certified_batch` could pick a batch of a closed generation, which may be void. It now picks one
   of the last generation.
@@ -121,6 +121,19 @@ mutations, and seed 1 showed the mistake in `lose_certified_batch`. The machine'
 runs took 327 s, 368 s and, pinned to two busy cores, 463 s. Earlier runs with one fault fewer took 166 to 188 s.
 No run had two idle cores. The one complete `full` run came before the fixes, and failed only on bug 8. A later one was
 stopped halfway, unchecked.
+
+### Confirming the fixes of bugs 9 and 11
+
+All runs used `adbc844`, at a load average of 70 to 100.
+
+- **Bug 9.** Seeds 4, 5 and 6 passed with `pause_minority`, `close_epoch_in_partition` and `wipe_archives_in_turn`.
+  Each reached the fixed path: five streams in all ended with `Pruned` at 2^40 + 1, after a block of generation 0.
+- **Bug 11.** A script paused two of four matchers, placed an order, killed the adapter and resumed the matchers. With
+  the order on the book, it forced a rotation and restarted the adapter. With the fix disabled the answer was -2013,
+  and with the fix `EXPIRED`, in one run each. Whether the original failure took this path stays unknown.
+  `test_forced_rotation_expires_orders_and_keeps_history` still expected -2013 after -1007, and now expects `EXPIRED`.
+- `small` passed all checkers and detected all 55 mutations with seeds 2, 4 and 5. Seed 5 took 160 s, pinned to two
+  cores that other processes also used.
 
 ### Beside peak load
 
