@@ -1,7 +1,8 @@
 //! Leader selection: a function of the parent block and the view.
 //!
-//! Members lead in a fixed, shuffled order. A term lasts until its block limit, its time limit or
-//! its first nullified view, so a failed leader costs one view. Each block lists the upcoming
+//! Members lead in a fixed, shuffled order. A term lasts until its leader ends it, its block or
+//! time limit, or its first nullified view, so a failed leader costs one view.
+//! Each block lists the upcoming
 //! members that its proposer found absent, and they are skipped. A skip costs one credit and a
 //! term adds one, so Byzantine members, at most a third of the order, cannot lead every term.
 
@@ -32,6 +33,8 @@ pub(crate) struct Term {
     /// The timestamp of the term's first block, or 0 in that block.
     started_at: Timestamp,
     used_credit_count: u8,
+    /// Whether the leader ends its term with this block. Either value is valid.
+    is_last_block: bool,
     /// Bit `i` is set if the member `i + 1` after the leader is absent. Any value is valid.
     absent_mask: u32,
 }
@@ -69,7 +72,8 @@ impl LeaderSchedule {
                 term.started_at = parent.timestamp;
             }
             term.block_index = term.block_index.saturating_add(1);
-            let is_complete = term.block_index >= self.max_term_blocks
+            let is_complete = std::mem::take(&mut term.is_last_block)
+                || term.block_index >= self.max_term_blocks
                 || parent.timestamp.get_us_since(term.started_at) >= MAX_TERM_US;
             change_count = change_count.saturating_sub(parent.view.0) + u64::from(is_complete);
         }
@@ -117,17 +121,20 @@ impl LeaderSchedule {
     pub fn create_consensus_data(
         &self,
         term: Term,
+        is_last_block: bool,
         is_absent: impl Fn(MemberIndex) -> bool,
     ) -> Vec<u8> {
         let absent_bits =
             (0..u32::BITS).filter(|bit| is_absent(self.get_member_after(&term, bit + 1)));
-        encode_value(&Term { absent_mask: absent_bits.map(|bit| 1 << bit).sum(), ..term })
+        let absent_mask = absent_bits.map(|bit| 1 << bit).sum();
+        encode_value(&Term { is_last_block, absent_mask, ..term })
     }
 
     /// Returns whether `header` has the proposer and the `consensus_data` of `term`.
     pub fn is_block_of_term(&self, header: &BlockHeader, term: &Term) -> bool {
         header.proposer == self.get_leader(term)
-            && decode_value(&header.consensus_data)
-                .is_ok_and(|actual: Term| Term { absent_mask: term.absent_mask, ..actual } == *term)
+            && decode_value(&header.consensus_data).is_ok_and(|actual: Term| {
+                Term { is_last_block: false, absent_mask: term.absent_mask, ..actual } == *term
+            })
     }
 }

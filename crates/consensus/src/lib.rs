@@ -18,6 +18,7 @@ mod proposals;
 mod relay_table;
 mod rules;
 mod timeouts;
+mod view_durations;
 mod vote_pool;
 
 pub use grid::Grid;

@@ -187,6 +187,13 @@ impl Consensus {
             return;
         }
         signers.iter().for_each(|member| self.peers.record_presence(member));
+        if let Vote::Finalize(block) = vote
+            && let Some(stored) = self.proposals.find_proposal(&block.digest)
+        {
+            let is_own_block = stored.block.get_header().proposer == self.config.member_index;
+            self.view_durations
+                .record_duration(self.now.get_us_since(stored.received_at), is_own_block);
+        }
         let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
         if vote.get_view() == previous_view {
             self.record_view_duration(&vote);

@@ -32,6 +32,7 @@ use crate::{
     proposals::ProposalStore,
     relay_table::RelayTable,
     timeouts::Timeouts,
+    view_durations::ViewDurations,
     vote_pool::VotePool,
 };
 
@@ -64,6 +65,7 @@ pub struct Consensus {
     view_state: ViewState,
     next_proposal_at: MonotonicTime,
     timeouts: Timeouts,
+    view_durations: ViewDurations,
     proposals: ProposalStore,
     pools: BTreeMap<(View, VoteKind), VotePool>,
     certificate_queue: CertificateQueue,
@@ -100,6 +102,7 @@ impl Consensus {
             view_state: ViewState::new(now, 0),
             next_proposal_at: now,
             timeouts: Timeouts::new(config.min_view_timeout_us, member_count),
+            view_durations: ViewDurations::default(),
             proposals: ProposalStore::new(view_window),
             pools: BTreeMap::new(),
             certificate_queue: CertificateQueue::default(),

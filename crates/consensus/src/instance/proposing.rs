@@ -46,8 +46,12 @@ impl Consensus {
         if self.term.is_first_block() {
             self.relay_table.reset_routes();
         }
-        let consensus_data =
-            self.schedule.create_consensus_data(self.term, |member| !self.peers.is_present(member));
+        // Below this, the block interval sets most of the latency.
+        let min_duration_us = self.config.min_block_interval_us * 3 / 4;
+        let is_slow = !self.grid.is_mesh() && self.view_durations.is_slow_leader(min_duration_us);
+        let consensus_data = self
+            .schedule
+            .create_consensus_data(self.term, is_slow, |member| !self.peers.is_present(member));
         let (view, parent) = (self.get_view(), self.chain.get_tip());
         self.outputs.push(Output::BuildBlock { view, parent, consensus_data });
     }

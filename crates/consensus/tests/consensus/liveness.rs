@@ -249,3 +249,23 @@ fn absent_members_cost_views_without_reputation() {
     );
     assert!(cluster.count_lost_views(height) >= 6);
 }
+
+#[test]
+fn slow_leader_ends_its_term_without_losing_a_view() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 23, 5);
+    let measure_next_term = |cluster: &mut Cluster| {
+        let get_proposer = |cluster: &Cluster| cluster.checker.chain.last().unwrap().0.proposer;
+        let [start_height, end_height] = [(); 2].map(|()| {
+            let proposer = get_proposer(cluster);
+            cluster.wait_until(|cluster| get_proposer(cluster) != proposer);
+            cluster.get_height()
+        });
+        end_height - start_height
+    };
+    cluster.wait_for_blocks(100);
+    let height = cluster.get_height();
+    assert_eq!(measure_next_term(&mut cluster), 32);
+    cluster.sync_delay_us = 15 * MILLISECOND_US;
+    assert!(measure_next_term(&mut cluster) <= 5);
+    assert_eq!(cluster.count_lost_views(height), 0);
+}

@@ -148,7 +148,7 @@ impl Subject {
         let nullification = self.create_certificate(Vote::Nullify(View(view.0 - 1)), QUORUM_SIZE);
         let records = vec![VoteRecord::Certificate(nullification)];
         let leader = Consensus::new(self.cluster.create_config(0), records, self.now).get_leader();
-        let consensus_data = encode_value(&(view.0 as u16 - 1, [0u8; 15]));
+        let consensus_data = encode_value(&(view.0 as u16 - 1, [0u8; 16]));
         self.cluster.build_block(leader.0.into(), view, None, consensus_data)
     }
 
