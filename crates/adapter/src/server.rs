@@ -80,6 +80,8 @@ impl Adapter {
         let (credentials, path) =
             (options.load_credentials()?, options.state_directory.join("orders"));
         let orders = OrderStore::open(&path, &chain_id, account)
+            // The tracker would retry a record that does not decode forever.
+            .and_then(|orders| orders.list_open_records().map(|_| orders))
             .map_err(|error| StartError::Database { path, reason: error.to_string() })?;
         let address = options.listen_address;
         let listener = TcpListener::bind(address)
