@@ -11,6 +11,7 @@ mod generation;
 mod hosts;
 mod operators;
 mod processes;
+mod releases;
 mod rolling_restart;
 mod rotation;
 mod support;

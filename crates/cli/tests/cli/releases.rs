@@ -1,0 +1,182 @@
+//! The data directories of every release, in `tests/releases`, open with this binary.
+//!
+//! A node replaces data that it cannot read, so correct answers alone would hide a changed format.
+//! Each node must therefore load its own disk before any peer runs.
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsString,
+    fs,
+    net::{TcpListener, TcpStream},
+    path::Path,
+    process::{Child, Command},
+};
+
+use bexley::{cluster::NodeEntry, files::read_json};
+use bexley_client::get_wall_time;
+use bexley_node::NodeRole;
+use hmac::{Hmac, KeyInit, Mac};
+use serde_json::{Value, json};
+use sha2::Sha256;
+
+use crate::{
+    gateway::{call_gateway, wait_for_json},
+    support::{TestCluster, Workspace, wait_until},
+};
+
+/// A fixture's genesis fixes its ports. Binding this one keeps concurrent test runs off them.
+const LOCK_ADDRESS: &str = "127.0.0.1:20100";
+
+#[test]
+fn opens_the_data_of_every_release() {
+    let mut lock = None;
+    wait_until("no other run uses the fixture's ports", || {
+        lock = TcpListener::bind(LOCK_ADDRESS).ok();
+        lock.is_some()
+    });
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
+    let mut names = list_names(&directory);
+    names.retain(|name| name.as_encoded_bytes().ends_with(b".tar.gz"));
+    assert!(!names.is_empty(), "{} has no fixture", directory.display());
+    for name in names {
+        let test = extract_fixture(&directory.join(name));
+        test.cluster.manifest.nodes.iter().for_each(|node| check_node_alone(&test, node));
+        test.start_nodes(None);
+        check_ledger_and_book(&test);
+        check_gateway_history(&test);
+        check_adapter_and_trade(&test);
+        assert_eq!(test.call("audit --rematch")["fill_count"], 3);
+    }
+}
+
+fn list_names(directory: &Path) -> BTreeSet<OsString> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name()).collect()
+}
+
+fn extract_fixture(archive: &Path) -> TestCluster {
+    let workspace = Workspace::new();
+    let status =
+        Command::new("tar").arg("-xzf").arg(archive).current_dir(workspace.get_path("")).status();
+    assert!(status.unwrap().success());
+    TestCluster::open(workspace, None)
+}
+
+fn check_node_alone(test: &TestCluster, node: &NodeEntry) {
+    let directory = test.cluster.get_node_directory(node);
+    let expected_names = list_names(&directory.join("data"));
+    test.start_nodes(Some(&node.name));
+    if node.role == NodeRole::Gateway {
+        let url = node.url.as_ref().unwrap();
+        wait_until("the gateway listens", || TcpStream::connect(&url["http://".len()..]).is_ok());
+        assert_eq!(call_gateway(test, "status", None)["fill_count"], "2");
+    }
+    test.call(&format!("cluster stop --node {}", node.name));
+    // A damaged vote log, or an index of a new format, adds a directory.
+    assert_eq!(list_names(&directory.join("data")), expected_names, "{}", node.name);
+    let log = fs::read_to_string(directory.join("node.log")).unwrap();
+    let chain_count = if node.role == NodeRole::Validator { 1 } else { 2 };
+    assert_eq!(log.matches("snapshot_height=").count(), chain_count, "{}", node.name);
+    for text in ["snapshot_height=0 ", "damaged", "cannot read", "ERROR"] {
+        assert!(!log.contains(text), "{} logged {text:?}", node.name);
+    }
+}
+
+/// Returns the values of `keys` in each element of `list`.
+fn select_fields(list: &Value, keys: &[&str]) -> Value {
+    let select = |item: &Value| keys.iter().map(|key| item[key].clone()).collect::<Value>();
+    list.as_array().unwrap_or_else(|| panic!("{list} is no array")).iter().map(select).collect()
+}
+
+fn check_ledger_and_book(test: &TestCluster) {
+    for (account, available, locked_quote, locked_base) in [
+        (0, "1000000000", "1000000998", "999990000"),
+        (1, "999999500", "999999600", "1000003998"),
+        (2, "1000000000", "999999400", "1000005997"),
+        (3, "1000000500", "1000000000", "1000000000"),
+    ] {
+        let view = test.call(&format!("account show --account {account}"));
+        assert_eq!(
+            select_fields(&view["account"]["balances"], &["available", "locked"]),
+            json!([[available, locked_quote], ["0", locked_base], ["0", "1000000000"]])
+        );
+    }
+    let book = test.call("market book --market 0");
+    let keys = ["price_ticks", "quantity_lots"];
+    assert_eq!(select_fields(&book["bids"], &keys), json!([[100, 2]]));
+    assert_eq!(select_fields(&book["asks"], &keys), json!([[105, 7]]));
+    assert_eq!(test.call("proof verify fill.json")["fill"]["quantity_lots"], 4);
+    assert_eq!(test.call("proof verify balance.json")["account"]["account"], 2);
+}
+
+fn check_gateway_history(test: &TestCluster) {
+    let keys = ["id", "status", "epoch", "taker_account", "price_ticks", "quantity_lots"];
+    let expected_fills =
+        json!([["0-0-1", "settled", "0", 1, "100", "4"], ["0-0-2", "settled", "1", 2, "100", "6"]]);
+    for path in ["markets/0/trades?after=start", "accounts/0/fills"] {
+        let page = wait_for_json(test, path, |_| true);
+        assert_eq!(select_fields(&page["fills"], &keys), expected_fills);
+    }
+    let height = call_gateway(test, "fills/0-0-1", None)["height"].as_str().unwrap().to_owned();
+    let page = call_gateway(
+        test,
+        &format!("blocks?before={}&limit=1", height.parse::<u64>().unwrap() + 1),
+        None,
+    );
+    let keys = ["height", "receipt_count", "fill_count"];
+    assert_eq!(select_fields(&page["blocks"], &keys), json!([[height, 1, 1]]));
+    // The day 2020-01-01.
+    let path = "markets/0/candles?interval_s=86400&start_time_us=1577836800000000&limit=1";
+    let page = call_gateway(test, path, None);
+    let keys = ["open_ticks", "volume_lots"];
+    assert_eq!(select_fields(&page, &keys), json!([["100", "10"]]));
+    let orders = wait_for_json(test, "accounts/0/orders", |_| true);
+    assert_eq!(select_fields(&orders["orders"], &["client_order_id"]), json!([["2"]]));
+}
+
+struct AdapterProcess(Child);
+
+impl Drop for AdapterProcess {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn check_adapter_and_trade(test: &TestCluster) {
+    let gateway = test.cluster.find_node("gateway-0").unwrap().url.as_ref().unwrap();
+    let mut command = test.create_command(&format!(
+        "adapter --directory net --account 2 --gateway {gateway} --state-directory adapter \
+         --listen 127.0.0.1:0"
+    ));
+    let path = test.get_path("adapter.txt");
+    let mut adapter =
+        AdapterProcess(command.stdout(fs::File::create(&path).unwrap()).spawn().unwrap());
+    let mut output = String::new();
+    wait_until("the adapter listens", || {
+        assert_eq!(adapter.0.try_wait().unwrap(), None, "the adapter exited");
+        output = fs::read_to_string(&path).unwrap();
+        output.contains('\n')
+    });
+    let url = output.lines().next().unwrap().strip_prefix("Listening on ").unwrap();
+    let order = get_adapter_order(test, url);
+    assert_eq!(order["status"], "PARTIALLY_FILLED", "{order}");
+    assert_eq!(order["executedQty"].as_str().unwrap().parse(), Ok(0.006));
+
+    assert_eq!(test.place_order(3, "sell", 2)["first_fill_sequence"], 3);
+    wait_until("the order is filled", || get_adapter_order(test, url)["status"] == "FILLED");
+}
+
+/// Only the adapter's database holds the order's name.
+fn get_adapter_order(test: &TestCluster, url: &str) -> Value {
+    let credentials: Value = read_json(&test.get_path("adapter/credentials.json")).unwrap();
+    let [api_key, secret] = ["apiKey", "secret"].map(|key| credentials[key].as_str().unwrap());
+    let time_ms = get_wall_time().0 / 1000;
+    let query =
+        format!("symbol=COIN0USD&origClientOrderId=fixture&recvWindow=60000&timestamp={time_ms}");
+    let mac = Hmac::<Sha256>::new_from_slice(secret.as_bytes()).unwrap().chain_update(&query);
+    let signature = hex::encode(mac.finalize().into_bytes());
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build();
+    let request =
+        config.new_agent().get(format!("{url}/api/v3/order?{query}&signature={signature}"));
+    let response = request.header("X-MBX-APIKEY", api_key).call().unwrap();
+    serde_json::from_reader(response.into_body().into_reader()).unwrap()
+}
