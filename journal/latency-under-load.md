@@ -8,7 +8,7 @@ shared hosts, so differences under about 15% mean nothing. Rows 1 to 9 span no c
 Other engineers' changes to the ledger and BLS arrived between rows 4 and 5
 ([state-machine-tuning.md](state-machine-tuning.md)), so row 5 does not isolate its own change.
 
-## Runs
+## First series
 
 | # | Change | Ack p50 | Final p50 | Final p99 | Wait for a proposal | Finalize |
 |--:|---|--:|--:|--:|--:|--:|
@@ -67,7 +67,8 @@ The script was meant to leave three matchers and 304 validators down, and left f
 stalled with `NoQuorum`, as it must, and the audit passed over the 693 remaining validators. Stalls of 3 to
 4 s have thus occurred three times, twice with no injected fault. Each lost view multiplies a timeout of
 about 600 ms by 1.5, so three in a row explain the length. Both stalls without a fault were within about 8 s of a
-checkpoint's start, the second at the cluster's ninth. What makes the views fail is the open question.
+checkpoint's start, the second at the cluster's ninth. A later trace showed why: after a checkpoint's start, each execution took 100 to
+1,000 ms for 3 s, on first touches of fresh memory ([checkpoint-pacing.md](checkpoint-pacing.md)).
 
 ## Roofline
 
@@ -80,8 +81,77 @@ checkpoint's start, the second at the cluster's ninth. What makes the views fail
 A matcher's host is 72% busy. Ed25519 takes 1.0 of its 4 cores at 15 µs per signature, twice the cost on an
 idle machine. The tunnel between the machines takes 0.4, execution 0.4 and the replica thread 0.45.
 
+## Second series: the leader's messages
+
+Leaders change every 2 s and their machines differ, so a run's p50 varies by 30 ms or more. A scratch build
+therefore switched variants every 2 s of wall time within one run. The figure below is the median, over a variant's
+seconds, of final p50 minus ack p50. With 12 to 47 seconds per variant, differences under about 10 ms mean nothing.
+
+### Finding the cause
+
+The `trace` log level now records each consensus input and output. With 1,000 validators, two thirds had voted 22 ms
+after they received a proposal, but the certificate took 51 ms. The leader's log had gaps of 15 to 49 ms, 24 ms per
+view on average.
+
+- **Wrong guess: the replica thread waited for a core.** With 250 validators, a view took 82 ms by default, 77 with
+  jobs at nice 16 and 19 or `SCHED_IDLE`, 75 to 77 with a real-time replica thread, and 83 to 92 at nice 10 and 12.
+  With 1,000, nice 19 gave 178 against 193 in one run and 175 against 174 in another. Nothing was kept.
+- **The whole machine stopped.** In most gaps, the seven other validators on the leader's machine were silent too.
+  A real-time thread that slept for 1 ms saw the same pauses on other busy machines, and on each machine they ended at
+  one fixed phase of 100 ms. That is the signature of a CPU quota. Machines paused while their guests were only 60 to
+  75% busy, so I infer that the quota also pays for the host's work on packets and syncs.
+- The leader handled about 600 messages per view. Most were partial sums, which each relay sent every 3 ms.
+
+### Experiments
+
+| Change | Without | With | Kept |
+|---|--:|--:|---|
+| Sums at 70%, 85% and 100% of a row, else after a third of a round, and a relay for the leader's own row (not measured singly) | 174 | **143** | Yes |
+| Sums at 80% and 100% only | 143 | 143 | No |
+| Broadcasting one finalization in three, which saves 6% of a machine | 178; 143; 151 | 178; 142; 149 | No |
+| Proposing 12 ms after the notarization, before the parent is final | 178 | 215 | No |
+| Block intervals of 70, 85 and 100 ms, against none | 165 | 157, 171, 153 | 80 ms |
+| 100 ms against 80 | 162 | 157 | No |
+| 100 ms with fewer finalizations, fewer sums and one direct copy of each batch | 157 | 154 | No |
+| 100 µs time slices for the replica thread | 151 | 151 | No |
+| Terms of 4 blocks instead of 2 s (separate runs; final p99 561 against 326) | 169 | 184 | No |
+| A slow leader ends its term (three runs each on the same machines) | 162, 169, 162 | **154, 151, 153** | Yes |
+
+[dissemination.md](dissemination.md) and [vote-routing-and-pipelining.md](vote-routing-and-pipelining.md) have the
+other variants. Those that multiply messages lost, for the same reason.
+
+Three small changes were not measured singly. The announcement of a final block leaves before the next block's build.
+Undo logs are reused. A validator that is three views behind checks finalizations urgently.
+
+**A mistake.** With the last of those, validators stopped checking the signatures of notarized ancestors. It gained
+nothing that I could measure, and a review showed that it turned an old gap in the parent check into forged deposits
+([money-review.md](money-review.md)). Both are undone.
+
+### A leader that fails during a broadcast
+
+With 250 validators, 13 of 15 killed or paused settlement leaders cost 438 to 824 ms, and two cost 1,180 and 1,467. In
+the trace of the second, the notarization had reached a third of the validators. The rest timed out, learned it, and
+then waited a whole timeout for the same dead leader. They now wait half a timeout. With 1,000 validators, the gaps
+were then 705, 1,109, 867, 457 and 616 ms. I have no trace of the one above a second.
+
+### Every headline run
+
+`fill-heavy`, 60 s each, as ack p50 / p99 and final p50 / p99.
+
+| Code | Runs |
+|---|---|
+| `bba915a`, before slow leaders end their terms | 35 / 68, 197 / 371; 33 / 67, 202 / 375; 35 / 74, 197 / 436 |
+| The code of `fd039e2`, with the scratch switches unset | 33 / 62, 187 / 418; 33 / 62, 184 / 338; 35 / 63, 188 / 358 |
+
+In the second row, one matcher's machine had an old binary during the first run, so 11 matchers ran, and the twelfth
+caught up during the second. `docs/performance.md` has the runs of the release build.
+
+In the run with faults at 1,000 validators, I killed three matchers while an earlier victim was still catching up.
+Trading stalled for 18 s, as it must with four down. A restarted matcher needed 35 and 53 s to vote at peak load,
+probably because it fetches, verifies and executes history in turn.
+
 ## Not tried
 
-Executing batches as they arrive, before the proposal; checking the receipt and
-notarization certificates in one multi-pairing; chunked or erasure-coded dissemination;
-prefaulting a validator's heap; aggregating BLS shares only on the matchers that send the batch.
+Executing batches as they arrive, which could save about 10 ms per view but needs transactions to run after batches;
+one multi-pairing for two certificates; an AVX-512 pairing, for which no released library was found; sending an order
+log proposal before the leader's sync; fetching history ahead of its execution.

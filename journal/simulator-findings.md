@@ -148,6 +148,9 @@ average). The runs of 100,000 seeds used separate machines.
 | The code of `f9c546a` | Chosen by the seed | 102,400 | 1 (10079222, fixed afterwards) |
 | The code of `f9c546a` | 1,000 validators, 12 matchers | 6, and two unfinished when the machines were released | 0 |
 | With the history retention fixes and the strict `History` check | Chosen by the seed | 6,500 | 0 |
+| `fd039e2` | Chosen by the seed | 100,800 (from 30000000) | 0 |
+| `fd039e2` | 25 validators | 1,200 (from 40000000) | 0 |
+| `fd039e2` | 1,000 validators | 12 (from 50000000) | 0 |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
