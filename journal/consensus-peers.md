@@ -45,6 +45,10 @@ After the commit "Send a root fewer messages", one run of our core alone, with 3
 core. Leader terms of 16 views did not help the peer in one run at n = 100: 4.99 ms with Ed25519, and 5.86
 with BLS.
 
+A repeat on an idle machine at commit 68dade8 (n = 1,000, 10 blocks, 16 threads) gave no figure. Our core's run
+used CPU for about 10 s and was then idle, apart from a burst every 30 s, until it was stopped at 84 s. The peer's
+run never started. The stall is therefore not CPU starvation, and its cause is not known.
+
 ## What went wrong
 
 - The design study's 28 ms overstates the peer: this release and profile take 19 to 22 ms.

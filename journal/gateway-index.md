@@ -6,7 +6,7 @@ stored, and feed 10,000 WebSocket clients within 200 ms at p99.
 Every run shared 32 cores with other work, at load averages of 60 to 400, unless it is called quiet or idle.
 CPU times and medians say something about the gateway; the tails mostly measure the run queue. The first three
 sections describe the first design, which missed both targets. [The second design](#the-second-design) is the
-current one.
+current one, and [the last section](#on-an-idle-machine) measures it without other load.
 
 ## The store
 
@@ -172,3 +172,45 @@ those last sequences, which also tells a pruned fill from a void one.
 - One run found an executed order that the adapter called unknown. Its history was not kept, but it was placed
   5 s before a forced closure, and the code had such a path: a lookup in the new generation counted as proof
   that an order without an ack never executed. That order is now expired.
+
+## On an idle machine
+
+Commit 68dade8, one benchmark at a time, at default priority, on the 32-core virtual machine. The disk is its
+virtual block device with ext4.
+
+### Queries
+
+One run of `query_load` on the disk, at a load of 3. It indexed 50 million fills at 172,000 a second into
+5,577 MiB, with a build running for the first 100 s. The writer then held 60,000 fills/s through three rounds
+of 20 s. The files were in the page cache; a cold disk is still not measured.
+
+| Query | p50 by round (ms) | p99 by round (ms) |
+|---|---|---|
+| One fill | 0.29, 0.66, 0.75 | 0.53, 2.17, 2.33 |
+| Newest 100 trades | 0.54, 0.99, 1.08 | 0.83, 2.45, 2.96 |
+| 100 trades at a cursor | 0.73, 1.41, 1.53 | 1.12, 3.21, 3.92 |
+| 100 fills, busy account | 0.61, 1.09, 1.18 | 1.03, 2.85, 3.09 |
+| 100 fills, any account | 0.35, 0.77, 0.86 | 0.92, 2.35, 2.90 |
+| 100 fills, account and market | 0.56, 1.10, 1.19 | 1.49, 2.90, 3.23 |
+| 500 candles | 0.83, 1.39, 1.50 | 1.22, 3.33, 3.63 |
+| Ticker | 0.20, 0.47, 0.54 | 0.43, 1.86, 2.25 |
+| All 300 tickers | 0.78, 1.39, 1.50 | 1.33, 3.54, 3.66 |
+
+Every query meets 10 ms. All of them, the cached ticker included, were slower after the first round. I did not
+find the cause.
+
+### Feed lag
+
+Three runs of `scripts/gateway-benchmark`, 60 s each, in this order. Each cell is own lag p50 and p99, and then
+end-to-end p99, in ms. Steal time is the range of `vmstat`'s 5 s samples during the replay.
+
+| Nodes' data | Steal time | Fills/s | Final p99 | Gateway cores | Book | Orders | Certified | Settled |
+|---|--:|--:|--:|--:|---|---|---|---|
+| Disk | 23 to 37% | 51,657 | missed | 4.2 | 83, 370; 528 | 40, 266; 421 | 71, 374; 557 | 127, 2,293; 2,572 |
+| Disk | 0 to 12% | 60,085 | 75 | 6.0 | 50, 58; 69 | 1, 10; 21 | 6, 17; 28 | 7, 15; 64 |
+| RAM disk | 0 to 1% | 60,047 | 57 | 5.8 | 49, 55; 60 | 1, 6; 11 | 5, 13; 17 | 6, 12; 45 |
+
+**The first run missed 200 ms on every feed**, and the matchers refused 467,897 of 3,906,224 requests as
+overloaded. The hypervisor took about a third of the CPU time, which is the likely cause. The run queue also
+reached 269 in its second half, and I did not record the processes, so other work in the guest is not ruled
+out. In every run the client that never read was dropped, and no other was.
