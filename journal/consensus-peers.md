@@ -47,7 +47,8 @@ with BLS.
 
 A repeat on an idle machine at commit 68dade8 (n = 1,000, 10 blocks, 16 threads) gave no figure. Our core's run
 used CPU for about 10 s and was then idle, apart from a burst every 30 s, until it was stopped at 84 s. The peer's
-run never started. The stall is therefore not CPU starvation, and its cause is not known.
+run never started. The stall is therefore not CPU starvation, and its cause is not known. Two runs at n = 100 did
+not finish within 6 and 12 s either, while one at n = 16 (a mesh) took 2 s.
 
 ## What went wrong
 
