@@ -179,7 +179,7 @@ impl Driver {
 
     /// Appends the encoding of a vote record to `records`.
     fn apply_output(&mut self, output: Output, records: &mut Vec<u8>) {
-        let (cluster, committee) = (self.cluster.clone(), self.committee.clone());
+        let cluster = self.cluster.clone();
         match output {
             Output::Send { recipients, message } => {
                 let recipients = recipients.iter().map(|member| member.0.into());
@@ -208,10 +208,12 @@ impl Driver {
                 let block = block.get_reference();
                 _ = self.completions.send(Input::BlockVerified { block, is_valid: true });
             }
-            Output::VerifyCertificate { certificate, .. } => self.spawn_job(async move {
-                let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
-                Input::CertificateVerified { certificate, is_valid }
-            }),
+            // The core drops a finalization while another's check is in progress, and no later
+            // block would replace the one at the height limit.
+            Output::VerifyCertificate { certificate, .. } => {
+                let is_valid = self.committee.verify_vote_certificate(&certificate).is_ok();
+                _ = self.completions.send(Input::CertificateVerified { certificate, is_valid });
+            }
             Output::Finalized(certificate) => {
                 let Vote::Finalize(block) = certificate.vote else { return };
                 cluster.progress.record_finalization(block.height.0);
