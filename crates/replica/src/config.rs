@@ -48,6 +48,12 @@ pub struct ChainConfig {
     /// The mean length of the snapshot data that one background job hashes and writes. It is
     /// positive.
     pub snapshot_slice_bytes: u64,
+    /// Above 1, the node stores one checkpoint in this many, and only hashes the others. That
+    /// shortens vote syncs where many nodes with large states share a disk. The default is 1,
+    /// because a restart replays up to this many intervals. See `journal/checkpoint-pacing.md`.
+    pub snapshot_stride: u64,
+    /// Below `snapshot_stride`. Nodes with equal strides and phases store the same checkpoints.
+    pub snapshot_phase: u64,
     /// An archive keeps every block, and refills from genesis after it loses its disk.
     pub is_archive: bool,
     /// The nodes that keep every block of this chain.
@@ -66,6 +72,8 @@ impl ChainConfig {
             min_view_timeout_us: 250 * MILLISECOND_US,
             max_finality_wait_us: 100 * MILLISECOND_US,
             snapshot_slice_bytes: 512 << 10,
+            snapshot_stride: 1,
+            snapshot_phase: 0,
             is_archive: false,
             archives: Vec::new(),
             required_archive_count: 3,

@@ -20,6 +20,10 @@ const BASE_DISK_BYTES: u64 = 4 * MIB;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 110;
 /// Two complete snapshots of each chain. A matcher has two chains.
 const SNAPSHOTS_PER_CHAIN: u64 = 2;
+/// Above this many bytes per checkpoint, the snapshots on one disk delay its matchers' vote syncs.
+const MAX_CHECKPOINT_BYTES_PER_DISK: u64 = 2_048 * MIB;
+/// Only a large validator set reaches that total with smaller snapshots, and it has its own stride.
+const MIN_STAGGERED_SNAPSHOT_BYTES: u64 = 64 * MIB;
 /// Files and clients, beyond one connection to every other node.
 const BASE_DESCRIPTOR_COUNT: u64 = 256;
 
@@ -90,6 +94,18 @@ impl NodeCounts {
         self.matcher_count + self.validator_count
     }
 
+    fn get_chain_count(self) -> u64 {
+        self.validator_count + 2 * self.matcher_count
+    }
+
+    /// Returns whether these nodes, on one disk, should each store only some of the checkpoints.
+    pub fn needs_staggered_snapshots(self, account_count: u32) -> bool {
+        let snapshot_bytes = u64::from(account_count) * SNAPSHOT_BYTES_PER_ACCOUNT;
+        self.matcher_count > 0
+            && snapshot_bytes >= MIN_STAGGERED_SNAPSHOT_BYTES
+            && self.get_chain_count() * snapshot_bytes > MAX_CHECKPOINT_BYTES_PER_DISK
+    }
+
     /// `cluster_node_count` includes the nodes on other machines.
     pub fn check_machine(
         self,
@@ -124,10 +140,9 @@ impl NodeCounts {
     /// Checks the file system that holds `directory`, or its nearest existing ancestor, for the
     /// nodes' snapshots and the genesis ledger. Block logs grow with the load, and are not counted.
     pub fn check_disk(self, directory: &Path, account_count: u32) -> Result<()> {
-        let chain_count = self.validator_count + 2 * self.matcher_count;
         let snapshot_bytes = u64::from(account_count) * SNAPSHOT_BYTES_PER_ACCOUNT;
         let required_bytes = self.get_node_count() * BASE_DISK_BYTES
-            + (chain_count * SNAPSHOTS_PER_CHAIN + 1) * snapshot_bytes;
+            + (self.get_chain_count() * SNAPSHOTS_PER_CHAIN + 1) * snapshot_bytes;
         let statistics = (directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok()))
             .with_context(|| format!("cannot read the free space of {}", directory.display()))?;
         let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);

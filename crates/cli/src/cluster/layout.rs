@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bexley_node::{
     ChainSettings, GatewaySettings, NodeConfig, NodeRole, PeerEndpoint, keys::KeyDirectory,
 };
-use bexley_types::{ChainId, Epoch, Member};
+use bexley_types::{ChainId, Epoch, Member, Tier};
 use rayon::prelude::*;
 
 use super::{
@@ -23,6 +23,10 @@ use super::{
     ports::{PORTS_PER_NODE, reserve_ports},
 };
 use crate::operator::{NodeKeys, get_tier};
+
+/// A restart replays up to this many checkpoint intervals.
+const MAX_SNAPSHOT_STRIDE: u64 = 4;
+const MIN_NODES_PER_SNAPSHOT_PHASE: u64 = 2;
 
 pub struct NodeLayout {
     name: String,
@@ -36,6 +40,8 @@ pub struct NodeLayout {
     gateway: Option<GatewaySettings>,
     /// The parent of a data directory that is outside the cluster's directory.
     data_root: Option<PathBuf>,
+    /// `snapshot_stride` and `snapshot_phase`, for each chain that does not keep the defaults.
+    snapshot_schedules: BTreeMap<Tier, (u64, u64)>,
 }
 
 pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
@@ -76,10 +82,44 @@ pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
                     .filter(|_| is_archive)
                     .or(host.data_directory.clone()),
                 host,
+                snapshot_schedules: BTreeMap::new(),
             });
         }
     }
+    stagger_snapshots(&mut nodes, options.accounts);
     Ok(nodes)
+}
+
+/// Divides the checkpoints among the nodes of each disk that cannot take all their snapshots.
+///
+/// A gateway stores every checkpoint, because it serves balance proofs without failover. So does an
+/// archive of the order log, which may be the only source of its snapshot after a forced closure.
+fn stagger_snapshots(nodes: &mut [NodeLayout], account_count: u32) {
+    let mut nodes_by_disk = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes.iter_mut().filter(|node| node.role != NodeRole::Gateway) {
+        let disk = (node.host.name.clone(), node.data_root.clone());
+        nodes_by_disk.entry(disk).or_default().push(node);
+    }
+    for mut nodes in nodes_by_disk.into_values() {
+        let counts = NodeCounts::count_roles(nodes.iter().map(|node| node.role));
+        if !counts.needs_staggered_snapshots(account_count) {
+            continue;
+        }
+        for (role, tier) in [
+            (NodeRole::Validator, Tier::Settlement),
+            (NodeRole::Matcher, Tier::Settlement),
+            (NodeRole::Matcher, Tier::OrderLog),
+        ] {
+            let group: Vec<_> = (nodes.iter_mut())
+                .filter(|node| node.role == role && !(node.is_archive && tier == Tier::OrderLog))
+                .collect();
+            let stride =
+                (group.len() as u64 / MIN_NODES_PER_SNAPSHOT_PHASE).clamp(1, MAX_SNAPSHOT_STRIDE);
+            for (node, phase) in group.into_iter().zip((0..stride).cycle()) {
+                node.snapshot_schedules.insert(tier, (stride, phase));
+            }
+        }
+    }
 }
 
 fn select_base_port(options: &InitOptions) -> Result<u16> {
@@ -234,6 +274,13 @@ impl NodeLayout {
         config.order_log = shared.order_log.clone();
         config.settlement.is_archive = self.is_archive && self.role == NodeRole::Validator;
         config.order_log.is_archive = self.is_archive && self.role == NodeRole::Matcher;
+        for (tier, &schedule) in &self.snapshot_schedules {
+            let settings = match tier {
+                Tier::Settlement => &mut config.settlement,
+                Tier::OrderLog => &mut config.order_log,
+            };
+            (settings.snapshot_stride, settings.snapshot_phase) = schedule;
+        }
         config.clock_tolerance_us =
             config.clock_tolerance_us.max(2 * config.settlement.min_view_timeout_us);
         config

@@ -19,6 +19,8 @@ pub struct ChainSettings {
     pub is_archive: bool,
     pub required_archive_count: usize,
     pub scrub_interval_us: u64,
+    pub snapshot_stride: u64,
+    pub snapshot_phase: u64,
     pub archives: Vec<PeerEndpoint>,
 }
 
@@ -54,6 +56,8 @@ impl ChainSettings {
             is_archive: defaults.is_archive,
             required_archive_count: defaults.required_archive_count,
             scrub_interval_us: defaults.scrub_interval_us,
+            snapshot_stride: defaults.snapshot_stride,
+            snapshot_phase: defaults.snapshot_phase,
             archives: Vec::new(),
         }
     }
@@ -84,6 +88,12 @@ impl ChainSettings {
                 "{table}.min_block_interval_us {min_us} exceeds idle_block_interval_us {idle_us}"
             ));
         }
+        let (stride, phase) = (self.snapshot_stride, self.snapshot_phase);
+        if phase >= stride {
+            return Err(format!(
+                "{table}.snapshot_phase {phase} must be below snapshot_stride {stride}"
+            ));
+        }
         let mut node_keys = BTreeSet::new();
         if let Some(archive) = self.archives.iter().find(|peer| !node_keys.insert(peer.node_key)) {
             return Err(format!("{table}.archives lists node_key {} twice", archive.node_key));
@@ -106,6 +116,8 @@ impl ChainSettings {
         config.is_archive = self.is_archive;
         config.required_archive_count = self.required_archive_count;
         config.scrub_interval_us = self.scrub_interval_us;
+        config.snapshot_stride = self.snapshot_stride;
+        config.snapshot_phase = self.snapshot_phase;
         config.archives = self.archives.iter().map(PeerAddress::from).collect();
     }
 }

@@ -28,6 +28,8 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("is_archive", "Whether this node keeps every block of the chain."),
     ("required_archive_count", "A block is pruned only once this many archives hold it durably."),
     ("scrub_interval_us", "How often an archive reads all its blocks to find and repair damage."),
+    ("snapshot_stride", "Above 1, this node stores only one checkpoint in this many."),
+    ("snapshot_phase", "Selects the stored checkpoints. It is below snapshot_stride."),
     ("archives", "The nodes that keep every block, each with node_key and address."),
     ("node_key", "That node's public node key."),
     ("address", "That node's peer host:port."),

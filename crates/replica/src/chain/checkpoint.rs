@@ -84,12 +84,25 @@ pub(super) fn compute_snapshot_stride(member_count: usize, is_archive: bool) -> 
     if is_archive { 1 } else { (member_count / 25).clamp(1, 4) }
 }
 
+/// Returns the phase of the checkpoint that starts at `timestamp`, for a positive `stride`. It
+/// depends only on the chain, so all nodes agree on it, also after a restart. Consecutive
+/// checkpoints usually have consecutive phases.
+pub(super) fn compute_checkpoint_phase(
+    parameters: &ChainParameters,
+    timestamp: Timestamp,
+    stride: u64,
+) -> u64 {
+    let period_us = parameters.checkpoint_interval_us.max(parameters.checkpoint_delay_us).max(1);
+    timestamp.0 / period_us % stride
+}
+
 pub(super) struct Checkpoints {
     /// The roots of the snapshots in the store.
     pub roots: BTreeMap<BlockHeight, Digest>,
     /// The newest checkpoint that this node only hashed.
     pub unstored: Option<Checkpoint>,
     /// A voter stores one checkpoint in `stride`, and hashes the others without writing them.
+    /// A `ChainConfig::snapshot_stride` above 1 overrides it.
     pub stride: usize,
     /// Starts at a random value, so that members store different checkpoints.
     checkpoint_count: usize,
@@ -162,8 +175,15 @@ impl<A: Application> Chain<A> {
         let checkpoints = &mut self.checkpoints;
         let (BlockHeader { height, timestamp, .. }, state) = checkpoints.queued.take()?;
         checkpoints.checkpoint_count += 1;
-        let is_stored = checkpoints.checkpoint_count.is_multiple_of(checkpoints.stride);
-        let delay_us = context.environment.genesis.parameters.checkpoint_delay_us;
+        let parameters = &context.environment.genesis.parameters;
+        let is_stored = match self.config.snapshot_stride {
+            ..=1 => checkpoints.checkpoint_count.is_multiple_of(checkpoints.stride),
+            stride => {
+                compute_checkpoint_phase(parameters, timestamp, stride)
+                    == self.config.snapshot_phase
+            }
+        };
+        let delay_us = parameters.checkpoint_delay_us;
         let schedule = ScanSchedule::new(
             context.now,
             (context.wall_time.get_us_since(timestamp), delay_us),
