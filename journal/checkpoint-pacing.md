@@ -108,3 +108,43 @@ A scan costs about 200 ms of CPU time, against 50 ms for hashing 240 MiB in one 
 The goal of 384 MiB is missed. A validator starts at 348 MiB: 124 of lock rows, 92 of credentials, 36 of available
 amounts, 20 of owner index, 14 of code, 8 of overlay indexes, and about 35 that the allocator maps but does not use.
 Memory is not flat while buyers gain new balances, at about 0.4 million a minute in these traces.
+
+## Many nodes on one disk
+
+`scripts/benchmark fill-heavy` puts 28 nodes on one disk. They wrote 40 snapshots of over 200 MB at each checkpoint,
+and vote syncs waited behind them ([matcher-throughput.md](matcher-throughput.md)). A longer delay had not helped.
+
+A chain now has `snapshot_stride` and `snapshot_phase`, and `cluster init` sets a stride of up to 4 on such a disk.
+That leaves 12 or 13 of the 40 snapshots. A checkpoint's phase is its timestamp divided by the interval, modulo the
+stride. The counter of large validator sets starts at a random value, so it could not assure two nodes per checkpoint.
+
+Alternately, on a 32-core AMD EPYC virtual machine that ran nothing else, in ms. Every audit passed, and nothing timed out.
+
+| Snapshots | Seed | Actions/s | Refused | Ack p50 / p99 | Final p50 / p99 |
+|---|--:|--:|--:|--:|--:|
+| All | 1502311133 | 59,783 | 11,105 | 49 / 1,229 | 115 / 2,179 |
+| Staggered | 1135844832 | 59,962 | 0 | 49 / 92 | 114 / 171 |
+| All | 3572647747 | 58,928 | 14,662 | 48 / 1,286 | 114 / 2,097 |
+| Staggered | 1374023891 | 59,934 | 0 | 44 / 126 | 108 / 262 |
+| All | 1250533385 | 58,875 | 0 | 41 / 502 | 105 / 844 |
+| Staggered | 488725520 | 59,891 | 0 | 190 / 438 | 301 / 627 |
+
+The median p99 fell from 2,097 to 262, so **the target of 200 is still missed in two runs of three**. In the last run
+the virtual CPUs waited 261 s for the host, against under 2 s in the others. The slowest seconds still follow the
+checkpoint's start. Each run ends before that checkpoint is published, and none reaches the second.
+
+- **The cost:** a restart replays up to four intervals instead of one, and a node retains their blocks. I did not
+  measure that restart at 60,000/s. A balance proof may try four validators. While all the nodes of one phase are
+  down, state sync and balance proofs wait for one of them or for the next checkpoint.
+- **Order log archives store every checkpoint of that chain.** After a forced closure they may be its only source,
+  and no later checkpoint comes. Gateways do too, because their balance proofs have no failover.
+- **Not tried:** a stride of 6 or 8, which would lengthen restarts further.
+
+A cluster of 28 processes, with 700,000 accounts, 500 actions/s and a 5 s interval, stored and deleted the expected
+snapshots, served five balance proofs, and passed its audit after a validator and a matcher lost their disks and all
+nodes were killed. The matcher downloaded both snapshots; the validator replayed blocks.
+
+The simulator's scenarios keep the default. In a scratch build with strides of 2 for settlement and 4 for the order
+log, which leaves fewer nodes per phase than `init` would, 9 of 300 seeds failed `Agreement`: it requires that some node
+has stored a checkpoint when it is published. A quorum that only hashed it can publish it, so a stride gives up that
+property. With the checker comparing only the roots that were stored, 2,000 seeds passed.

@@ -116,4 +116,5 @@ ninth vote. So a batch takes about 12 ms to reach a proposal, 19 to become final
 ## Not tried
 
 Sending a proposal before the leader's sync; verifying BLS certificates only on the matchers that send the batch;
-sending decompressed points with a batch; storing fewer snapshots where nodes share a disk.
+sending decompressed points with a batch. Storing fewer snapshots where nodes share a disk came later
+([checkpoint-pacing.md](checkpoint-pacing.md#many-nodes-on-one-disk)).

@@ -1,5 +1,8 @@
 //! Decides each node's host, ports and data directory, and writes its keys and configuration.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::BTreeMap,
     net::SocketAddr,

@@ -40,6 +40,8 @@ fn errors_name_the_invalid_key() {
         ("[limits]\nmax_pending_queries = 0", "limits.max_pending_queries is 0"),
         ("[order_log]\nrequired_archive_count = 0", "order_log.required_archive_count is 0"),
         ("[settlement]\nmin_block_interval_us = 9000000", "9000000 exceeds"),
+        ("[settlement]\nsnapshot_stride = 0", "below snapshot_stride 0"),
+        ("[order_log]\nsnapshot_stride = 4\nsnapshot_phase = 4", "order_log.snapshot_phase 4"),
         ("[gateway]\nhttp_address = \"127.0.0.1:1\"", "[gateway]"),
     ] {
         let message = load_text(&format!("{MINIMAL_CONFIG}{addition}")).unwrap_err().to_string();

@@ -6,7 +6,7 @@ use bexley_types::{
 
 use super::{
     Chain, Verdict,
-    checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
+    checkpoint::{advance_checkpoints, apply_checkpoint_suspension, compute_checkpoint_phase},
     chunk_spool::ChunkSpool,
     pool::{BlockPool, BranchError},
     proposal::VerificationRequest,
@@ -56,6 +56,21 @@ fn starts_a_checkpoint_after_the_interval_and_publishes_it_after_the_delay() {
         header = create_child(&fixture, &header, elapsed_seconds, |_| {});
         assert_eq!(header.checkpoints.started_height.0, started_height);
         assert_eq!(header.checkpoints.published.map(|c| c.height.0), Some(published_height));
+    }
+}
+
+#[test]
+fn consecutive_checkpoints_cycle_through_the_phases() {
+    for (interval_seconds, delay_seconds) in [(60, 20), (30, 60)] {
+        let parameters = bexley_types::ChainParameters {
+            checkpoint_interval_us: interval_seconds * SECOND_US,
+            checkpoint_delay_us: delay_seconds * SECOND_US,
+            ..Default::default()
+        };
+        let phases = [7, 67, 128, 188, 249].map(|seconds| {
+            compute_checkpoint_phase(&parameters, bexley_types::Timestamp(seconds * SECOND_US), 4)
+        });
+        assert_eq!(phases, [0, 1, 2, 3, 0]);
     }
 }
 
