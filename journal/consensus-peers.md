@@ -50,6 +50,10 @@ used CPU for about 10 s and was then idle, apart from a burst every 30 s, until 
 run never started. The stall is therefore not CPU starvation, and its cause is not known. Two runs at n = 100 did
 not finish within 6 and 12 s either, while one at n = 16 (a mesh) took 2 s.
 
+The cause was in the harness. The core drops a finalization while another's check is in progress, and relies on the
+next block, which the height limit withholds. With the checks inline, three idle 8-core machines each ran both once at
+n = 1,000: 3.83 against 23.36 ms, 3.37 against 17.17, and 3.82 against 21.27.
+
 ## What went wrong
 
 - The design study's 28 ms overstates the peer: this release and profile take 19 to 22 ms.
