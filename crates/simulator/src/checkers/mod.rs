@@ -78,6 +78,12 @@ impl Checkers {
         checkers
     }
 
+    pub fn remove_certificate_holder(&mut self, node: NodeId) {
+        for holders in self.certificate_holders.values_mut() {
+            holders.retain(|holder| *holder != node);
+        }
+    }
+
     /// `epoch` has been active.
     pub fn get_committee(&self, tier: Tier, epoch: Epoch) -> Arc<Committee> {
         self.committees[&(tier, epoch)].clone()

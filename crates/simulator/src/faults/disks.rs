@@ -66,9 +66,7 @@ impl Simulation {
         self.crash_node(node, true, until_us);
         let (machine, mut contents) = (&mut self.nodes[node], disk.lock_contents());
         machine.unrecovered_epochs.extend(machine.keys.list_epochs());
-        for holders in self.checkers.certificate_holders.values_mut() {
-            holders.retain(|holder| *holder != node);
-        }
+        self.checkers.remove_certificate_holder(node);
         self.checkers.votes.record_disk_loss(node, fault == Fault::RolledBackDisk);
         Some(match (fault, &machine.backup) {
             (Fault::RolledBackDisk, Some(backup)) => {

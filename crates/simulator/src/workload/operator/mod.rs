@@ -156,6 +156,17 @@ impl Simulation {
         self.operator.get_proposed_set(&self.checkers.get_last_epoch().matcher_set).1.clone()
     }
 
+    /// Returns whether `node` is in the newest set or takes over from it. Only such a node promises
+    /// to sync batch certificates.
+    pub fn is_certificate_keeper(&self, node: NodeId) -> bool {
+        let last_epoch = self.checkers.get_last_epoch();
+        let successor = (self.checkers.ledger.get_scheduled_set())
+            .filter(|_| last_epoch.status == EpochStatus::Active);
+        let mut members =
+            successor.into_iter().chain([&last_epoch.matcher_set]).flat_map(|set| &set.members);
+        members.any(|member| member.node_key == self.nodes[node].key)
+    }
+
     fn deploy_members(&mut self, members: &[NodeId]) {
         for member in members {
             if !self.operator.destroyed_nodes.contains(member) {
