@@ -145,3 +145,19 @@ gateways and a rotation. Neither had 1,000 validators.
 |---|--:|--:|---|
 | None; `bench` had 60,046 actions/s acked | 50 s | 3.8 million | 274 MB of history, 0.7 GB of memory, 79 s of CPU |
 | A matcher, a validator and a gateway wiped; then all nodes killed | 55 s | 3.0 million | |
+
+## At peak load with 1,000 validators
+
+Two runs at `68dade8` on separate machines, with 12 matchers, 2 standbys, 2 gateways, the adapter, and `bench` offering
+60,000 actions/s beside the recorder. Each had these faults: a partition of 3 matchers, 208 validators and a gateway; a
+rotation, and a killed matcher just after it; empty disks on a matcher, an archive, two validators and a gateway; old
+disks on a matcher and three validators; killed and paused leaders; a partition between the tiers; and a power loss on
+every node at once, which spared the unsynced writes of two order log archives.
+
+| Run | Result |
+|---|---|
+| 215 s | **Failed** `liveness`: two virtual machines vanished after the power loss, and their 16 validators were the only nodes that did not recover. The other checkers passed on the partial history. |
+| 175 s, with those machines replaced | All checkers passed. The last node recovered 109 s after the recording, against a limit of 120. |
+
+Five machines vanished that day. Three were among the five with the highest memory use as their host saw it, at about
+72% with the page cache. Whether memory was the cause is unknown.
