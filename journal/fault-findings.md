@@ -159,5 +159,11 @@ every node at once, which spared the unsynced writes of two order log archives.
 | 215 s | **Failed** `liveness`: two virtual machines vanished after the power loss, and their 16 validators were the only nodes that did not recover. The other checkers passed on the partial history. |
 | 175 s, with those machines replaced | All checkers passed. The last node recovered 109 s after the recording, against a limit of 120. |
 
-Five machines vanished that day. Three were among the five with the highest memory use as their host saw it, at about
+Six machines vanished that day. Four were among the five with the highest memory use as their host saw it, at about
 72% with the page cache. Whether memory was the cause is unknown.
+
+The adapter test's new expectation after a forced rotation was checked by a second model, and is as strict.
+
+`bad-receipts` with 1,000 validators on separate machines printed no result within 170 s of its first stage, and was
+abandoned. One machine had vanished before it, and the `rotation` scenario had been interrupted in its audit. The cause
+is unknown.

@@ -151,6 +151,8 @@ average). The runs of 100,000 seeds used separate machines.
 | `fd039e2` | Chosen by the seed | 100,800 (from 30000000) | 0 |
 | `fd039e2` | 25 validators | 1,200 (from 40000000) | 0 |
 | `fd039e2` | 1,000 validators | 12 (from 50000000) | 0 |
+| `de3afae` | Chosen by the seed | 100,800 (from 60000000) | 2 (60161272 and 60163750; see below) |
+| With the operator's correction | Chosen by the seed | 15,500 (from 70000000), and 85,340 more that were unfinished when the machines were released | 1 among the unfinished (70125192, **open**) |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
@@ -159,8 +161,15 @@ log, and within the first 9 seeds for the others.
 After the history retention fixes, all 18 were caught again. The two new ones, a false confirmation of a closed
 generation and a disabled scrub, failed first at seeds 1303 and 22.
 
+**Seeds 60161272 and 60163750 were a mistake of the simulated operator.** Every member of the set that held a sealed
+backlog was destroyed, and a power loss then took the followers' unsynced certificates. The operator still counted those
+followers as holders, so it never closed the sealed epoch. After a power loss, a node outside the newest set and its
+successor now counts only once it publishes the certificate again. Both seeds pass. A second model judged the rule as
+strict for every documented promise. It noted that a crash without a power loss can still cause the same false failure.
+
 ## Known gaps
 
+- Seed 70125192 fails `Liveness`: after healing, the probe gets no acked fill. It is not diagnosed.
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.
