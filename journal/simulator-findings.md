@@ -169,7 +169,8 @@ strict for every documented promise. It noted that a crash without a power loss 
 
 ## Known gaps
 
-- Seed 70125192 fails `Liveness`: after healing, the probe gets no acked fill. It is not diagnosed.
+- Seed 70125192 fails `Liveness`: two of four validators get old disks, 4.7 s apart, neither votes at the end, and
+  settlement stays at view 21. Whether the simulator exceeded `f` or the first should have recovered is unknown.
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.
