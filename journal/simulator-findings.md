@@ -48,6 +48,32 @@ and of the "sealed" reports from the code, not from a trace; the failures went a
 
 No seed has shown two conflicting final blocks, a wrong balance or a receipt settled twice.
 
+### Seed 70125192: a recovered node stopped voting again
+
+Two of four validators got old disks, and settlement halted. The first guess, that the simulator exceeded `f`, was wrong.
+
+| Time | Event |
+|--:|---|
+| 2.18 s | Node 3 is rolled back to height 10, and loses its votes of the next views. |
+| 3.90 s | The other three crash at view 20, and so forget its newest vote. |
+| 6.85 s | All have restarted, and views stall. Node 3 resumes from its log and nullifies view 20, above every lost vote. Packet loss has kept it 8 blocks behind. |
+| 6.90 s | Node 1 is rolled back. It is the only faulty node. |
+| 7.03 s | Node 3 catches up, finds its own lost vote in a finality proof, and stops voting. Each of the two now needs the other for a quorum of answers. |
+
+The product had two defects:
+
+- **It resumed from the log before it had seen the proofs that its peers held.** A lag of 16 views was allowed. That
+  is harmless above a floor from a voting quorum, but a node that relies on its log now commits every known final block first.
+- **Evidence was compared with the last vote of the same kind only.** A lost finalize vote thus stopped a node that had
+  nullified a later view. A lost nullify vote could stop it thousands of views and a restart later, even if it had
+  recovered through a voting quorum. Now a signature below the last signed view is no evidence. An unbroken log never
+  lacks one, because a node's votes never decrease in view, so no old disk goes undetected before it signs.
+
+The second fix alone makes the seed pass. The first alone would leave the halt to any delayed certificate. I rejected
+counting such a node against `f` for longer in the simulator, because no operator could tell when that ends. The cost:
+a node that has resumed from an undetected old log, and is still below its last lost vote, is no longer stopped by
+an older one of another kind. It already counts against `f` then.
+
 ### Found by reading, with no seed
 
 | Bug | Fix |
@@ -152,7 +178,7 @@ average). The runs of 100,000 seeds used separate machines.
 | `fd039e2` | 25 validators | 1,200 (from 40000000) | 0 |
 | `fd039e2` | 1,000 validators | 12 (from 50000000) | 0 |
 | `de3afae` | Chosen by the seed | 100,800 (from 60000000) | 2 (60161272 and 60163750; see below) |
-| With the operator's correction | Chosen by the seed | 15,500 (from 70000000), and 85,340 more that were unfinished when the machines were released | 1 among the unfinished (70125192, **open**) |
+| With the operator's correction | Chosen by the seed | 15,500 (from 70000000), and 85,340 more that were unfinished when the machines were released | 1 among the unfinished (70125192, fixed afterwards) |
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
@@ -169,8 +195,6 @@ strict for every documented promise. It noted that a crash without a power loss 
 
 ## Known gaps
 
-- Seed 70125192 fails `Liveness`: two of four validators get old disks, 4.7 s apart, neither votes at the end, and
-  settlement stays at view 21. Whether the simulator exceeded `f` or the first should have recovered is unknown.
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.

@@ -13,6 +13,9 @@
 //! 6. If progress stalls and `quorum - 1` others answered, resume from the log, unless the log is
 //!    incomplete or a peer showed a signature that it lacks.
 //! 7. A floor from rule 5 that covers such a log is binding: it is stored, and never lowered.
+//! 8. A signature below the last view that the log holds is no evidence. Votes never decrease in
+//!    view, so a log lacks one only if the node has already signed above it since a rollback.
+//!    Stopping then would undo nothing, and would count a recovered node against `f` again.
 
 use bexley_types::{View, Vote};
 
@@ -122,7 +125,9 @@ impl VotingRules {
     /// Returns whether a valid signature of this node on such a vote would be new evidence that
     /// the log is old.
     pub fn is_vote_missing(&self, kind: VoteKind, view: View) -> bool {
-        view > self.signed_views[kind as usize].max(self.binding_floor).max(self.missing_vote_view)
+        let known_view = self.binding_floor.max(self.missing_vote_view);
+        view > self.signed_views[kind as usize].max(known_view)
+            && self.signed_views.iter().all(|signed_view| view >= *signed_view)
     }
 
     /// Records a valid signature that the log lacks. Unless the floor already covers it, the floor

@@ -200,7 +200,9 @@ impl Consensus {
         let is_stalled = self.now >= stalled_at;
         self.recovery.review_at = if is_stalled { MonotonicTime::MAX } else { stalled_at };
         let previous_floor = self.rules.get_binding_floor();
-        self.rules.apply_answers(&answers, is_stalled);
+        // The proof of an uncommitted block may show that the log is old. Each commit requests
+        // another review.
+        self.rules.apply_answers(&answers, is_stalled && self.chain.get_commit_lag() == 0);
         self.persist_new_floor(previous_floor);
         if self.is_voting() {
             self.enter_view();

@@ -1,7 +1,7 @@
 //! Restarts with intact, lost and old disks.
 
-use bexley_consensus::{Message, VoteRecord};
-use bexley_types::{MILLISECOND_US, SECOND_US, Tier, View, Vote, compute_fault_limit};
+use bexley_consensus::{Input, Message, VoteRecord};
+use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, View, Vote, compute_fault_limit};
 
 use crate::{
     harness::{Cluster, Disk},
@@ -118,6 +118,46 @@ fn single_vote_held_by_a_peer_proves_a_log_old() {
         cluster.start_node(0);
         cluster.run_for_us(10 * SECOND_US);
         assert!(!cluster.nodes[0].is_voting());
+    }
+}
+
+/// Node 0 starts on an old disk that no peer detects, and votes above its lost votes. One of those
+/// arrives after its next restart, while another member has lost its disk.
+#[test]
+fn lost_vote_below_the_last_one_does_not_stop_a_recovered_node() {
+    for tier in [Tier::OrderLog, Tier::Settlement] {
+        let mut cluster = Cluster::create_running(tier, 4, 11);
+        let old_disk = cluster.nodes[0].disk.clone();
+        cluster.wait_until(|cluster| cluster.find_leader() == 1);
+        cluster.kill_node(1);
+        cluster.wait_for_blocks(3);
+        let lost_vote = cluster.nodes[0].disk.records.iter().rfind(|record| {
+            matches!(record, VoteRecord::Certificate(it) if matches!(it.vote, Vote::Nullify(_)))
+        });
+        let Some(VoteRecord::Certificate(nullification)) = lost_vote.cloned() else {
+            panic!("no view of node 1 was nullified")
+        };
+        cluster.start_node(1);
+        cluster.wait_for_voters();
+        cluster.kill_node(0);
+        cluster.wait_for_blocks(5);
+
+        // The restarted peers forget the newest vote of node 0.
+        cluster.nodes[0].disk = old_disk;
+        (1..4).for_each(|index| cluster.start_node(index));
+        cluster.wait_for_blocks(3);
+        cluster.start_node(0);
+        cluster.wait_for_voters();
+        cluster.wait_for_blocks(3);
+        cluster.start_node(0);
+        cluster.kill_node(1);
+        cluster.nodes[1].disk = Disk::new(false);
+        let message = Message::SyncResponse { certificates: vec![nullification], header: None };
+        cluster.deliver_input(0, Input::MessageReceived { sender: MemberIndex(2), message });
+        cluster.start_node(1);
+        cluster.wait_for_voters();
+        cluster.wait_for_blocks(3);
+        assert_eq!(find_floor(&cluster, 0), None);
     }
 }
 

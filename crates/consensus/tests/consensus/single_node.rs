@@ -93,6 +93,14 @@ impl Subject {
         self.apply_input(Input::RecordsSynced { record_count: self.synced_count })
     }
 
+    fn run_for_us(&mut self, duration_us: u64) {
+        let end = self.now.add_us(duration_us);
+        while self.now < end {
+            self.now = self.consensus.get_deadline().min(end);
+            self.poll_node();
+        }
+    }
+
     /// Polls until no work is queued. It syncs no record.
     fn apply_input(&mut self, input: Input) -> Vec<Output> {
         let mut outputs = Vec::new();
@@ -113,12 +121,17 @@ impl Subject {
     }
 
     fn create_certificate(&self, vote: Vote, signer_count: u16) -> VoteCertificate {
+        self.create_certificate_of(vote, self.list_peers().into_iter().take(signer_count.into()))
+    }
+
+    fn create_certificate_of(
+        &self,
+        vote: Vote,
+        members: impl Iterator<Item = MemberIndex>,
+    ) -> VoteCertificate {
         let message = create_vote_message(&self.cluster.keys.committee, &vote);
         let mut signers = SignerBitmap::new(12);
-        self.list_peers()
-            .into_iter()
-            .take(signer_count.into())
-            .for_each(|member| signers.insert(member));
+        members.for_each(|member| signers.insert(member));
         let signatures = signers.iter().map(|member| self.sign_message(member, &message)).collect();
         VoteCertificate {
             epoch: Epoch(0),
@@ -367,6 +380,38 @@ fn node_catches_up_before_it_votes() {
     let proof = FinalityProof { descendants: Vec::new(), certificate };
     subject.apply_input(Input::BlockCommitted { header: block.get_header().clone(), proof });
     assert!(subject.consensus.is_voting());
+}
+
+/// The node lost its finalize vote of view 1. View 2 is finalized without it, and view 3 stalls.
+#[test]
+fn lost_vote_stops_a_node_only_before_it_has_signed_a_later_view() {
+    for is_in_commit_proof in [true, false] {
+        let mut subject = Subject::new();
+        let config = subject.cluster.create_config(subject.own_index.0.into());
+        subject.consensus = Consensus::new(config, Vec::new(), subject.now);
+        let nonce = subject.poll_for_nonce();
+        let blocks = [1, 2].map(|view| subject.create_block(View(view)));
+        let votes = blocks.each_ref().map(|block| Vote::Finalize(block.get_reference()));
+        let lost = subject.create_certificate_of(votes[0], (0..12).map(MemberIndex));
+        let others = votes.map(|vote| subject.create_certificate(vote, QUORUM_SIZE));
+        subject.receive_quorum(votes[1]);
+        for member in subject.list_peers() {
+            subject.answer_query(member, nonce, View(2), false);
+        }
+        subject.run_for_us(10 * SECOND_US);
+        assert!(!subject.consensus.is_voting(), "the node resumes with uncommitted blocks");
+
+        let first = if is_in_commit_proof { &lost } else { &others[0] };
+        for (block, certificate) in blocks.iter().zip([first, &others[1]]) {
+            let proof = FinalityProof { descendants: Vec::new(), certificate: certificate.clone() };
+            subject
+                .apply_input(Input::BlockCommitted { header: block.get_header().clone(), proof });
+        }
+        subject.run_for_us(10 * SECOND_US);
+        assert_eq!(subject.list_votes().is_empty(), is_in_commit_proof);
+        subject.receive_certificate(subject.list_peers()[0], lost);
+        assert_eq!(subject.consensus.is_voting(), !is_in_commit_proof);
+    }
 }
 
 #[test]
