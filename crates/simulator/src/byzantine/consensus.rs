@@ -90,8 +90,16 @@ impl Simulation {
         let mut header = original.block.get_header().clone();
         let committee = self.checkers.get_committee(tier, header.epoch);
         let is_proposer = committee.find_member(&self.nodes[node].key) == Some(header.proposer);
+        let mut transactions = original.block.get_transactions().to_vec();
         let path = match (behavior, tier) {
             _ if !is_proposer => None,
+            // An epoch has few such proposals, so this behavior takes each of them.
+            _ if header.parent_view == View(0)
+                && self.scenario.behaviors.contains(&Behavior::ForgedParent) =>
+            {
+                transactions.clear();
+                Some(self.forge_parent(node, &mut header))
+            }
             (Behavior::ForgedBatches, Tier::OrderLog) => {
                 Some(self.add_forged_request(node, recipients, &mut header))
             }
@@ -99,7 +107,7 @@ impl Simulation {
         };
         let Some(path) = path else { return false };
         self.coverage.record_path(path);
-        let block = Block::new(header, original.block.get_transactions().to_vec());
+        let block = Block::new(header, transactions);
         let message = create_proposal_message(&committee, &block.get_reference());
         let variant = Proposal { block, signature: self.nodes[node].signer.sign_message(&message) };
         let colluders = self

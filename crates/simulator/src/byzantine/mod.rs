@@ -3,8 +3,11 @@
 //! or with fewer keys than a quorum.
 
 mod consensus;
+mod forged_parent;
 mod forger;
 mod synchronization;
+
+use std::collections::BTreeMap;
 
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage};
 use bexley_types::{
@@ -23,6 +26,8 @@ pub(crate) enum Behavior {
     FalseTimestamps,
     /// Proposals with a wrong result, checkpoint, epoch end or payload.
     InvalidProposals,
+    /// An epoch's first block has `parent_view` 0 and a parent that nobody has notarized.
+    ForgedParent,
     /// Each message reaches only some of its recipients.
     Withholding,
     Silence,
@@ -38,11 +43,12 @@ pub(crate) enum Behavior {
 }
 
 impl Behavior {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Twins,
         Self::Equivocation,
         Self::FalseTimestamps,
         Self::InvalidProposals,
+        Self::ForgedParent,
         Self::Withholding,
         Self::Silence,
         Self::BadShares,
@@ -57,6 +63,8 @@ impl Behavior {
 pub(crate) struct Adversary {
     /// Determines which twin each peer reaches.
     pub twin_pairing: u64,
+    /// Each forged parent's proposer, and the frame that delivers it.
+    forged_parents: BTreeMap<Digest, (NodeId, Bytes)>,
 }
 
 /// The share stays on the curve, or leaves it.

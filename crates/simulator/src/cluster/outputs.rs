@@ -97,6 +97,7 @@ impl Simulation {
         if let Some(epoch) = self.checkers.check_message(&sender, &message)? {
             machine.unrecovered_epochs.remove(&epoch);
         }
+        self.serve_forged_parent(node, &message);
         if self.apply_message_faults(node, &message) {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }
