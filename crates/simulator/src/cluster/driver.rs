@@ -42,7 +42,7 @@ pub(crate) struct Process {
     pub(super) record_ends: Vec<u64>,
     pub(super) requested_record_count: u64,
     /// The vote log and the background jobs each have one thread.
-    pub(super) vote_log_busy_until_us: u64,
+    pub vote_log_busy_until_us: u64,
     pub(super) background_busy_until_us: u64,
 }
 
@@ -58,7 +58,7 @@ impl Simulation {
         Now { wall: Timestamp(wall), monotonic: MonotonicTime(now_us - started_at_us) }
     }
 
-    pub(super) fn get_process(&mut self, node: NodeId) -> &mut Process {
+    pub fn get_process(&mut self, node: NodeId) -> &mut Process {
         self.nodes[node].process.as_mut().expect("the node is running")
     }
 
@@ -128,6 +128,10 @@ impl Simulation {
         let lost_count =
             self.nodes[node].disk.lock_contents().drop_unsynced_writes(&mut self.random);
         self.coverage.add_count("disk.unsynced_write_lost", lost_count);
+        if lost_count > 0 && !self.is_certificate_keeper(node) {
+            // It counts as a holder again if it publishes the certificate after its restart.
+            self.checkers.remove_certificate_holder(node);
+        }
         self.checkers.calls.abandon_calls(node);
         self.drop_links(node, is_power_loss);
     }

@@ -254,10 +254,6 @@ impl Simulation {
 
     fn crash_node(&mut self, node: NodeId, is_power_loss: bool, until_us: u64) {
         self.stop_node(node, is_power_loss);
-        if is_power_loss && !self.is_certificate_keeper(node) {
-            // It counts as a holder again if it publishes the certificate after its restart.
-            self.checkers.remove_certificate_holder(node);
-        }
         self.nodes[node].down_until_us = until_us;
         let start_at_us = until_us + self.random.draw_duration(0..200);
         self.events.schedule_at(start_at_us, Event::StartNode(node));

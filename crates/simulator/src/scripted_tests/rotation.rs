@@ -123,6 +123,27 @@ fn the_operator_closes_a_sealed_epoch_whose_backlog_is_destroyed() {
 }
 
 #[test]
+fn the_operator_closes_a_sealed_epoch_whose_backlog_is_lost_in_a_process_crash() {
+    run_script(false, |simulation| {
+        simulation.advance_time(SECOND_US);
+        simulation.get_process(ARCHIVE).vote_log_busy_until_us = u64::MAX / 2;
+        simulation.destroy_sets_with_backlog();
+        simulation.retire_node(ARCHIVE);
+        // Each call drops all unsynced records with probability 1/2.
+        for _ in 0..32 {
+            simulation.nodes[ARCHIVE]
+                .disk
+                .lock_contents()
+                .drop_unsynced_writes(&mut simulation.random);
+        }
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_for_backlog_timeout();
+        assert!(simulation.is_backlog_lost());
+        simulation.close_lost_backlog();
+    });
+}
+
+#[test]
 fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
     run_script(false, |simulation| assert!(simulation.trade_with_low_disks(&[0])));
     run_script(false, |simulation| {
