@@ -9,7 +9,10 @@ use blst::{
     min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature},
 };
 
-use crate::{BlsKeySet, BlsSigner, SecretSeed, pairing::verify_equation};
+use crate::{
+    BlsKeySet, BlsSigner, SecretSeed,
+    pairing::{negate_key, sum_keys, verify_equation},
+};
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -41,12 +44,12 @@ impl BlsSigner for Signer {
 }
 
 /// The sum of each subset of four consecutive members' keys, indexed by their bits of a bitmap.
-type SubsetSums = Vec<PublicKey>;
+type SubsetSums = Vec<blst_p2_affine>;
 
 pub struct KeySet {
     member_count: usize,
     groups: Vec<SubsetSums>,
-    total_key: AggregatePublicKey,
+    total_key: blst_p2_affine,
 }
 
 fn compute_subset_sums(keys: &[PublicKey]) -> SubsetSums {
@@ -58,7 +61,7 @@ fn compute_subset_sums(keys: &[PublicKey]) -> SubsetSums {
             sums.push(sum);
         }
     }
-    sums.iter().map(AggregatePublicKey::to_public_key).collect()
+    sums.iter().map(|sum| sum.to_public_key().into()).collect()
 }
 
 impl KeySet {
@@ -66,36 +69,31 @@ impl KeySet {
     pub fn decode(public_keys: &[BlsPublicKey]) -> Option<Self> {
         let keys = public_keys.iter().map(|key| PublicKey::uncompress(&key.0).ok());
         let keys = keys.collect::<Option<Vec<_>>>()?;
-        let groups = keys.chunks(4).map(compute_subset_sums).collect();
-        Some(Self { member_count: keys.len(), groups, total_key: add_points(&keys)? })
+        let groups: Vec<_> = keys.chunks(4).map(compute_subset_sums).collect();
+        let group_totals: Vec<_> = groups.iter().filter_map(|sums| sums.last().copied()).collect();
+        let total_key = sum_keys(&group_totals).unwrap_or_default();
+        (!keys.is_empty()).then_some(Self { member_count: keys.len(), groups, total_key })
     }
 
-    /// Adds the signers' keys, or subtracts the absentees' from the total if they are fewer.
-    fn aggregate_keys(&self, signers: &SignerBitmap) -> Option<PublicKey> {
-        if !signers.is_well_formed(self.member_count) {
-            return None;
-        }
-        let sum_keys = |inversion_mask: u8| {
+    /// Returns points whose sum is the signers' aggregate key: their keys, or the total and the
+    /// absentees' negated keys if those are fewer.
+    fn list_key_terms(&self, signers: &SignerBitmap) -> Vec<blst_p2_affine> {
+        let select_sums = |inversion_mask: u8| {
             let nibbles = signers.0.iter().flat_map(|byte| [*byte, byte >> 4]);
-            let selected = self.groups.iter().zip(nibbles).filter_map(|(sums, nibble)| {
+            self.groups.iter().zip(nibbles).filter_map(move |(sums, nibble)| {
                 let subset = usize::from(nibble ^ inversion_mask) & (sums.len() - 1);
                 (subset != 0).then(|| sums[subset])
-            });
-            add_points(&selected.collect::<Vec<_>>())
+            })
         };
         if signers.count_signers() <= self.member_count / 2 {
-            return Some(sum_keys(0)?.to_public_key());
+            return select_sums(0).collect();
         }
-        let mut key = self.total_key;
-        if let Some(absent_key) = sum_keys(u8::MAX) {
-            key.sub_aggregate(&absent_key);
-        }
-        Some(key.to_public_key())
+        select_sums(u8::MAX).map(negate_key).chain([self.total_key]).collect()
     }
 
     fn verify_encoded(&self, signers: &SignerBitmap, message: &SigningMessage, sum: &[u8]) -> bool {
-        (self.aggregate_keys(signers))
-            .is_some_and(|key| verify_pairing(&key, SIGNATURE_TAG, message, sum))
+        signers.is_well_formed(self.member_count)
+            && verify_pairing(&self.list_key_terms(signers), SIGNATURE_TAG, message, sum)
     }
 }
 
@@ -119,21 +117,15 @@ impl BlsKeySet for KeySet {
     }
 }
 
-/// Adds in bulk with one shared inversion per round. blst panics on an empty slice.
-fn add_points<P>(points: &[P]) -> Option<<[P] as MultiPoint>::Output>
-where
-    [P]: MultiPoint,
-{
-    (!points.is_empty()).then(|| points.add())
-}
-
-/// `signature` is compressed or uncompressed. `key` is in the subgroup.
-fn verify_pairing(key: &PublicKey, tag: &[u8], message: &SigningMessage, signature: &[u8]) -> bool {
-    let key: &blst_p2_affine = key.into();
-    // blst encodes the point at infinity as zeros.
-    *key != blst_p2_affine::default()
-        && Signature::sig_validate(signature, true)
-            .is_ok_and(|point| verify_equation(key, tag, message.as_bytes(), (&point).into()))
+/// `signature` is compressed or uncompressed. `keys` are in the subgroup.
+fn verify_pairing(
+    keys: &[blst_p2_affine],
+    tag: &[u8],
+    message: &SigningMessage,
+    signature: &[u8],
+) -> bool {
+    Signature::sig_validate(signature, true)
+        .is_ok_and(|point| verify_equation(keys, tag, message.as_bytes(), (&point).into()))
 }
 
 pub fn verify_possession(
@@ -142,13 +134,14 @@ pub fn verify_possession(
     proof: &BlsSignature,
 ) -> bool {
     PublicKey::key_validate(&public_key.0)
-        .is_ok_and(|key| verify_pairing(&key, POSSESSION_TAG, message, &proof.0))
+        .is_ok_and(|key| verify_pairing(&[key.into()], POSSESSION_TAG, message, &proof.0))
 }
 
 pub fn sum_shares(shares: &[BlsShare]) -> Option<BlsShare> {
     let points = shares.iter().map(|share| Signature::deserialize(&share.0).ok());
-    let sum = add_points(&points.collect::<Option<Vec<_>>>()?)?;
-    Some(BlsShare(sum.to_signature().serialize()))
+    let points = points.collect::<Option<Vec<_>>>()?;
+    // blst panics on an empty slice.
+    (!points.is_empty()).then(|| BlsShare(points.add().to_signature().serialize()))
 }
 
 pub fn compress_share(share: &BlsShare) -> Option<BlsSignature> {

@@ -14,6 +14,8 @@ mod ed25519_avx2;
 mod fake;
 mod native;
 mod pairing;
+#[cfg(target_arch = "x86_64")]
+mod pairing_ifma;
 mod provider;
 mod registration;
 

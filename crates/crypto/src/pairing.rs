@@ -8,9 +8,10 @@
 use std::{ptr, sync::LazyLock};
 
 use blst::{
-    blst_fp, blst_fp_add, blst_fp_cneg, blst_fp_mul, blst_fp6, blst_fp12, blst_fp12_is_one,
-    blst_fp12_mul_by_xy00z0, blst_fp12_sqr, blst_hash_to_g1, blst_p1, blst_p1_affine,
-    blst_p1_to_affine, blst_p2_affine, blst_p2_affine_generator, blst_precompute_lines,
+    MultiPoint, blst_fp, blst_fp_add, blst_fp_cneg, blst_fp_mul, blst_fp2_cneg, blst_fp6,
+    blst_fp12, blst_fp12_is_one, blst_fp12_mul_by_xy00z0, blst_fp12_sqr, blst_hash_to_g1, blst_p1,
+    blst_p1_affine, blst_p1_to_affine, blst_p2_affine, blst_p2_affine_generator, blst_p2_to_affine,
+    blst_precompute_lines,
 };
 
 const LINE_COUNT: usize = 68;
@@ -24,16 +25,48 @@ static GENERATOR_LINES: LazyLock<Lines> = LazyLock::new(|| {
     compute_lines(unsafe { &*blst_p2_affine_generator() })
 });
 
-/// Returns whether `e(signature, generator) = e(hash(message), key)`. The caller has checked that
-/// both points are in their subgroups and not at infinity.
+/// Returns whether `e(signature, generator) = e(hash(message), sum(keys))`, and that sum is not at
+/// infinity. The caller has checked that all points are in their subgroups, and that `signature` is
+/// not at infinity.
 pub fn verify_equation(
-    key: &blst_p2_affine,
+    keys: &[blst_p2_affine],
     tag: &[u8],
     message: &[u8],
     signature: &blst_p1_affine,
 ) -> bool {
+    let hash = hash_message(tag, message);
+    #[cfg(target_arch = "x86_64")]
+    if crate::pairing_ifma::verify_equation(keys, &hash, signature) {
+        return true;
+    }
+    verify_with_blst(keys, &hash, signature)
+}
+
+pub fn negate_key(mut key: blst_p2_affine) -> blst_p2_affine {
+    // SAFETY: the pointers come from a reference, and the output may alias the input.
+    unsafe { blst_fp2_cneg(&raw mut key.y, &raw const key.y, true) };
+    key
+}
+
+/// Returns `None` if the sum is at infinity, which blst encodes as zeros.
+pub fn sum_keys(keys: &[blst_p2_affine]) -> Option<blst_p2_affine> {
+    let mut sum = blst_p2_affine::default();
+    // blst panics on an empty slice.
+    if !keys.is_empty() {
+        // SAFETY: both arguments are valid references.
+        unsafe { blst_p2_to_affine(&mut sum, &keys.add()) };
+    }
+    (sum != blst_p2_affine::default()).then_some(sum)
+}
+
+pub fn verify_with_blst(
+    keys: &[blst_p2_affine],
+    hash: &blst_p1_affine,
+    signature: &blst_p1_affine,
+) -> bool {
+    let Some(key) = sum_keys(keys) else { return false };
     let pairs = [
-        (&compute_lines(key), compute_line_factors(&hash_message(tag, message), false)),
+        (&compute_lines(&key), compute_line_factors(hash, false)),
         (&*GENERATOR_LINES, compute_line_factors(signature, true)),
     ];
     let mut product = blst_fp12::default();
@@ -58,7 +91,7 @@ fn compute_lines(point: &blst_p2_affine) -> Lines {
     lines
 }
 
-fn hash_message(tag: &[u8], message: &[u8]) -> blst_p1_affine {
+pub fn hash_message(tag: &[u8], message: &[u8]) -> blst_p1_affine {
     let (mut point, mut affine) = (blst_p1::default(), blst_p1_affine::default());
     let (message_start, tag_start) = (message.as_ptr(), tag.as_ptr());
     // SAFETY: each pointer is valid for the length that follows it.
