@@ -137,7 +137,7 @@ under half an hour. This is not an audit. Each fix has a test that was run witho
 Consensus compares a proposal's parent with the notarized tip, and an epoch starts without one. The replica
 compared only `parent_view` with the parent's view, so a forged parent of view 0 passed. That gap was old, and the
 first review missed it. It became a way to mint when validators stopped checking the signatures of notarized ancestors.
-That optimization is now reverted too. The simulator has no leader that forges a parent, so only the unit test covers this.
+That optimization is now reverted too. The simulator had no leader that forges a parent. It has one now, and a planted bug removes the check.
 
 ## Decision: false blocks from retired keys
 

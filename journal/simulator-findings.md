@@ -96,6 +96,7 @@ The first two and the last four have direct tests. The other three have none.
 |---|---|---|
 | `expired` for a request that then executes | Refusals were not checked. | `expired` must carry a final log timestamp. |
 | Healed disk losses add up, and a rotation onto prepared keys halts trading. | Keys were generated only at the rotation. | 30% of seeds prepare keys. A wiped member logs a nonce to prove that its new vote log predates the epoch, and only then counts toward the handover. |
+| The leader of an epoch's first block can name an unnotarized parent. | No leader changed a parent. | `ForgedParent` proposes a valid child of a block that it serves on request. Without the check, 13 of seeds 0 to 299 fail `Liveness`, first seed 9. |
 | Retired keys can name a forged snapshot. | The adversary used retired keys only for batches. | It also signs tips with them. |
 
 For the prepared keys I considered a fresh-nonce query to the old set. A member that had signed
@@ -192,6 +193,10 @@ backlog was destroyed, and a power loss then took the followers' unsynced certif
 followers as holders, so it never closed the sealed epoch. After a power loss, a node outside the newest set and its
 successor now counts only once it publishes the certificate again. Both seeds pass. A second model judged the rule as
 strict for every documented promise. It noted that a crash without a power loss can still cause the same false failure.
+
+That was right, because every simulated stop drops unsynced writes. A scripted test reproduces it. Such a node now stops
+counting as a holder exactly when a stop drops some of its writes. That is looser for a process crash, and stricter for
+a power loss that drops nothing. Removing it at every stop would have hidden a bug that loses synced certificates.
 
 ## Known gaps
 
