@@ -10,8 +10,9 @@ use std::{
     time::Duration,
 };
 
+use bexley_api as api;
 use bexley_fuzz::{gateway::commit_trades, gateway_cluster::MockCluster, split_items};
-use bexley_gateway::{Backend, index::*, model};
+use bexley_gateway::{Backend, index::*};
 use bexley_types::{AccountId, BlockHeight, MarketId, SECOND_US};
 use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
@@ -109,11 +110,11 @@ fn run_input(input: &[u8]) {
     _ = index.find_receipt_height(MARKET, 1);
     for range in [PageRange::After(None), PageRange::Before(None)] {
         let page = index.list_blocks(range, 9);
-        page.iter().flat_map(|page| &page.items).for_each(|it| _ = model::BlockSummary::from(it));
+        page.iter().flat_map(|page| &page.items).for_each(|it| _ = api::BlockSummary::from(it));
     }
     for interval_s in [1, 15, 60] {
         let candles = index.list_candles(MARKET, interval_s, 0..u64::MAX).unwrap_or_default();
-        candles.into_iter().for_each(|candle| _ = model::Candle::from(candle));
+        candles.into_iter().for_each(|candle| _ = api::Candle::from(candle));
     }
     _ = index.summarize_day(MARKET, ORIGINAL.fills[0].log_time.0 / SECOND_US + 60);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bexley_gateway::{UnitSize, model};
+use bexley_api::{self as api, UnitSize};
 use bexley_types::{Asset, Market, client_protocol::LedgerView};
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
 
@@ -108,11 +108,11 @@ impl Listing {
         format_ratio(BigDecimal::from(tick_lots) * &self.tick_size, lots.into(), digit_count)
     }
 
-    pub fn format_levels(&self, levels: &[model::Level]) -> Vec<[String; 2]> {
+    pub fn format_levels(&self, levels: &[api::Level]) -> Vec<[String; 2]> {
         levels.iter().map(|level| self.format_level(*level)).collect()
     }
 
-    pub fn format_level(&self, model::Level([price, quantity]): model::Level) -> [String; 2] {
+    pub fn format_level(&self, api::Level([price, quantity]): api::Level) -> [String; 2] {
         [self.format_price(price.0), self.format_quantity(quantity.0)]
     }
 }

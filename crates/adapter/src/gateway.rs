@@ -3,7 +3,7 @@
 use std::{iter::successors, time::Duration};
 
 use axum::{body::Bytes, http::Uri};
-use bexley_gateway::{MessageBody, ServerMessage, model::Status};
+use bexley_api::{MessageBody, ServerMessage, Status};
 use futures_util::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper_util::{
@@ -53,7 +53,7 @@ impl GatewayClient {
             let (head, body) = self.client.get(uri).await?.into_parts();
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
             if !head.status.is_success() {
-                let error: bexley_gateway::ApiError = serde_json::from_slice(&body)?;
+                let error: bexley_api::ApiError = serde_json::from_slice(&body)?;
                 return Err(error.message.into());
             }
             Ok(serde_json::from_slice(&body)?)

@@ -3,7 +3,7 @@
 //! Within a market, trade IDs and fill times both ascend in match order, so each bound is found by
 //! binary search.
 
-use bexley_gateway::model::{Fill, FillId, FillPage, FillStatus};
+use bexley_api::{Fill, FillId, FillPage, FillStatus};
 
 use crate::{
     error::{ApiError, ApiResult, Code},

@@ -5,8 +5,8 @@ use std::{
 };
 
 use axum::{Router, routing::get, serve::ListenerExt};
+use bexley_api::{Account, Status};
 use bexley_client::{Client, Trader};
-use bexley_gateway::model::{Account, Status};
 use tokio::{net::TcpListener, sync::watch};
 
 use crate::{

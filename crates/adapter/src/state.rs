@@ -5,8 +5,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
+use bexley_api::Account;
 use bexley_client::{Client, ClientError, Trader, get_wall_time};
-use bexley_gateway::model::Account;
 use bexley_types::{ActionEffect, SignedRequest};
 use parking_lot::RwLock;
 use tokio::sync::watch;

@@ -1,17 +1,9 @@
-//! The errors that stop a gateway, and those that its clients get.
+//! The errors that stop a gateway.
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use axum::{
-    Json,
-    http::StatusCode,
-    response::{IntoResponse, Response},
-};
-use bexley_client::{ClientError, SubmitError};
+use bexley_api::{ApiError, ErrorCode};
 use bexley_node::NodeError;
-use bexley_types::client_protocol::CallError;
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::index::IndexError;
 
@@ -29,126 +21,9 @@ pub enum GatewayError {
     Node(#[from] Arc<NodeError>),
 }
 
-/// Stable across releases, unlike the message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ErrorCode {
-    InvalidArgument,
-    NotFound,
-    MethodNotAllowed,
-    BodyTooLarge,
-    UnknownCursor,
-    FillVoid,
-    FillPruned,
-    RequestRejected,
-    TransactionFailed,
-    RateLimited,
-    TooManySubscriptions,
-    Internal,
-    Syncing,
-    Unavailable,
-    RequestRefused,
-    OutcomeUnknown,
-}
-
-impl ErrorCode {
-    fn get_status(self) -> StatusCode {
-        match self {
-            Self::InvalidArgument | Self::UnknownCursor => StatusCode::BAD_REQUEST,
-            Self::NotFound => StatusCode::NOT_FOUND,
-            Self::FillVoid | Self::FillPruned => StatusCode::GONE,
-            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::RequestRejected | Self::TransactionFailed => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::RateLimited | Self::TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
-            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::Syncing | Self::Unavailable | Self::RequestRefused => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
-            Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
-        }
-    }
-}
-
-pub type ApiResult<T> = Result<T, ApiError>;
-
-/// The body of every failed call.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ApiError {
-    pub code: ErrorCode,
-    /// The protocol's own error name, such as `invalid_signature`.
-    pub reason: Option<String>,
-    pub message: String,
-}
-
-impl ApiError {
-    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, reason: None, message: message.to_string() }
-    }
-
-    pub fn for_argument(message: impl ToString) -> Self {
-        Self::new(ErrorCode::InvalidArgument, message)
-    }
-
-    pub fn for_missing(subject: impl std::fmt::Display) -> Self {
-        Self::new(ErrorCode::NotFound, format!("{subject} was not found"))
-    }
-
-    fn with_reason(code: ErrorCode, error: &(impl Serialize + ToString)) -> Self {
-        Self { code, reason: Some(get_variant_name(error)), message: error.to_string() }
-    }
-}
-
-/// Returns the Serde tag of an externally tagged enum.
-pub fn get_variant_name(value: &impl Serialize) -> String {
-    match serde_json::to_value(value) {
-        Ok(serde_json::Value::String(name)) => name,
-        Ok(serde_json::Value::Object(fields)) => fields.keys().cloned().collect(),
-        _ => unreachable!("protocol enums are externally tagged"),
-    }
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        (self.code.get_status(), Json(self)).into_response()
-    }
-}
-
 impl From<IndexError> for ApiError {
     fn from(error: IndexError) -> Self {
         tracing::error!(%error, "an index read failed");
         Self::new(ErrorCode::Internal, "the gateway cannot read its index")
-    }
-}
-
-impl From<CallError> for ApiError {
-    fn from(error: CallError) -> Self {
-        let code = match error {
-            CallError::Syncing | CallError::Behind { .. } => ErrorCode::Syncing,
-            CallError::FrameTooLarge { .. } => ErrorCode::BodyTooLarge,
-            _ => ErrorCode::Unavailable,
-        };
-        Self::new(code, error)
-    }
-}
-
-impl From<ClientError> for ApiError {
-    fn from(error: ClientError) -> Self {
-        match error {
-            ClientError::Call(error) => error.into(),
-            ClientError::Submit(SubmitError::Rejected(error)) => {
-                Self::with_reason(ErrorCode::RequestRejected, &error)
-            }
-            ClientError::Submit(SubmitError::Refused(_)) => {
-                Self::new(ErrorCode::RequestRefused, error)
-            }
-            ClientError::Submit(_) | ClientError::TransactionOutcomeUnknown { .. } => {
-                Self::new(ErrorCode::OutcomeUnknown, error)
-            }
-            ClientError::TransactionFailed { error, .. } => {
-                Self::with_reason(ErrorCode::TransactionFailed, &error)
-            }
-            _ => Self::new(ErrorCode::Unavailable, error),
-        }
     }
 }

@@ -8,15 +8,11 @@ mod backend;
 mod error;
 mod feeds;
 pub mod index;
-pub mod model;
 mod server;
 mod state;
-mod units;
 mod web;
 
 pub use api::create_openapi_document;
 pub use backend::Backend;
-pub use error::{ApiError, ErrorCode, GatewayError};
-pub use feeds::{MessageBody, ServerMessage};
+pub use error::GatewayError;
 pub use server::{Gateway, run_gateway};
-pub use units::UnitSize;

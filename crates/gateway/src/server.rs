@@ -17,6 +17,7 @@ use std::{
 };
 
 use axum::{Extension, Router};
+use bexley_api::DemoKey;
 use bexley_node::{GatewaySettings, NodeHandle, keys::read_seed_file};
 use bexley_replica::Event;
 use governor::{Quota, RateLimiter};
@@ -38,7 +39,6 @@ use crate::{
     backend::NodeBackend,
     feeds::{FeedThreads, Feeds},
     index::{Index, IndexError},
-    model::DemoKey,
     state::{GatewayState, SharedState},
 };
 

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use bexley_api::{ApiError, ApiResult, BookSnapshot, DemoKey, ErrorCode};
 use bexley_types::{
     AccountId, BlockHeight, ChainId, MarketId, SettlementBlock,
     client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
@@ -23,10 +24,8 @@ use tokio::{
 
 use crate::{
     Backend,
-    error::{ApiError, ApiResult, ErrorCode},
     feeds::Feeds,
     index::{Index, IndexError},
-    model::{BookSnapshot, DemoKey},
 };
 
 /// How long a read waits for the follower to reach `min_height` or `min_log_height`.

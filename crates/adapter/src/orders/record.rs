@@ -3,7 +3,7 @@
 //! Acks, order changes and final fills arrive in any order, so progress only advances. An order is
 //! open until it is off the book and each of its fills is final; a final status never changes.
 
-use bexley_gateway::model;
+use bexley_api as api;
 use bexley_types::{
     BlockHeight, BookGeneration, ClientOrderId, MarketId, NewOrder, SelfTradeMode, Side,
 };
@@ -126,16 +126,16 @@ impl OrderTerms {
         }
     }
 
-    fn from_view(view: &model::Order) -> Self {
+    fn from_view(view: &api::Order) -> Self {
         let (order_type, time_in_force) = match view.time_in_force {
-            model::TimeInForce::PostOnly => (OrderType::LimitMaker, TimeInForce::Gtc),
-            model::TimeInForce::Ioc => (OrderType::Limit, TimeInForce::Ioc),
-            model::TimeInForce::Fok => (OrderType::Limit, TimeInForce::Fok),
+            api::TimeInForce::PostOnly => (OrderType::LimitMaker, TimeInForce::Gtc),
+            api::TimeInForce::Ioc => (OrderType::Limit, TimeInForce::Ioc),
+            api::TimeInForce::Fok => (OrderType::Limit, TimeInForce::Fok),
             _ => (OrderType::Limit, TimeInForce::Gtc),
         };
         Self {
             name: format!("native-{}", view.client_order_id),
-            side: if matches!(view.side, model::Side::Buy) {
+            side: if matches!(view.side, api::Side::Buy) {
                 OrderSide::Buy
             } else {
                 OrderSide::Sell
@@ -143,9 +143,9 @@ impl OrderTerms {
             order_type,
             time_in_force,
             prevention_mode: match view.self_trade_mode {
-                model::SelfTradeMode::CancelMaker => PreventionMode::ExpireMaker,
-                model::SelfTradeMode::CancelTaker => PreventionMode::ExpireTaker,
-                model::SelfTradeMode::CancelBoth => PreventionMode::ExpireBoth,
+                api::SelfTradeMode::CancelMaker => PreventionMode::ExpireMaker,
+                api::SelfTradeMode::CancelTaker => PreventionMode::ExpireTaker,
+                api::SelfTradeMode::CancelBoth => PreventionMode::ExpireBoth,
             },
             price_ticks: view.price_ticks.0,
             quantity_lots: view.quantity_lots.0,
@@ -215,12 +215,12 @@ impl OrderRecord {
         self.advance_state(BookState::Missing, 0, log_height);
     }
 
-    pub fn apply_view(&mut self, view: &model::Order, log_height: u64) {
+    pub fn apply_view(&mut self, view: &api::Order, log_height: u64) {
         let book_state = match view.status {
-            model::OrderStatus::Resting => BookState::Resting,
-            model::OrderStatus::Cancelled => BookState::Cancelled,
-            model::OrderStatus::Filled | model::OrderStatus::Expired => BookState::Ended,
-            model::OrderStatus::Rejected => BookState::Rejected,
+            api::OrderStatus::Resting => BookState::Resting,
+            api::OrderStatus::Cancelled => BookState::Cancelled,
+            api::OrderStatus::Filled | api::OrderStatus::Expired => BookState::Ended,
+            api::OrderStatus::Rejected => BookState::Rejected,
         };
         if log_height < self.log_height {
             return;
@@ -237,7 +237,7 @@ impl OrderRecord {
         self.advance_state(book_state, view.filled_lots.0, log_height);
     }
 
-    pub fn apply_final_fill(&mut self, fill: &model::Fill) {
+    pub fn apply_final_fill(&mut self, fill: &api::Fill) {
         let (totals, lots) = (&mut self.totals, fill.quantity_lots.0);
         totals.final_lots = totals.final_lots.saturating_add(lots);
         if is_settled(fill) {
@@ -250,7 +250,7 @@ impl OrderRecord {
     }
 }
 
-pub fn get_tick_lots(fill: &model::Fill) -> u128 {
+pub fn get_tick_lots(fill: &api::Fill) -> u128 {
     u128::from(fill.price_ticks.0) * u128::from(fill.quantity_lots.0)
 }
 

@@ -1,6 +1,6 @@
 //! Orders and the account's trades in Binance's JSON.
 
-use bexley_gateway::model::{Fill, Side};
+use bexley_api::{Fill, Side};
 use serde_json::{Value, json};
 
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};

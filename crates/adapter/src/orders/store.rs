@@ -6,8 +6,8 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
 
+use bexley_api::{Fill, FillId};
 use bexley_client::get_wall_time;
-use bexley_gateway::model::{Fill, FillId};
 use bexley_types::BookGeneration;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;

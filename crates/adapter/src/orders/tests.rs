@@ -1,6 +1,6 @@
 //! The order store under outcomes that a healthy cluster does not produce.
 
-use bexley_gateway::model::{Fill, Order};
+use bexley_api::{Fill, Order};
 use bexley_types::BookGeneration;
 use serde_json::{from_value, json};
 use tokio::sync::broadcast::Receiver;

@@ -5,10 +5,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use bexley_gateway::{
-    MessageBody,
-    model::{FillPage, FillStatus, OrderList, OrderLookup, Status},
-};
+use bexley_api::{FillPage, FillStatus, MessageBody, OrderList, OrderLookup, Status};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},

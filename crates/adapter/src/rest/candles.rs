@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::{Json, extract::State};
-use bexley_gateway::model::{Candle, Fill};
+use bexley_api::{Candle, Fill};
 use serde_json::{Value, json};
 
 use super::JsonResult;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use bexley_gateway::model::{BookSnapshot, Fill, Side};
+use bexley_api::{BookSnapshot, Fill, Side};
 use bexley_types::MarketStatus;
 use serde_json::{Value, json};
 

@@ -1,7 +1,7 @@
 //! The three ticker calls.
 
 use axum::{Json, extract::State};
-use bexley_gateway::model::{Level, Ticker};
+use bexley_api::{Level, Ticker};
 use serde_json::{Value, json};
 
 use super::{JsonResult, candles::Statistics, market_data::select_listings};

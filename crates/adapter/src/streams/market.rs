@@ -13,7 +13,7 @@ use axum::{
     extract::{Path, State, WebSocketUpgrade, ws::WebSocket},
     response::Response,
 };
-use bexley_gateway::MessageBody;
+use bexley_api::MessageBody;
 use serde_json::{Value, json};
 
 use super::{Call, limit_message_size, receive_call, send_json};

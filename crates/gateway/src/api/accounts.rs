@@ -4,6 +4,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use bexley_api::{Account, ApiError, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
     client_protocol::{AccountSelector, OrderStatus, Query as NodeQuery, Response},
@@ -12,11 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::JsonResult;
-use crate::{
-    error::ApiError,
-    model::{Account, DemoKey, Encoded, OrderList, OrderLookup, Uint64},
-    state::{SharedState, query_follower},
-};
+use crate::state::{SharedState, query_follower};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

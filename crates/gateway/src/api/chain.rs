@@ -4,6 +4,9 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use bexley_api::{
+    ApiError, Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64,
+};
 use bexley_client::get_wall_time;
 use bexley_types::{BlockHeight, PROTOCOL_VERSION};
 use serde::Deserialize;
@@ -13,11 +16,7 @@ use super::{
     JsonResult,
     paging::{check_limit, select_range},
 };
-use crate::{
-    error::ApiError,
-    model::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64},
-    state::SharedState,
-};
+use crate::state::SharedState;
 
 /// The chain ID, the server's time, heights and recent throughput
 #[utoipa::path(get, path = "/v1/status", tag = "chain", responses((status = OK, body = Status)))]

@@ -4,6 +4,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use bexley_api::{ApiError, ApiResult, ErrorCode, Fill, FillId, FillPage};
 use bexley_types::AccountId;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -13,9 +14,7 @@ use super::{
     paging::{check_limit, select_range},
 };
 use crate::{
-    error::{ApiError, ApiResult, ErrorCode},
     index::{FillLookup, FillRecord, FillScope, PageRange},
-    model::{Fill, FillId, FillPage},
     state::SharedState,
 };
 

@@ -6,6 +6,9 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use bexley_api::{
+    ApiError, ApiResult, Asset, BookSnapshot, Candle, Market, OrderUnits, Ticker, Uint64, UnitSize,
+};
 use bexley_client::get_wall_time;
 use bexley_types::{BlockHeight, MarketId, SECOND_US};
 use futures_util::future::try_join_all;
@@ -17,11 +20,8 @@ use super::{
     paging::{check_count, check_limit},
 };
 use crate::{
-    error::{ApiError, ApiResult},
     index::{Index, select_resolution},
-    model::{Asset, BookSnapshot, Candle, Market, OrderUnits, Ticker, Uint64},
     state::SharedState,
-    units::UnitSize,
 };
 
 /// The most levels per side that a node returns.

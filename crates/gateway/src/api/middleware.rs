@@ -10,12 +10,10 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use bexley_api::{ApiError, ApiResult, ErrorCode};
 use bexley_node::GatewaySettings;
 
-use crate::{
-    error::{ApiError, ApiResult, ErrorCode},
-    state::SharedState,
-};
+use crate::state::SharedState;
 
 /// Above a request's longest lifetime, so it normally ends only a body that never arrives.
 const CALL_TIMEOUT: Duration = Duration::from_secs(70);

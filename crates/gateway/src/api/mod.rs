@@ -10,6 +10,7 @@ mod receipts;
 mod relay;
 
 use axum::{Json, Router, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get};
+use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
 pub use markets::MAX_BOOK_DEPTH;
@@ -18,13 +19,7 @@ use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{
-    error::{ApiError, ApiResult},
-    feeds::{ClientMessage, ServerMessage},
-    model::{FillId, Uint64},
-    state::SharedState,
-    web::create_web_router,
-};
+use crate::{state::SharedState, web::create_web_router};
 
 /// Hexadecimal doubles the largest frame that a node accepts.
 const MAX_BODY_BYTES: usize = 2 * MAX_CLIENT_FRAME_BYTES;

@@ -1,9 +1,8 @@
 //! The parameters that every list shares.
 
-use crate::{
-    error::{ApiError, ApiResult},
-    index::PageRange,
-};
+use bexley_api::{ApiError, ApiResult};
+
+use crate::index::PageRange;
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1_000;

@@ -4,6 +4,7 @@ use axum::{
     Json,
     extract::{Path, State},
 };
+use bexley_api::{ApiError, ApiResult, Encoded, Fill, FillId, FillStatus, Receipt, Uint64, Unlock};
 use bexley_types::{
     self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROTOCOL_VERSION,
     Payload, ProvenReceipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
@@ -11,9 +12,7 @@ use bexley_types::{
 
 use super::{JsonResult, fills::find_final_fill};
 use crate::{
-    error::{ApiError, ApiResult},
     index::{BlockEntries, FillState, has_consumed_id},
-    model::{Encoded, Fill, FillId, FillStatus, Receipt, Uint64, Unlock},
     state::SharedState,
 };
 

@@ -5,18 +5,14 @@ use axum::{
     extract::{State, WebSocketUpgrade},
     response::Response,
 };
+use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck, TransactionResult};
 use bexley_types::decode_value;
 use borsh::BorshDeserialize;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::{ClientAddress, JsonResult};
-use crate::{
-    error::{ApiError, ApiResult, ErrorCode},
-    feeds::serve_connection,
-    model::{RequestAck, TransactionResult},
-    state::SharedState,
-};
+use crate::{feeds::serve_connection, state::SharedState};
 
 const MAX_CLIENT_MESSAGE_BYTES: usize = 1 << 10;
 const WRITE_BUFFER_BYTES: usize = 32 << 10;

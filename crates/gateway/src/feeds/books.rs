@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bexley_api::{BookUpdate, Level, MessageBody, Topic, Uint64};
 use bexley_types::{MarketId, Side, Timestamp, client_protocol::LogPosition};
 
-use super::protocol::{Item, MessageBody, Topic};
-use crate::model::{BookUpdate, Level, Uint64};
+use super::item::Item;
 
 /// Ten seconds of a market that changes in every interval.
 const RETAINED_UPDATE_COUNT: usize = 200;

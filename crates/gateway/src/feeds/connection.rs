@@ -7,6 +7,7 @@ use std::{
 };
 
 use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
+use bexley_api::{ApiError, ApiResult, ClientMessage, ErrorCode, MessageBody, Topic};
 use futures_util::SinkExt;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -15,13 +16,10 @@ use tokio::{
 
 use super::{
     hub::{Delivery, MAX_LAG},
-    protocol::{ClientMessage, Item, MessageBody, Topic},
+    item::Item,
     replay::read_replay_page,
 };
-use crate::{
-    error::{ApiError, ApiResult, ErrorCode},
-    state::SharedState,
-};
+use crate::state::SharedState;
 
 const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;

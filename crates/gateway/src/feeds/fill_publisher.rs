@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bexley_api::{MessageBody, Topic};
 use bexley_replica::Event;
 use bexley_types::{BookGeneration, ReceiptBatch};
 use tokio::sync::{
@@ -14,7 +15,7 @@ use tokio::sync::{
 use super::{
     Feeds,
     fills::{encode_generation_start, publish_fills},
-    protocol::{Item, MessageBody, Topic},
+    item::Item,
 };
 use crate::{
     index::{BlockEntries, BlockRecord, FillRecord},

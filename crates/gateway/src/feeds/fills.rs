@@ -8,17 +8,12 @@ use std::{
     },
 };
 
+use bexley_api::{FillId, MessageBody, Topic};
 use bexley_types::BookGeneration;
 use parking_lot::Mutex;
 
-use super::{
-    hub::Hub,
-    protocol::{Item, MessageBody, Topic},
-};
-use crate::{
-    index::{FillRecord, FillState},
-    model::FillId,
-};
+use super::{hub::Hub, item::Item};
+use crate::index::{FillRecord, FillState};
 
 #[derive(Default)]
 pub struct FillFeed {

@@ -5,10 +5,11 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use bexley_api::Topic;
 use parking_lot::RwLock;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
-use super::protocol::{Item, Topic};
+use super::item::Item;
 
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 

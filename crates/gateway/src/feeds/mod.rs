@@ -9,9 +9,9 @@ mod connection;
 mod fill_publisher;
 mod fills;
 mod hub;
+mod item;
 mod order_log;
 mod orders;
-mod protocol;
 mod replay;
 mod settlement;
 mod threads;
@@ -19,7 +19,6 @@ mod throughput;
 
 pub use connection::serve_connection;
 use parking_lot::Mutex;
-pub use protocol::{ClientMessage, MessageBody, ServerMessage};
 pub use threads::FeedThreads;
 
 #[derive(Default)]

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bexley_api::Topic;
 use bexley_matching::BookEvent;
 use bexley_replica::Event;
 use bexley_types::{MarketId, client_protocol::LogPosition};
@@ -14,7 +15,6 @@ use super::{
     Feeds,
     books::{BookChanges, BookHistory},
     orders::{OrderChange, OrderHistory, encode_changes},
-    protocol::Topic,
 };
 use crate::state::SharedState;
 

@@ -2,13 +2,13 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use bexley_api::{MessageBody, OrderList, Topic};
 use bexley_types::{
     AccountId, ClientOrderId,
     client_protocol::{LogPosition, OrderView},
 };
 
-use super::protocol::{Item, MessageBody, Topic};
-use crate::model::OrderList;
+use super::item::Item;
 
 /// About four seconds at 60,000 fills a second, in 64 MB.
 const RETAINED_CHANGE_COUNT: usize = 1 << 19;

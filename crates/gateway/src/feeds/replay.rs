@@ -1,18 +1,17 @@
 //! Reads what a subscription must send before it follows published items.
 
+use bexley_api::{ApiError, ApiResult, MessageBody, OrderList, Topic};
 use bexley_types::{AccountId, BlockHeight, BookGeneration, MarketId};
 
 use super::{
     fill_publisher::encode_block,
     fills::{encode_fill, encode_generation_start},
+    item::Item,
     orders::encode_changes,
-    protocol::{Item, MessageBody, Topic},
 };
 use crate::{
     api::{MAX_BOOK_DEPTH, resolve_fill_cursor},
-    error::{ApiError, ApiResult},
     index::{FillScope, PageRange},
-    model::OrderList,
     state::SharedState,
 };
 
@@ -127,7 +126,7 @@ async fn replay_fills(
     Ok(ReplayPage {
         start_position: cursor.map_or(0, |record| record.position),
         items,
-        next_cursor: page.next_cursor.map(|id| crate::model::FillId(id).to_string()),
+        next_cursor: page.next_cursor.map(|id| bexley_api::FillId(id).to_string()),
     })
 }
 

@@ -8,6 +8,7 @@
 mod candles;
 mod fill_log;
 mod fill_reads;
+mod json;
 mod pruning;
 mod reads;
 mod records;

@@ -208,7 +208,7 @@ fn a_stored_candle_with_extreme_values_does_not_overflow() {
         turnover_tick_lots: u128::MAX,
         fill_count: u64::MAX,
     };
-    let candle = bexley_gateway::model::Candle::from(record.merge_later(record));
+    let candle = bexley_api::Candle::from(record.merge_later(record));
     assert_eq!((candle.start_time_us.0, candle.fill_count.0), (u64::MAX, u64::MAX));
 }
 

@@ -1,16 +1,24 @@
-//! The JSON types of the API. Every integer wider than 32 bits is a decimal string.
+//! The JSON types of a gateway's REST and WebSocket API, for the gateway and for its clients.
+//!
+//! Every integer wider than 32 bits is a decimal string.
 
 mod accounts;
 mod chain;
+mod error;
 mod fills;
 mod markets;
 mod scalars;
+mod stream;
+mod units;
 
 pub use accounts::*;
 pub use chain::*;
+pub use error::*;
 pub use fills::*;
 pub use markets::*;
 pub use scalars::*;
+pub use stream::*;
+pub use units::UnitSize;
 
 /// Derives JSON conversions and an OpenAPI schema for each enclosed item.
 macro_rules! json_types {

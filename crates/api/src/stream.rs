@@ -2,16 +2,12 @@
 
 use std::{fmt, str::FromStr};
 
-use axum::extract::ws::Utf8Bytes;
 use bexley_types::{AccountId, MarketId};
 use serde::Deserialize;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
-use crate::{
-    error::ApiError,
-    model::{BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, json_types},
-};
+use crate::{ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, json_types};
 
 /// `book:MARKET`, `trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
 #[derive(
@@ -101,38 +97,5 @@ json_types! {
         /// Each certified fill of an earlier generation that has not come as final is void.
         GenerationStarted { book_generation: u32 },
         Block(BlockSummary),
-    }
-}
-
-/// An encoded message, shared by every connection that sends it.
-#[derive(Clone)]
-pub struct Item {
-    pub text: Utf8Bytes,
-    /// Ascends among a topic's messages with a cursor. A subscription at or past it skips the item.
-    pub position: u64,
-    pub has_cursor: bool,
-}
-
-impl Item {
-    /// Creates an item that no subscription skips.
-    pub fn for_notice(topic: Option<Topic>, body: MessageBody) -> Self {
-        Self::new(topic, u64::MAX, None, body)
-    }
-
-    /// Creates an item whose cursor is its position: a height of either chain.
-    pub fn for_height(topic: Topic, height: u64, body: MessageBody) -> Self {
-        Self::new(Some(topic), height, Some(height.to_string()), body)
-    }
-
-    pub fn new(
-        topic: Option<Topic>,
-        position: u64,
-        cursor: Option<String>,
-        body: MessageBody,
-    ) -> Self {
-        let has_cursor = cursor.is_some();
-        let message = ServerMessage { topic: topic.map(TopicName), cursor, body };
-        let text = serde_json::to_string(&message).expect("a message has a JSON form");
-        Self { text: text.into(), position, has_cursor }
     }
 }

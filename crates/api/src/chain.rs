@@ -3,7 +3,7 @@
 use bexley_types::{self as types, ExecutedTransaction, client_protocol::EpochView, encode_value};
 
 use super::{Certificate, EpochStatus, Uint64, json_types};
-use crate::{error::get_variant_name, index::BlockRecord};
+use crate::error::get_variant_name;
 
 json_types! {
     pub struct Status {
@@ -99,24 +99,6 @@ json_types! {
         pub set_digest: String,
         pub quorum_size: u16,
         pub members: Vec<Member>,
-    }
-}
-
-impl From<&BlockRecord> for BlockSummary {
-    fn from(record: &BlockRecord) -> Self {
-        Self {
-            height: Uint64(record.height.0),
-            digest: hex::encode(record.digest),
-            time_us: Uint64(record.timestamp.0),
-            ledger_clock_us: Uint64(record.ledger_clock.0),
-            proposer: record.proposer.0,
-            signer_bitmap: hex::encode(&record.signer_bitmap),
-            matcher_epoch: Uint64(record.matcher_epoch.0),
-            book_generation: record.book_generation.0,
-            transaction_count: record.transaction_count,
-            receipt_count: record.receipt_count,
-            fill_count: record.fill_count,
-        }
     }
 }
 

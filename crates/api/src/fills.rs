@@ -5,10 +5,7 @@ use borsh::BorshSerialize;
 use serde::Serialize;
 
 use super::{FillId, Side, Uint64, json_types};
-use crate::{
-    error::get_variant_name,
-    index::{FillRecord, FillState},
-};
+use crate::error::get_variant_name;
 
 json_types! {
     /// Only `settled` moved funds, and only `certified` can change.
@@ -106,38 +103,6 @@ impl FillStatus {
             ReceiptOutcome::Settled => (Self::Settled, None),
             ReceiptOutcome::Expired => (Self::Expired, None),
             ReceiptOutcome::Rejected(reason) => (Self::Rejected, Some(get_variant_name(&reason))),
-        }
-    }
-}
-
-impl From<&FillRecord> for Fill {
-    fn from(record: &FillRecord) -> Self {
-        let ((status, rejection_reason), height) = match record.state {
-            FillState::Certified => ((FillStatus::Certified, None), None),
-            FillState::Void => ((FillStatus::Void, None), None),
-            FillState::Final { height, outcome } => {
-                (FillStatus::describe_outcome(outcome), Some(Uint64(height.0)))
-            }
-        };
-        Self {
-            id: FillId(record.id),
-            market: record.id.market.0,
-            fill_sequence: Uint64(record.id.fill_sequence),
-            status,
-            rejection_reason,
-            time_us: Uint64(record.log_time.0),
-            price_ticks: Uint64(record.fill.price_ticks),
-            quantity_lots: Uint64(record.fill.quantity_lots),
-            taker_side: record.fill.taker_side.into(),
-            maker_account: record.fill.maker_account.0,
-            maker_client_order_id: Uint64(record.fill.maker_client_order_id.0),
-            taker_account: record.fill.taker_account.0,
-            taker_client_order_id: Uint64(record.fill.taker_client_order_id.0),
-            maker_fee_ppm: record.fee_rates.maker_ppm,
-            taker_fee_ppm: record.fee_rates.taker_ppm,
-            epoch: Uint64(record.epoch.0),
-            receipt_sequence: Uint64(record.receipt_sequence),
-            height,
         }
     }
 }

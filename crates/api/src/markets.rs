@@ -1,12 +1,12 @@
 //! Assets, markets, books, candles and tickers.
 
 use bexley_types::{
-    self as types, SECOND_US,
+    self as types,
     client_protocol::{AssetView, LogPosition, OrderBookView, PriceLevelView},
 };
 
 use super::{MarketStatus, Uint64, json_types};
-use crate::{index::CandleRecord, units::UnitSize};
+use crate::units::UnitSize;
 
 json_types! {
     pub struct Asset {
@@ -148,21 +148,6 @@ impl BookSnapshot {
             time_us: Uint64(position.log_time.0),
             bids: book.bids.iter().map(convert).collect(),
             asks: book.asks.iter().map(convert).collect(),
-        }
-    }
-}
-
-impl From<CandleRecord> for Candle {
-    fn from(record: CandleRecord) -> Self {
-        Self {
-            start_time_us: Uint64(record.start_s.saturating_mul(SECOND_US)),
-            open_ticks: Uint64(record.open_ticks),
-            high_ticks: Uint64(record.high_ticks),
-            low_ticks: Uint64(record.low_ticks),
-            close_ticks: Uint64(record.close_ticks),
-            volume_lots: record.volume_lots.to_string(),
-            turnover_tick_lots: record.turnover_tick_lots.to_string(),
-            fill_count: Uint64(record.fill_count),
         }
     }
 }
