@@ -1,9 +1,9 @@
 //! A trace file, through the reader and the funding computation.
 #![no_main]
 
-use bexley::trace::compute_trace_funding;
 use bexley_fuzz::create_input_file;
 use bexley_ledger::fixtures::TestConfig;
+use bexley_workload::trace::compute_trace_funding;
 
 const SEED: &str = "\
 time_us,account,action,client_order_id,market,side,time_in_force,price_ticks,quantity_lots

@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use bexley::{trace::TraceRow, workload::GenerateArguments};
 use bexley_matching::book::{BookListener, Order, OrderBooks};
 use bexley_types::{Action, Fill, MarketId, NewOrder, Timestamp, client_protocol::OrderStatus};
+use bexley_workload::{GenerateArguments, trace::TraceRow};
 
 use crate::Replay;
 

@@ -7,14 +7,14 @@ use std::{
 };
 
 use anyhow::Result;
-use bexley::{
-    trace::{TraceRow, compute_trace_funding},
-    workload::GenerateArguments,
-};
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
 use bexley_matching::{EngineRestorer, MatchingEngine};
 use bexley_types::{client_protocol::BalanceView, *};
+use bexley_workload::{
+    GenerateArguments,
+    trace::{TraceRow, compute_trace_funding},
+};
 
 use crate::Replay;
 

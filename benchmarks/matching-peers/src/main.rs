@@ -13,11 +13,11 @@ mod peer;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bexley::{
-    trace::{TraceReader, TraceRow},
-    workload::{GenerateArguments, generate_trace},
-};
 use bexley_types::{Fill, MarketId};
+use bexley_workload::{
+    GenerateArguments, generate_trace,
+    trace::{TraceReader, TraceRow},
+};
 use clap::Parser;
 
 #[global_allocator]

@@ -6,8 +6,8 @@ use std::{
     time::Instant,
 };
 
-use bexley::trace::TraceRow;
 use bexley_types::{AccountId, Action, ClientOrderId, Fill, MarketId, NewOrder, Side, TimeInForce};
+use bexley_workload::trace::TraceRow;
 use orderbook_rs::{DefaultOrderBook, TradeResult};
 use pricelevel::{Hash32, Id, OrderUpdate, Price, Quantity};
 

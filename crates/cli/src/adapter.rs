@@ -5,10 +5,11 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::Result;
 use bexley_adapter::{Adapter, AdapterOptions};
 use bexley_node::{LogSettings, init_logging};
+use bexley_terminal::output::Output;
 use clap::Args;
 use serde_json::json;
 
-use crate::{chain::AccountOptions, output::Output};
+use crate::chain::AccountOptions;
 
 #[derive(Args)]
 pub struct AdapterCommand {

@@ -7,6 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{Client, Trader};
+use bexley_cluster::{
+    Cluster, DIRECTORY_VARIABLE, connect_client,
+    keys::load_signer,
+    manifest::{GENESIS_FILE, get_issuer_key_path},
+};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_node::read_genesis;
 use bexley_types::{
@@ -15,16 +20,7 @@ use bexley_types::{
 };
 use clap::Args;
 
-use crate::{
-    cluster::{
-        Cluster,
-        manifest::{GENESIS_FILE, get_issuer_key_path},
-    },
-    keys::load_signer,
-};
-
 const GENESIS_VARIABLE: &str = "BEXLEY_GENESIS";
-pub const DIRECTORY_VARIABLE: &str = "BEXLEY_DIRECTORY";
 const SELECTION_ERROR: &str =
     "set exactly one of --genesis (BEXLEY_GENESIS) and --directory (BEXLEY_DIRECTORY)";
 
@@ -88,10 +84,6 @@ impl ChainOptions {
     pub fn get_generated_issuer_key_path(&self) -> Option<PathBuf> {
         self.select_paths().1.map(get_issuer_key_path)
     }
-}
-
-pub async fn connect_client(genesis: GenesisHeader) -> Result<Client> {
-    Client::connect(genesis).await.context("cannot reach the chain")
 }
 
 #[derive(Args)]

@@ -2,19 +2,19 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use bexley_cluster::{ClusterCommand, capacity::raise_descriptor_limit, node::NodeCommand};
 use bexley_node::NodeOptions;
+use bexley_terminal::block_on;
+use bexley_terminal::output::Output;
 use clap::{Parser, Subcommand};
 
 use crate::{
     adapter::AdapterCommand,
-    cluster::{ClusterCommand, capacity::raise_descriptor_limit},
     demo::DemoCommand,
     governance::GovernanceCommand,
     keys::KeyCommand,
-    node::NodeCommand,
     operator::AdminCommand,
-    output::Output,
     trader::{AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand},
 };
 
@@ -60,14 +60,14 @@ enum Command {
     Governance(GovernanceCommand),
     /// Create traces of trader actions
     #[command(subcommand)]
-    Workload(crate::workload::WorkloadCommand),
+    Workload(bexley_workload::WorkloadCommand),
     /// Replay a trace against a cluster, and measure latency and throughput
-    Bench(crate::bench::BenchArguments),
+    Bench(bexley_bench::BenchArguments),
     /// Check a cluster's stored chain against each promise, and its validators against each other
     Audit(crate::audit::AuditArguments),
     /// Write a cluster's actions or fills as CSV
     #[command(subcommand)]
-    Export(crate::export::ExportCommand),
+    Export(crate::audit::ExportCommand),
 }
 
 impl Arguments {
@@ -88,17 +88,17 @@ impl Arguments {
             Command::Cluster(command) => command.run_command(output),
             Command::Admin(command) => command.run_command(output),
             Command::Governance(command) => block_on(command.run_command(output)),
-            Command::Workload(command) => crate::workload::run_workload(command, output),
-            Command::Bench(arguments) => crate::bench::run_bench(arguments, output),
+            Command::Workload(command) => bexley_workload::run_workload(command, output),
+            Command::Bench(arguments) => bexley_bench::run_bench(arguments, output),
             Command::Audit(arguments) => crate::audit::run_audit(arguments, output),
-            Command::Export(command) => crate::export::run_export(command, output),
+            Command::Export(command) => crate::audit::run_export(command, output),
         }
     }
 }
 
 /// Parses the process's arguments, runs the command and prints its error.
 pub fn run_main() -> ExitCode {
-    crate::heap::disable_purging();
+    bexley_cluster::heap::disable_purging();
     raise_descriptor_limit();
     match Arguments::parse().run_command() {
         Ok(()) => ExitCode::SUCCESS,
@@ -115,12 +115,4 @@ fn format_error(error: &anyhow::Error) -> String {
     causes.fold(error.to_string(), |text, cause| {
         if text.ends_with(&cause) { text } else { format!("{text}: {cause}") }
     })
-}
-
-/// Runs `future` on a new multi-threaded runtime.
-pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
-    let result = runtime.block_on(future);
-    runtime.shutdown_background();
-    result
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bexley::{cluster::Cluster, operator::NodeKeys};
+use bexley_cluster::{Cluster, operator::NodeKeys};
 use bexley_crypto::{BlsSigner, CryptoProvider, NativeCrypto, SecretSeed};
 use bexley_types::{
     AggregateCertificate, BatchBody, BatchHeader, CertifiedBatch, Digest, MatcherSet, MemberIndex,

@@ -12,11 +12,8 @@ mod scenarios;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use bexley::{
-    cluster::{ClusterCommand, capacity::raise_descriptor_limit},
-    node::NodeCommand,
-    output::Output,
-};
+use bexley_cluster::{ClusterCommand, capacity::raise_descriptor_limit, node::NodeCommand};
+use bexley_terminal::output::Output;
 use clap::Parser;
 
 #[global_allocator]
@@ -35,14 +32,14 @@ enum Command {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Run(arguments) => bexley::block_on(scenarios::run_scenario(arguments)),
+        Command::Run(arguments) => bexley_terminal::block_on(scenarios::run_scenario(arguments)),
         Command::Cluster(command) => command.run_command(Output::new(false)),
         Command::Node(command) => node::run_node(command),
     }
 }
 
 fn main() -> ExitCode {
-    bexley::heap::disable_purging();
+    bexley_cluster::heap::disable_purging();
     raise_descriptor_limit();
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -7,7 +7,7 @@ use std::{
     sync::{Mutex, PoisonError},
 };
 
-use bexley::cluster::{Cluster, NodeProcess, Signal, reserve_ports};
+use bexley_cluster::{Cluster, NodeProcess, Signal, reserve_ports};
 
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 

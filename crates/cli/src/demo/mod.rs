@@ -10,8 +10,17 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, Trader};
+use bexley_cluster::{
+    Cluster, InitOptions, Launcher, NodeFilter, Signal,
+    accounts::QUOTE_ASSET,
+    connect_client, init_cluster,
+    keys::{create_key_file, load_signer},
+    manifest::get_issuer_key_path,
+    reserve_ports, start_cluster, stop_cluster,
+};
 use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto};
 use bexley_node::{NodeRole, keys::generate_seed};
+use bexley_terminal::output::Output;
 use bexley_types::{
     Amount, AssetId, ClientOrderId, FillId, LedgerTime, MarketId, NewOrder, ReceiptOutcome,
     SECOND_US, SelfTradeMode, Side, TimeInForce, TransactionEffect,
@@ -19,16 +28,7 @@ use bexley_types::{
 use clap::Args;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{
-    chain::connect_client,
-    cluster::{
-        Cluster, InitOptions, Launcher, NodeFilter, Signal, accounts::QUOTE_ASSET, init_cluster,
-        manifest::get_issuer_key_path, reserve_ports, start_cluster, stop_cluster,
-    },
-    keys::{create_key_file, load_signer},
-    output::Output,
-    trader::{VerifiedProof, deposit_funds},
-};
+use crate::trader::{VerifiedProof, deposit_funds};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const MARKET: MarketId = MarketId(0);

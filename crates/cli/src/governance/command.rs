@@ -3,17 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use bexley_cluster::{connect_client, keys::load_signer, operator::ProposalFile};
+use bexley_terminal::{
+    files::{create_versioned_file, read_versioned_files},
+    output::Output,
+};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use super::{ProposalFile, operation::OperationOptions};
-use crate::{
-    chain::{ChainOptions, connect_client},
-    files::{create_versioned_file, read_versioned_files},
-    keys::load_signer,
-    output::Output,
-    trader::format_transaction,
-};
+use super::operation::OperationOptions;
+use crate::{chain::ChainOptions, trader::format_transaction};
 
 #[derive(Args)]
 pub struct GovernanceCommand {

@@ -5,7 +5,5 @@
 
 mod command;
 mod operation;
-mod proposal;
 
 pub use command::GovernanceCommand;
-pub use proposal::{ProposalFile, check_matcher_set};

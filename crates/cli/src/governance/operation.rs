@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bexley_cluster::keys::parse_public_key;
+use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
     Asset, AssetId, Ed25519PublicKey, Epoch, EpochStatus, FeeRates, GovernanceOperation,
     MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
 };
 use clap::{Args, Subcommand, ValueEnum};
-
-use crate::{files::read_versioned_files, keys::parse_public_key};
 
 #[derive(Subcommand)]
 pub enum OperationOptions {

@@ -3,8 +3,17 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bexley_cluster::{
+    ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
+    manifest::CONFIG_FILE,
+};
 use bexley_ledger::GenesisLedgerBuilder;
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
+use bexley_terminal::{
+    block_on,
+    files::{add_version, create_directory, create_file, create_json_file, read_versioned_files},
+    output::Output,
+};
 use bexley_types::{
     ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MAX_ADDRESS_BYTES,
     compute_genesis_registration_id,
@@ -12,13 +21,8 @@ use bexley_types::{
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
 
-use super::{GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier, rotate_matchers};
-use crate::{
-    block_on,
-    cluster::{ClusterDirectory, initial_data::install_initial_data, manifest::CONFIG_FILE},
-    files::{add_version, create_directory, create_file, create_json_file, read_versioned_files},
-    keys::parse_public_key,
-    output::Output,
+use bexley_cluster::operator::{
+    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier, rotate_matchers,
 };
 
 #[derive(Subcommand)]

@@ -4,7 +4,9 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use bexley_client::{Client, FinalTransaction, Trader, get_wall_time, sign_deposit};
+use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_crypto::Ed25519Signer;
+use bexley_terminal::output::Output;
 use bexley_types::{
     AccountId, Amount, AssetId, BlockHeight, Deposit, Ed25519PublicKey, LedgerTime, MarketId,
     OwnerOperation, Receipt, ReceiptOutcome, SECOND_US, TradingKey,
@@ -13,11 +15,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::text::{format_account, format_trading_account, format_transaction};
-use crate::{
-    chain::AccountOptions,
-    keys::{load_signer, parse_public_key},
-    output::Output,
-};
+use crate::chain::AccountOptions;
 
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// Balances are shown even when no matcher answers.

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result};
 use bexley_client::{Client, FillCursor, FillStatus};
+use bexley_terminal::output::Output;
 use bexley_types::{BookGeneration, FillId, MarketId, client_protocol::OrderBookView};
 use clap::{Args, Subcommand, value_parser};
 
 use super::text::{format_book, format_fill, format_ledger, format_name};
-use crate::{chain::ChainOptions, output::Output};
+use crate::chain::ChainOptions;
 
 #[derive(Args)]
 pub struct LedgerCommand {

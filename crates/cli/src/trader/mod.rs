@@ -9,5 +9,5 @@ mod text;
 pub use account::{AccountCommand, deposit_funds};
 pub use market::{LedgerCommand, MarketCommand};
 pub use order::OrderCommand;
-pub use proof::{ProofCommand, ProofFile, VerifiedProof};
+pub use proof::{ProofCommand, VerifiedProof};
 pub(crate) use text::format_transaction;

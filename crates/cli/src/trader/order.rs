@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::get_wall_time;
+use bexley_terminal::output::Output;
 use bexley_types::{
     ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
 };
@@ -10,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::text::format_orders;
-use crate::{chain::AccountOptions, output::Output};
+use crate::chain::AccountOptions;
 
 #[derive(Args)]
 pub struct OrderCommand {

@@ -4,6 +4,11 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use bexley_client::{VerifiedBalance, VerifiedFill, Verifier};
+use bexley_terminal::{
+    files::{create_json_file, read_json},
+    output::Output,
+    progress::create_spinner,
+};
 use bexley_types::{BalanceProof, BookGeneration, FillProof, MarketId};
 use clap::{Args, Subcommand, value_parser};
 use serde::{Deserialize, Serialize};
@@ -12,12 +17,7 @@ use super::{
     market::create_fill_id,
     text::{format_account, format_fill, format_name},
 };
-use crate::{
-    chain::AccountOptions,
-    files::{create_json_file, read_json},
-    output::Output,
-    progress::create_spinner,
-};
+use crate::chain::AccountOptions;
 
 #[derive(Args)]
 pub struct ProofCommand {

@@ -1,13 +1,12 @@
 //! The text form of views and results.
 
 use bexley_client::FinalTransaction;
+use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
     Fill, FillId, TransactionEffect,
     client_protocol::{AccountView, LedgerView, OrderBookView, OrderView, TradingAccountView},
 };
 use serde::Serialize;
-
-use crate::output::{format_table, list_cells};
 
 /// Returns an enum's name, and any fields, as its JSON spells them.
 pub fn format_name(value: &impl Serialize) -> String {

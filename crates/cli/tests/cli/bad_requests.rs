@@ -1,9 +1,10 @@
 //! Malformed, oversized, unsigned and unfunded requests get typed errors and change nothing.
 
-use bexley::{block_on, chain::connect_client, cluster::NodeEntry};
 use bexley_client::Trader;
+use bexley_cluster::{NodeEntry, connect_client};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_network::connect_to_node;
+use bexley_terminal::block_on;
 use bexley_types::{
     AccountId, Action, ChainId, Ed25519Signature, RequestError, SignedRequest,
     client_protocol::{

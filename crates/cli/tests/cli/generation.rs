@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use bexley::cluster::{Cluster, initial_data::install_initial_data};
+use bexley_cluster::{Cluster, initial_data::install_initial_data};
 use bexley_crypto::NativeCrypto;
 use bexley_ledger::{Ledger, LedgerRestorer};
 use bexley_storage::{SnapshotFile, has_complete_vote_log};

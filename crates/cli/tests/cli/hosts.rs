@@ -1,6 +1,6 @@
 //! The hosts file, port reservations and capacity limits.
 
-use bexley::cluster::{
+use bexley_cluster::{
     capacity::{Machine, NodeCounts},
     hosts::{HostAllocator, parse_hosts},
     reserve_ports,

@@ -5,7 +5,7 @@ use std::{
     process::{Child, Stdio},
 };
 
-use bexley::cluster::{PortReservation, reserve_ports};
+use bexley_cluster::{PortReservation, reserve_ports};
 use serde_json::{Value, json};
 
 use crate::support::{Workspace, wait_until};

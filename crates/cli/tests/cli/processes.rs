@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener, process::Command};
 
-use bexley::cluster::{NodeProcess, Signal};
+use bexley_cluster::{NodeProcess, Signal};
 use serde_json::json;
 
 use crate::support::{TestCluster, Workspace, wait_until};

@@ -12,9 +12,10 @@ use std::{
     process::{Child, Command},
 };
 
-use bexley::{cluster::NodeEntry, files::read_json};
 use bexley_client::get_wall_time;
+use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
+use bexley_terminal::files::read_json;
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;

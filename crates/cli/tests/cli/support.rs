@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley::cluster::{
+use bexley_cluster::{
     Cluster, Launcher, NodeFilter, PortReservation, Signal, reserve_ports, start_cluster,
     stop_cluster,
 };
@@ -122,7 +122,8 @@ impl TestCluster {
     pub fn start_nodes(&self, name: Option<&str>) {
         let filter =
             NodeFilter { node_names: name.into_iter().map(Into::into).collect(), host: None };
-        bexley::block_on(start_cluster(&self.cluster, &filter, &self.launcher, TIMEOUT)).unwrap();
+        bexley_terminal::block_on(start_cluster(&self.cluster, &filter, &self.launcher, TIMEOUT))
+            .unwrap();
     }
 
     #[track_caller]

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bexley::cluster::{
+use bexley_cluster::{
     Cluster, InitOptions, Launcher, NodeEntry, NodeFilter, NodeProcess, PortReservation, Signal,
     init_cluster, reserve_ports, start_cluster, stop_cluster,
 };

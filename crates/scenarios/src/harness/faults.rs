@@ -1,8 +1,8 @@
 //! Kills nodes, holds batches back and submits batches.
 
 use anyhow::{Context, Result};
-use bexley::cluster::NodeEntry;
 use bexley_client::{ClientError, NodeConnection};
+use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
 use bexley_types::{
     CertifiedBatch,

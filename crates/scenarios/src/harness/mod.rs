@@ -16,11 +16,9 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use bexley::{
-    audit::{AuditReport, audit_cluster},
-    cluster::{Cluster, NodeEntry, read_log_tail},
-};
+use bexley_audit::{AuditReport, audit_cluster};
 use bexley_client::{Client, ClientOptions, NodeConnection, get_wall_time};
+use bexley_cluster::{Cluster, NodeEntry, read_log_tail};
 use bexley_node::NodeRole;
 use bexley_types::BlockHeight;
 

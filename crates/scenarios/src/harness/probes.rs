@@ -1,8 +1,8 @@
 //! Single orders of unused accounts, in the market that the load leaves alone.
 
 use anyhow::{Context, Result, bail, ensure};
-use bexley::cluster::NodeEntry;
 use bexley_client::{SubmitError, Trader};
+use bexley_cluster::NodeEntry;
 use bexley_types::{
     AccountId, Action, ActionEffect, AssetId, BookGeneration, FillId, MarketId, NewOrder,
     RequestAck, RequestResult, Side, SignedRequest,

@@ -1,8 +1,8 @@
 //! Changes the matcher set through governance.
 
 use anyhow::{Context, Result};
-use bexley::{
-    cluster::NodeEntry,
+use bexley_cluster::{
+    NodeEntry,
     operator::{create_matcher_set, execute_governance, wait_for_epoch},
 };
 use bexley_node::NodeRole;

@@ -11,10 +11,7 @@ mod rewriter;
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use bexley::{
-    cluster::{Cluster, manifest::CHAIN_NAME_PREFIX},
-    node::NodeCommand,
-};
+use bexley_cluster::{Cluster, manifest::CHAIN_NAME_PREFIX, node::NodeCommand};
 use bexley_node::{NodeConfig, NodeOptions, read_genesis};
 use bexley_replica::{Input, Now, Output, Replica, ReplicaSetup, Role, create_replica};
 use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};

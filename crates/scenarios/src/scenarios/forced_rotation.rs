@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use bexley::cluster::NodeEntry;
 use bexley_client::{EventStream, FillCursor, FillEvent, FillStatus, SubmitError};
+use bexley_cluster::NodeEntry;
 use bexley_types::{
     Action, BookGeneration, CertifiedBatch, ClientOrderId, Epoch, EpochStatus, FillId,
     GovernanceOperation, RequestError, SECOND_US, Side,

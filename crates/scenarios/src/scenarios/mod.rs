@@ -9,7 +9,7 @@ mod rotation;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use bexley::cluster::InitOptions;
+use bexley_cluster::InitOptions;
 use bexley_types::MAX_VALIDATOR_COUNT;
 use clap::{Args, ValueEnum, value_parser};
 use tokio::signal::unix::{SignalKind, signal};

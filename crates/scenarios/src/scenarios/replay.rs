@@ -3,8 +3,8 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use bexley::cluster::{InitOptions, NodeEntry};
 use bexley_client::ClientError;
+use bexley_cluster::{InitOptions, NodeEntry};
 use bexley_node::NodeRole;
 use bexley_types::{
     BlockHeight, CertifiedBatch,

@@ -3,7 +3,7 @@
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command, time::Duration};
 
-use bexley::cluster::reserve_ports;
+use bexley_cluster::reserve_ports;
 
 pub const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const INCLUDE_PREFIX: &str = "# include ";

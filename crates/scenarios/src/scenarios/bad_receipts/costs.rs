@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Instant};
 
 use anyhow::{Context, Result};
-use bexley::bench::node_metrics::{CPU_SECONDS, MetricChange, Scrape, scrape_nodes};
+use bexley_bench::node_metrics::{CPU_SECONDS, MetricChange, Scrape, scrape_nodes};
 use bexley_crypto::{Committee, NativeCrypto};
 use bexley_types::{Payload, Timestamp};
 

@@ -9,8 +9,9 @@ mod costs;
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
-use bexley::{audit::Check, cluster::NodeEntry};
+use bexley_audit::Check;
 use bexley_client::get_wall_time;
+use bexley_cluster::NodeEntry;
 use bexley_types::{
     CertifiedBatch, Fill, MILLISECOND_US, MatcherSet, SECOND_US, Side, Timestamp,
     client_protocol::Query,

@@ -1,7 +1,7 @@
 //! Every account that does not trade has the same `lock_deadline` from genesis.
 
 use anyhow::{Result, bail};
-use bexley::cluster::{InitOptions, accounts::QUOTE_ASSET};
+use bexley_cluster::{InitOptions, accounts::QUOTE_ASSET};
 use bexley_types::{
     AccountId, Amount, LedgerTime, SECOND_US, Timestamp,
     client_protocol::{AccountSelector, Query, Response},

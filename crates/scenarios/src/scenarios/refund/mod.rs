@@ -6,8 +6,8 @@ mod race;
 use std::time::Duration;
 
 use anyhow::Result;
-use bexley::cluster::InitOptions;
 use bexley_client::{ClientError, Trader};
+use bexley_cluster::InitOptions;
 use bexley_node::NodeRole;
 use bexley_types::{
     Amount, AssetId, BlockHeight, LedgerTime, MILLISECOND_US, OwnerOperation, ReceiptOutcome,

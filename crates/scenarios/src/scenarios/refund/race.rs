@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use bexley::cluster::accounts::{QUOTE_ASSET, create_market};
 use bexley_client::Trader;
+use bexley_cluster::accounts::{QUOTE_ASSET, create_market};
 use bexley_types::{
     Action, ActionEffect, ActionError, Amount, LedgerTime, NewOrder, OwnerOperation,
     ReceiptOutcome, RequestError, Side, TimeInForce,

@@ -6,7 +6,7 @@ mod forgeries;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use bexley::cluster::NodeEntry;
+use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
 use bexley_types::{AccountId, Epoch, MILLISECOND_US, MatcherSet, RequestAck, Side, SignedRequest};
 

@@ -1,0 +1,55 @@
+use bexley_types::*;
+
+use super::actions::{convert_action, list_executed_actions};
+use bexley_ledger::fixtures::order_log::create_request;
+
+fn create_cancel(id: u64) -> Action {
+    Action::Cancel { client_order_id: ClientOrderId(id), market: MarketId(0) }
+}
+
+fn create_ack(log_height: u64, result: ActionResult) -> RequestResult {
+    Ok(RequestAck { log_height: BlockHeight(log_height), results: vec![result] })
+}
+
+#[test]
+fn lists_each_action_that_reached_a_book_once() {
+    let cancelled = Ok(ActionEffect::Cancelled { order_count: 1 });
+    let (request_ids, results): (Vec<_>, Vec<_>) = [
+        (1, create_ack(5, cancelled)),
+        (1, create_ack(5, cancelled)),
+        (2, create_ack(4, cancelled)),
+        (3, Err(RequestError::SettlementBacklog)),
+        (4, create_ack(5, Err(ActionError::LockDeadlineTooNear))),
+        (3, create_ack(5, Err(ActionError::PostOnlyWouldCross))),
+    ]
+    .into_iter()
+    .unzip();
+    let requests =
+        request_ids.into_iter().map(|id| create_request(AccountId(1), id, create_cancel(id)));
+    let batch = RequestBatch::new(0, requests.collect());
+    let actions = list_executed_actions(BlockHeight(5), &[LogPayload::Requests(batch)], &[results]);
+    assert_eq!(actions, [1, 3].map(|id| (AccountId(1), create_cancel(id))));
+}
+
+#[test]
+fn converts_actions_that_a_trace_cannot_express() {
+    let order = NewOrder {
+        client_order_id: ClientOrderId(1),
+        market: MarketId(0),
+        side: Side::Buy,
+        time_in_force: TimeInForce::Gtc,
+        self_trade_mode: SelfTradeMode::CancelMaker,
+        price_ticks: 1,
+        quantity_lots: 1,
+    };
+    let time_in_force = TimeInForce::GoodTillTime { expires_at: Timestamp(9) };
+    let cancel_all = |market: Option<u16>| Action::CancelAll { market: market.map(MarketId) };
+    for (action, expected_actions, is_exact) in [
+        (Action::Place(order), vec![Action::Place(order)], true),
+        (Action::Place(NewOrder { time_in_force, ..order }), vec![Action::Place(order)], false),
+        (cancel_all(None), vec![cancel_all(Some(0)), cancel_all(Some(1))], true),
+        (Action::ScheduleCancelAll { trigger_at: None }, vec![], false),
+    ] {
+        assert_eq!(convert_action(action, 2), (expected_actions, is_exact));
+    }
+}

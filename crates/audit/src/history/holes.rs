@@ -1,0 +1,61 @@
+//! Reads every archive by itself. A `ChainReader` passes over a hole that another archive fills.
+
+use std::{collections::BTreeMap, thread};
+
+use anyhow::Result;
+use bexley_cluster::Cluster;
+use bexley_types::{BlockHeight, BookGeneration};
+
+use super::{Archive, ChainPayload, is_next_height, list_archives};
+
+#[derive(Default)]
+struct ArchiveScan {
+    last_heights: BTreeMap<BookGeneration, BlockHeight>,
+    missing_height: Option<BlockHeight>,
+}
+
+/// Describes the first missing block of each archive, up to its own height. It skips an archive that
+/// is syncing or stops answering. Call it outside an async runtime.
+pub fn find_holes<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<String>> {
+    let mut archives = list_archives::<P>(cluster)?;
+    archives.retain(|archive| archive.is_serving && archive.height > BlockHeight(0));
+    let scans: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> =
+            archives.iter().map(|archive| scope.spawn(|| scan_archive::<P>(archive))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a scan does not panic")).collect()
+    });
+    let holes = archives.iter().zip(&scans).filter_map(|(archive, scan)| {
+        let height = scan.missing_height.or_else(|| scan.find_short_generation(&scans))?;
+        Some(format!("{} lacks {:?} block {height}", archive.node.name, P::TIER))
+    });
+    Ok(holes.collect())
+}
+
+fn scan_archive<P: ChainPayload>(archive: &Archive) -> ArchiveScan {
+    let (mut scan, mut height, mut has_gap) = (ArchiveScan::default(), BlockHeight(0), false);
+    let result = archive.read_blocks::<P>(height.next(), &mut |block| {
+        let actual = block.block.get_header().height;
+        has_gap = !is_next_height(height, actual);
+        if !has_gap {
+            height = actual;
+            scan.last_heights.insert(BookGeneration::from_log_height(height), height);
+        }
+        Ok(!has_gap && height < archive.height)
+    });
+    let is_missing = has_gap || result.is_err_and(|error| archive.is_missing_block(&error));
+    ArchiveScan { missing_height: is_missing.then(|| height.next()), ..scan }
+}
+
+impl ArchiveScan {
+    /// No chain records where a closed generation ends, so only another archive shows a lost end.
+    fn find_short_generation(&self, scans: &[Self]) -> Option<BlockHeight> {
+        let (last_generation, _) = self.last_heights.last_key_value()?;
+        let closed = scans.iter().flat_map(|scan| scan.last_heights.range(..last_generation));
+        let missing_heights = closed.filter_map(|(generation, other_height)| {
+            let own_height = self.last_heights.get(generation).copied();
+            let own_height = own_height.unwrap_or(generation.get_anchor_height());
+            (own_height < *other_height).then(|| own_height.next())
+        });
+        missing_heights.min()
+    }
+}

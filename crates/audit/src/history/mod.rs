@@ -1,0 +1,159 @@
+//! Reads and replays the stored chains of a cluster, for `audit` and `export`.
+//!
+//! A [`ChainReader`] yields every block up to a height that is fixed when it opens, or ends with
+//! an error. It checks heights only; `audit` checks the rest.
+
+mod archive;
+mod holes;
+mod replay;
+
+use std::{
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+use bexley_cluster::Cluster;
+use bexley_node::NodeRole;
+use bexley_terminal::progress::create_progress_bar;
+use bexley_types::{
+    BlockHeight, FinalizedBlock, LogPayload, Payload, ReceiptBatch, Tier,
+    client_protocol::{Response, Subscription},
+};
+use indicatif::ProgressBar;
+pub use replay::{OrderLogReplay, load_genesis_ledger};
+
+use self::archive::{Archive, list_archives};
+pub use self::{archive::find_last_stored_block, holes::find_holes};
+
+const PREFETCH_BLOCK_COUNT: usize = 256;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Selects a chain by the type of its payloads.
+pub trait ChainPayload: Payload {
+    const TIER: Tier;
+    const ARCHIVE_ROLE: NodeRole;
+
+    fn create_subscription(from_height: BlockHeight) -> Subscription;
+    fn extract_block(response: Response) -> Option<Arc<FinalizedBlock<Self>>>;
+}
+
+impl ChainPayload for ReceiptBatch {
+    const TIER: Tier = Tier::Settlement;
+    const ARCHIVE_ROLE: NodeRole = NodeRole::Validator;
+
+    fn create_subscription(from_height: BlockHeight) -> Subscription {
+        Subscription::Blocks { from_height }
+    }
+
+    fn extract_block(response: Response) -> Option<Arc<FinalizedBlock<Self>>> {
+        if let Response::Block(block) = response { Some(block) } else { None }
+    }
+}
+
+impl ChainPayload for LogPayload {
+    const TIER: Tier = Tier::OrderLog;
+    const ARCHIVE_ROLE: NodeRole = NodeRole::Matcher;
+
+    fn create_subscription(from_height: BlockHeight) -> Subscription {
+        Subscription::OrderLog { from_height }
+    }
+
+    fn extract_block(response: Response) -> Option<Arc<FinalizedBlock<Self>>> {
+        if let Response::OrderLogBlock(block) = response { Some(block) } else { None }
+    }
+}
+
+type BlockResult<P> = Result<Arc<FinalizedBlock<P>>>;
+
+pub struct ChainReader<P> {
+    blocks: Receiver<BlockResult<P>>,
+    progress: ProgressBar,
+}
+
+impl<P: ChainPayload> ChainReader<P> {
+    /// Ends at the highest archive's height, after waiting briefly for one to reach `min_height`.
+    /// `message` labels the progress bar. Call it outside an async runtime.
+    pub fn open(cluster: &Cluster, min_height: BlockHeight, message: &str) -> Result<Self> {
+        let start = Instant::now();
+        let mut archives = list_archives::<P>(cluster)?;
+        while archives[0].height < min_height && start.elapsed() < CATCH_UP_TIMEOUT {
+            thread::sleep(Duration::from_millis(100));
+            archives = list_archives::<P>(cluster)?;
+        }
+        let progress = create_progress_bar(message, get_generation_offset(archives[0].height));
+        let (sender, blocks) = sync_channel(PREFETCH_BLOCK_COUNT);
+        thread::spawn(move || {
+            if let Err(error) = send_blocks(&archives, &sender) {
+                // The receiver is gone if the caller stopped early.
+                sender.send(Err(error)).ok();
+            }
+        });
+        Ok(Self { blocks, progress })
+    }
+}
+
+impl<P> Iterator for ChainReader<P> {
+    type Item = BlockResult<P>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let result = self.blocks.recv().ok()?;
+        if let Ok(block) = &result {
+            self.progress.set_position(get_generation_offset(block.block.get_header().height));
+        }
+        Some(result)
+    }
+}
+
+/// Where an archive fails, the next one continues. `archives[0]` is the highest. Only the second
+/// round over the archives may leave a generation, so the longest copy of a closed one is read.
+fn send_blocks<P: ChainPayload>(
+    archives: &[Archive],
+    sender: &SyncSender<BlockResult<P>>,
+) -> Result<()> {
+    let (mut height, end_height) = (BlockHeight(0), archives[0].height);
+    let mut failures = Vec::new();
+    for archive in archives.iter().cycle() {
+        let is_second_round = failures.len() >= archives.len();
+        if height >= end_height || failures.len() == 2 * archives.len() {
+            break;
+        } else if !archive.is_serving && !is_second_round {
+            failures.push(format!("{}: it is not serving", archive.node.name));
+            continue;
+        }
+        let (start_height, mut is_receiver_open) = (height, true);
+        let result = archive.read_blocks(height.next(), &mut |block| {
+            let actual = block.block.get_header().height;
+            let may_skip =
+                is_second_round && height == start_height && is_next_height(height, actual);
+            ensure!(actual == height.next() || may_skip, "its next block is {actual}");
+            (height, is_receiver_open) = (actual, sender.send(Ok(block)).is_ok());
+            Ok(is_receiver_open && height < archive.height)
+        });
+        if !is_receiver_open {
+            return Ok(());
+        } else if height > start_height {
+            failures.clear();
+        }
+        let reason = result.map_or_else(|error| format!("{error:#}"), |()| "it ends".to_owned());
+        failures.push(format!("{}: {reason}", archive.node.name));
+    }
+    if height < end_height {
+        let reasons = failures[archives.len()..].join("; ");
+        bail!("no archive supplies {:?} block {}: {reasons}", P::TIER, height.next());
+    }
+    Ok(())
+}
+
+fn is_next_height(previous: BlockHeight, height: BlockHeight) -> bool {
+    height == previous.next() || (height > previous && get_generation_offset(height) == 1)
+}
+
+/// Returns the distance from the anchor of the book generation of `height`.
+fn get_generation_offset(height: BlockHeight) -> u64 {
+    height.0 - height.round_down_to_anchor().0
+}

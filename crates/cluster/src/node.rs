@@ -1,0 +1,51 @@
+//! `bexley node`.
+
+use std::{io, path::PathBuf, process, thread};
+
+use anyhow::Result;
+use bexley_gateway::run_gateway;
+use bexley_node::{
+    NodeConfig, NodeOptions, NodeRole, init_logging, restore_time_slice, shorten_time_slice,
+    start_node,
+};
+use clap::Args;
+
+use crate::initial_data::install_initial_data;
+
+#[derive(Args)]
+pub struct NodeCommand {
+    /// The node's TOML file
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Exit at the end of standard input, so that the node cannot outlive its parent
+    #[arg(long)]
+    exit_on_stdin_close: bool,
+}
+
+impl NodeCommand {
+    /// Returns after SIGTERM or SIGINT. A test binary passes `options` that inject faults.
+    pub fn run_command(self, options: NodeOptions) -> Result<()> {
+        if self.exit_on_stdin_close {
+            thread::spawn(|| {
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                process::exit(0);
+            });
+        }
+        let config = NodeConfig::load(&self.config)?;
+        init_logging(&config.log);
+        install_initial_data(&self.config, &config)?;
+        if config.role != NodeRole::Validator {
+            shorten_time_slice();
+        }
+        let node = start_node(config.clone(), options)?;
+        crate::heap::start_prefaulting(node.clone(), config.role);
+        match &config.gateway {
+            Some(settings) => {
+                // The follower's threads may preempt those that serve the connections.
+                restore_time_slice();
+                Ok(run_gateway(&node, settings, &config.data_directory)?)
+            }
+            None => Ok(node.wait()?),
+        }
+    }
+}

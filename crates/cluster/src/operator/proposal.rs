@@ -1,0 +1,110 @@
+//! Proposals and their approvals. Nothing here uses the network.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::sign_approval;
+use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, verify_members};
+use bexley_terminal::files::read_versioned_file;
+use bexley_types::{
+    Approval, ChainId, Digest, Ed25519PublicKey, GenesisHeader, GovernanceOperation,
+    GovernanceProposal, MatcherSet, Tier, Transaction,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    pub chain_id: ChainId,
+    pub proposal: GovernanceProposal,
+}
+
+impl ProposalFile {
+    pub fn new(
+        genesis: &GenesisHeader,
+        nonce: u64,
+        operation: GovernanceOperation,
+    ) -> Result<Self> {
+        let proposal = GovernanceProposal { nonce, operation };
+        let file = Self { chain_id: genesis.compute_chain_id(), proposal };
+        file.check_content(genesis)?;
+        Ok(file)
+    }
+
+    pub fn read(path: &Path, genesis: &GenesisHeader) -> Result<Self> {
+        let file: Self = read_versioned_file(path)?;
+        file.check_content(genesis).with_context(|| format!("{} is invalid", path.display()))?;
+        Ok(file)
+    }
+
+    /// Makes the checks that need only the genesis header. The ledger makes the rest.
+    fn check_content(&self, genesis: &GenesisHeader) -> Result<()> {
+        let (actual, expected) = (self.chain_id, genesis.compute_chain_id());
+        ensure!(
+            actual == expected,
+            "the proposal is for chain {actual}, but genesis is {expected}"
+        );
+        if let GovernanceOperation::ScheduleMatchers(set) = &self.proposal.operation {
+            check_matcher_set(&self.chain_id, set)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the digest of the transaction without approvals, which governors compare over a
+    /// second channel.
+    pub fn compute_digest(&self) -> Digest {
+        self.attach_approvals(Vec::new()).compute_digest()
+    }
+
+    fn attach_approvals(&self, approvals: Vec<Approval>) -> Transaction {
+        Transaction::Governance { proposal: self.proposal.clone(), approvals }
+    }
+
+    pub fn create_approval(
+        &self,
+        genesis: &GenesisHeader,
+        signer: &dyn Ed25519Signer,
+    ) -> Result<Approval> {
+        check_governor(genesis, &signer.get_public_key())?;
+        Ok(sign_approval(signer, &self.chain_id, &self.proposal))
+    }
+
+    /// Verifies each approval, and requires the threshold of distinct governors.
+    pub fn create_transaction(
+        &self,
+        genesis: &GenesisHeader,
+        approvals: &[Approval],
+    ) -> Result<Transaction> {
+        let message = self.proposal.create_signing_message(&self.chain_id);
+        let mut distinct_approvals = BTreeMap::new();
+        for approval @ &Approval { public_key, signature } in approvals {
+            check_governor(genesis, &public_key)?;
+            ensure!(
+                NativeCrypto.verify_ed25519(&Ed25519Check {
+                    public_key,
+                    message: message.clone(),
+                    signature
+                }),
+                "the approval of {public_key} is not a signature of this proposal"
+            );
+            distinct_approvals.insert(public_key, *approval);
+        }
+        let (approval_count, threshold) = (distinct_approvals.len(), genesis.governance.threshold);
+        ensure!(
+            approval_count >= threshold.into(),
+            "the proposal needs approvals from {threshold} different governors, but has {approval_count}"
+        );
+        Ok(self.attach_approvals(distinct_approvals.into_values().collect()))
+    }
+}
+
+fn check_governor(genesis: &GenesisHeader, public_key: &Ed25519PublicKey) -> Result<()> {
+    ensure!(genesis.governance.keys.contains(public_key), "{public_key} is not a governance key");
+    Ok(())
+}
+
+pub fn check_matcher_set(chain_id: &ChainId, set: &MatcherSet) -> Result<()> {
+    verify_members(&NativeCrypto, chain_id, Tier::OrderLog, set.epoch, &set.members).with_context(
+        || format!("the member records, counted from 0, are invalid for epoch {}", set.epoch),
+    )
+}

@@ -1,0 +1,206 @@
+//! Rotates the matchers of a generated cluster, whose directory holds the governance keys.
+//!
+//! The replicas do the handover once the schedule is final. An interrupted command can be
+//! repeated: it reuses the keys that it generated, and replaces the schedule.
+
+use std::{
+    fmt,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::{Client, FinalTransaction};
+use bexley_node::NodeRole;
+use bexley_terminal::progress::create_spinner;
+use bexley_types::{
+    BookGeneration, Epoch, EpochStatus, GovernanceOperation, MILLISECOND_US, MatcherSet, Member,
+    Tier, compute_quorum_size,
+};
+use clap::Parser;
+use serde::Serialize;
+
+use super::NodeKeys;
+use crate::{
+    Cluster, NodeEntry, connect_client,
+    hosts::is_local_host,
+    initial_data::install_initial_data,
+    keys::load_signer,
+    manifest::get_governance_key_path,
+    operator::{ProposalFile, check_matcher_set},
+    query_statuses,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Parser)]
+pub struct RotationOptions {
+    /// The matchers of the new set [default: those outside the current set, then current ones up
+    /// to the genesis size]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub members: Vec<String>,
+    /// Close the current epoch first, for a set that cannot hand over. This discards the books
+    #[arg(long)]
+    pub force: bool,
+    /// With --force: how long the closed epoch's receipts can still settle, up to the receipt TTL
+    #[arg(long, default_value_t = 2_000, requires = "force")]
+    pub drain_period_ms: u32,
+    /// Fail if the new epoch does not trade after this time
+    #[arg(long, default_value_t = 120)]
+    pub timeout_s: u64,
+}
+
+impl Default for RotationOptions {
+    fn default() -> Self {
+        Self::parse_from(["rotate-matchers"])
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RotationReport {
+    pub matcher_epoch: Epoch,
+    pub book_generation: BookGeneration,
+    pub members: Vec<String>,
+}
+
+/// Changes nothing on the ledger unless the new set is valid and a quorum of it answers.
+pub async fn rotate_matchers(
+    cluster: &Cluster,
+    options: &RotationOptions,
+) -> Result<RotationReport> {
+    let client = connect_client((*cluster.genesis).clone()).await?;
+    let ledger = client.get_ledger().await?;
+    let current = ledger.epochs.last().context("the ledger reports no epoch")?;
+    let nodes = match options.members.as_slice() {
+        [] => select_members(cluster, &current.matcher_set),
+        names => names.iter().map(|name| cluster.find_node(name)).collect::<Result<_>>()?,
+    };
+    check_quorum_answers(cluster, &nodes).await?;
+    let set = create_matcher_set(cluster, ledger.next_epoch, &nodes)?;
+    if options.force && current.status == EpochStatus::Active {
+        let drain_period_us = u64::from(options.drain_period_ms) * MILLISECOND_US;
+        let operation = GovernanceOperation::CloseEpoch {
+            epoch: current.matcher_set.epoch,
+            expected_status: EpochStatus::Active,
+            drain_period_us: drain_period_us.min(cluster.genesis.parameters.receipt_ttl_us),
+        };
+        execute_governance(cluster, &client, operation).await?;
+    }
+    execute_governance(cluster, &client, GovernanceOperation::ScheduleMatchers(set)).await?;
+    let timeout = Duration::from_secs(options.timeout_s);
+    Ok(RotationReport {
+        matcher_epoch: ledger.next_epoch,
+        book_generation: wait_for_epoch(cluster, ledger.next_epoch, &nodes, timeout).await?,
+        members: nodes.iter().map(|node| node.name.clone()).collect(),
+    })
+}
+
+fn select_members<'a>(cluster: &'a Cluster, current_set: &MatcherSet) -> Vec<&'a NodeEntry> {
+    let mut nodes: Vec<_> = cluster.list_nodes(NodeRole::Matcher).collect();
+    // `None` sorts first, so the standbys come first.
+    nodes.sort_by_key(|node| current_set.find_member(&node.node_key));
+    nodes.truncate(cluster.genesis.matchers.members.len());
+    nodes
+}
+
+async fn check_quorum_answers(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let statuses = query_statuses(cluster, nodes).await;
+    let silent_names: Vec<_> = (nodes.iter().zip(statuses))
+        .filter(|(_, status)| status.is_none())
+        .map(|(node, _)| &node.name)
+        .collect();
+    let quorum_size = compute_quorum_size(nodes.len());
+    ensure!(
+        nodes.len() - silent_names.len() >= quorum_size,
+        "the new set needs {quorum_size} running matchers, but {silent_names:?} do not answer"
+    );
+    Ok(())
+}
+
+/// Generates the key of `epoch` for each node that lacks it, and verifies the set.
+pub fn create_matcher_set(
+    cluster: &Cluster,
+    epoch: Epoch,
+    nodes: &[&NodeEntry],
+) -> Result<MatcherSet> {
+    let members = nodes.iter().map(|node| create_member(cluster, epoch, node));
+    let set = MatcherSet { epoch, members: members.collect::<Result<_>>()? };
+    check_matcher_set(&cluster.genesis.compute_chain_id(), &set)?;
+    Ok(set)
+}
+
+fn create_member(cluster: &Cluster, epoch: Epoch, node: &NodeEntry) -> Result<Member> {
+    let NodeEntry { name, host, .. } = node;
+    ensure!(node.role == NodeRole::Matcher, "{name} is not a matcher");
+    let config = cluster.load_node_config(node)?;
+    let keys = NodeKeys::for_config(&config);
+    if !keys.key_directory.get_epoch_key_path(epoch).exists() {
+        ensure!(
+            is_local_host(host),
+            "{name} runs on {host} and has no prepared key for epoch {epoch}; run `admin \
+             create-member` there, and `governance propose schedule-matchers`"
+        );
+        install_initial_data(&cluster.get_config_path(node), &config)?;
+    }
+    let addresses = (node.peer_address.clone(), node.client_address.clone());
+    keys.create_member(&cluster.genesis.compute_chain_id(), Tier::OrderLog, epoch, addresses)
+}
+
+/// Signs `operation` with the cluster's governance keys, and returns once it is final.
+pub async fn execute_governance(
+    cluster: &Cluster,
+    client: &Client,
+    operation: GovernanceOperation,
+) -> Result<FinalTransaction> {
+    let genesis = &cluster.genesis;
+    let file =
+        ProposalFile::new(genesis, client.get_ledger().await?.next_governance_nonce, operation)?;
+    let create_approval = |index| {
+        file.create_approval(
+            genesis,
+            &*load_signer(&get_governance_key_path(&cluster.directory, index))?,
+        )
+    };
+    let approvals: Vec<_> =
+        (0..genesis.governance.threshold.into()).map(create_approval).collect::<Result<_>>()?;
+    Ok(client.submit_transaction(file.create_transaction(genesis, &approvals)?).await?)
+}
+
+/// Returns the book generation once a quorum of `nodes` accepts requests in `epoch`.
+pub async fn wait_for_epoch(
+    cluster: &Cluster,
+    epoch: Epoch,
+    nodes: &[&NodeEntry],
+    timeout: Duration,
+) -> Result<BookGeneration> {
+    let (_spinner, start_time) =
+        (create_spinner(format!("Waiting for epoch {epoch}")), Instant::now());
+    loop {
+        let statuses: Vec<_> = (query_statuses(cluster, nodes).await.into_iter().flatten())
+            .filter(|status| status.matcher_epoch >= epoch && status.accepts_requests)
+            .collect();
+        if let Some(status) =
+            statuses.first().filter(|_| statuses.len() >= compute_quorum_size(nodes.len()))
+        {
+            return Ok(status.book_generation);
+        }
+        ensure!(
+            start_time.elapsed() < timeout,
+            "epoch {epoch} is scheduled, but only {} of its {} matchers accept requests after \
+             {timeout:?}; if the old set has lost its quorum, use --force",
+            statuses.len(),
+            nodes.len()
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl fmt::Display for RotationReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { matcher_epoch, book_generation, members } = self;
+        write!(
+            formatter,
+            "Epoch {matcher_epoch} trades in book generation {book_generation} on {}",
+            members.join(", ")
+        )
+    }
+}

@@ -1,0 +1,175 @@
+//! `bexley workload generate`: seeded traces with Poisson arrivals and uneven traffic.
+//! The same arguments always give the same file.
+
+mod cancels;
+mod fill_heavy;
+mod population;
+mod quote_heavy;
+mod sweep;
+#[cfg(test)]
+mod tests;
+pub mod trace;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use bexley_terminal::{output::Output, progress::create_progress_bar};
+use bexley_types::{AccountId, Action, SECOND_US};
+use clap::{Args, Subcommand, ValueEnum, value_parser};
+use rand::Rng;
+use rand_distr::Exp1;
+
+use self::{
+    cancels::WithCancels, fill_heavy::FillHeavy, population::Population, quote_heavy::QuoteHeavy,
+    sweep::Sweep,
+};
+use crate::trace::{TraceRow, TraceWriter};
+
+const BURST_RATE_FACTOR: f64 = 5.0;
+
+#[derive(Debug, Subcommand)]
+pub enum WorkloadCommand {
+    /// Write a trace
+    Generate(GenerateArguments),
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Profile {
+    /// One fill per order; Zipf markets and accounts.
+    FillHeavy,
+    /// 0.03 fills per order; half of the actions are cancels or amends.
+    QuoteHeavy,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct GenerateArguments {
+    /// The shape of the traffic
+    #[arg(long)]
+    pub profile: Profile,
+    /// The same seed and options give the same trace
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Mean actions per second
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The length of the trace
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// The count of accounts
+    #[arg(long, value_parser = value_parser!(u32).range(2..=100_000_000))]
+    pub accounts: u32,
+    /// The count of markets
+    #[arg(long, value_parser = value_parser!(u16).range(1..65_535))]
+    pub markets: u16,
+    /// Multiply the rate by 5 during the second that starts at this time
+    #[arg(long)]
+    pub burst_at_seconds: Option<u32>,
+    /// Send one order with --sweep-fills fills at this time. It has the last market to itself
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub sweep_at_seconds: Option<u32>,
+    /// The fill count of the order of --sweep-at-seconds
+    #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub sweep_fills: u32,
+    /// Make about this percentage of the actions cancels of orders from one second earlier
+    #[arg(long, value_parser = value_parser!(u8).range(1..=20))]
+    pub cancel_percent: Option<u8>,
+    /// The CSV file to write
+    #[arg(long, value_name = "FILE")]
+    pub output: PathBuf,
+}
+
+/// Chooses the action of each arrival.
+trait ActionSource {
+    fn create_action(&mut self, population: &mut Population) -> (AccountId, Action);
+}
+
+pub fn run_workload(
+    WorkloadCommand::Generate(arguments): WorkloadCommand,
+    output: Output,
+) -> Result<()> {
+    let row_count = generate_trace(&arguments)?;
+    output.print_row_count(row_count, &arguments.output)
+}
+
+/// Returns the row count.
+pub fn generate_trace(arguments: &GenerateArguments) -> Result<u64> {
+    let generator = TraceGenerator::new(arguments)?;
+    let mut writer = TraceWriter::create(&arguments.output)?;
+    let progress = create_progress_bar("Generating the trace", arguments.seconds.into());
+    for (row_index, row) in generator.enumerate() {
+        writer.write_row(&row)?;
+        if row_index.is_multiple_of(1 << 16) {
+            progress.set_position(row.time_us / SECOND_US);
+        }
+    }
+    progress.finish_and_clear();
+    writer.finish()
+}
+
+pub struct TraceGenerator {
+    population: Population,
+    source: Box<dyn ActionSource + Send>,
+    sweep: Option<Sweep>,
+    rate: f64,
+    burst_at_seconds: Option<u32>,
+    end_us: u64,
+    next_arrival_seconds: f64,
+}
+
+impl TraceGenerator {
+    pub fn new(arguments: &GenerateArguments) -> Result<Self> {
+        let GenerateArguments { seconds, burst_at_seconds, sweep_at_seconds, .. } = *arguments;
+        for (name, time) in [("burst", burst_at_seconds), ("sweep", sweep_at_seconds)] {
+            let time = time.unwrap_or(0);
+            ensure!(time < seconds, "--{name}-at-seconds {time} is not below --seconds {seconds}");
+        }
+        let market_count = arguments.markets - u16::from(sweep_at_seconds.is_some());
+        ensure!(market_count > 0, "--sweep-at-seconds needs --markets of at least 2");
+        let rate = f64::from(arguments.rate);
+        let mut generator = Self {
+            population: Population::new(arguments.seed, arguments.accounts, market_count),
+            source: match arguments.profile {
+                Profile::FillHeavy => Box::new(FillHeavy::new(market_count, rate)),
+                Profile::QuoteHeavy => Box::new(QuoteHeavy::default()),
+            },
+            sweep: sweep_at_seconds
+                .map(|time| Sweep::new(u64::from(time) * SECOND_US, arguments.sweep_fills)),
+            rate,
+            burst_at_seconds,
+            end_us: u64::from(seconds) * SECOND_US,
+            next_arrival_seconds: 0.0,
+        };
+        if let Some(cancel_percent) = arguments.cancel_percent {
+            generator.source = Box::new(WithCancels {
+                source: generator.source,
+                cancel_percent,
+                delay_order_count: arguments.rate as usize,
+                recent_cancels: Default::default(),
+            });
+        }
+        generator.schedule_arrival();
+        Ok(generator)
+    }
+
+    fn schedule_arrival(&mut self) {
+        let is_burst = self.burst_at_seconds == Some(self.next_arrival_seconds as u32);
+        let rate = if is_burst { self.rate * BURST_RATE_FACTOR } else { self.rate };
+        self.next_arrival_seconds += self.population.random.sample::<f64, _>(Exp1) / rate;
+    }
+}
+
+impl Iterator for TraceGenerator {
+    type Item = TraceRow;
+
+    fn next(&mut self) -> Option<TraceRow> {
+        let time_us = (self.next_arrival_seconds * SECOND_US as f64) as u64;
+        let sweep_row =
+            self.sweep.as_mut().and_then(|sweep| sweep.take_due_row(time_us, &mut self.population));
+        if sweep_row.is_some() || time_us >= self.end_us {
+            return sweep_row;
+        }
+        self.schedule_arrival();
+        let (account, action) = self.source.create_action(&mut self.population);
+        Some(TraceRow { time_us, account, action })
+    }
+}

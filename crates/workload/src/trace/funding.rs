@@ -1,0 +1,120 @@
+//! Computes the locked funds and the open-order limit with which no action of a trace is rejected
+//! for funds or for its order count, in any execution order. Both are upper bounds: they assume
+//! that every order fills, that no proceeds are spent, and that no order leaves the book.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use bexley_terminal::progress::create_progress_bar;
+use bexley_types::{AccountId, Action, Amount, AssetId, Market, MarketId, Side, TimeInForce};
+
+use super::{TraceReader, TraceRow};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct TraceFunding {
+    /// The amounts to lock, ascending by account and then by asset. Each asset's sum fits a `u64`.
+    pub locked_amounts: Vec<(AccountId, AssetId, Amount)>,
+    pub max_open_orders_per_account: u32,
+    /// The last row's `time_us`.
+    pub duration_us: u64,
+}
+
+/// `markets` is indexed by `MarketId`. A row with an unknown account or market is an error.
+pub fn compute_trace_funding(
+    path: &Path,
+    account_count: u32,
+    markets: &[Market],
+) -> Result<TraceFunding> {
+    let mut reader = TraceReader::open(path)?;
+    let progress = create_progress_bar("Reading the trace", reader.get_byte_count());
+    let mut totals = FundingTotals {
+        markets,
+        amounts: HashMap::new(),
+        supplies: vec![0; usize::from(u16::MAX) + 1],
+        resting_order_counts: vec![0; account_count as usize],
+    };
+    let (mut duration_us, mut row_count) = (0, 0u64);
+    while let Some(row) = reader.read_row()? {
+        totals.add_row(&row).with_context(|| reader.describe_position())?;
+        (duration_us, row_count) = (row.time_us, row_count + 1);
+        if row_count.is_multiple_of(1 << 16) {
+            progress.set_position(reader.get_byte_offset());
+        }
+    }
+    progress.finish_and_clear();
+    let mut locked_amounts: Vec<_> = (totals.amounts.into_iter())
+        .map(|((account, asset), atoms)| (account, asset, Amount(atoms)))
+        .collect();
+    locked_amounts.sort_unstable();
+    // One more than can rest, so that an account at its maximum can still send an `ioc`.
+    let max_resting_count = totals.resting_order_counts.into_iter().max().unwrap_or(0);
+    let max_open_orders_per_account = max_resting_count.saturating_add(1);
+    Ok(TraceFunding { locked_amounts, max_open_orders_per_account, duration_us })
+}
+
+struct FundingTotals<'a> {
+    markets: &'a [Market],
+    amounts: HashMap<(AccountId, AssetId), u64>,
+    /// Indexed by `AssetId`.
+    supplies: Vec<u64>,
+    /// Indexed by `AccountId`.
+    resting_order_counts: Vec<u32>,
+}
+
+impl FundingTotals<'_> {
+    fn add_row(&mut self, &TraceRow { account, action, .. }: &TraceRow) -> Result<()> {
+        let account_count = self.resting_order_counts.len();
+        ensure!(
+            (account.0 as usize) < account_count,
+            "account {account} is not below the account count {account_count}"
+        );
+        match action {
+            Action::Place(order) => {
+                if !matches!(order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok) {
+                    let order_count = &mut self.resting_order_counts[account.0 as usize];
+                    *order_count = order_count.saturating_add(1);
+                }
+                let size = (order.price_ticks, order.quantity_lots);
+                self.add_order(account, order.market, order.side, size)
+            }
+            // An amend names no side, and remembering each order's side would take gigabytes.
+            Action::Amend { market, price_ticks, quantity_lots, .. } => {
+                self.add_order(account, market, Side::Buy, (price_ticks, quantity_lots))?;
+                self.add_order(account, market, Side::Sell, (price_ticks, quantity_lots))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add_order(
+        &mut self,
+        account: AccountId,
+        market_id: MarketId,
+        side: Side,
+        (price_ticks, quantity_lots): (u64, u64),
+    ) -> Result<()> {
+        let market = self.markets.get(usize::from(market_id.0)).with_context(|| {
+            format!("market {market_id} is not below the market count {}", self.markets.len())
+        })?;
+        if !(1..=market.max_price_ticks).contains(&price_ticks)
+            || !(1..=market.max_quantity_lots).contains(&quantity_lots)
+        {
+            // The matchers reject the order before they look at funds.
+            return Ok(());
+        }
+        let (asset, amount) = match side {
+            Side::Buy => {
+                (market.quote_asset, market.compute_quote_amount(price_ticks, quantity_lots))
+            }
+            Side::Sell => (market.base_asset, market.compute_base_amount(quantity_lots)),
+        };
+        let supply = &mut self.supplies[usize::from(asset.0)];
+        let amount = (amount.filter(|amount| supply.checked_add(amount.0).is_some()))
+            .with_context(|| {
+                format!("the orders need more than 2^64 - 1 atoms of asset {asset}")
+            })?;
+        *supply += amount.0;
+        *self.amounts.entry((account, asset)).or_default() += amount.0;
+        Ok(())
+    }
+}
