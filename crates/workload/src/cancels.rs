@@ -16,6 +16,10 @@ pub struct WithCancels {
 }
 
 impl ActionSource for WithCancels {
+    fn advance_to(&mut self, time_seconds: f64) -> f64 {
+        self.source.advance_to(time_seconds)
+    }
+
     fn create_action(&mut self, population: &mut Population) -> (AccountId, Action) {
         if self.recent_cancels.len() > self.delay_order_count
             && let Some(cancel) = self.recent_cancels.pop_front()

@@ -5,7 +5,7 @@
 //! account keeps to one side of a market so that it never meets its own order, and quantities
 //! vary widely so that one fill rarely exhausts two orders.
 
-use bexley_types::{AccountId, Action, Side, TimeInForce};
+use bexley_types::{AccountId, Action, TimeInForce};
 use rand::Rng;
 
 use super::{
@@ -58,11 +58,7 @@ impl ActionSource for FillHeavy {
             *depth_lots -= quantity_lots;
             (book_side.get_opposite(), PRICE_LEVEL_COUNT)
         };
-        let rank_parity = (u32::from(market.0) + u32::from(side == Side::Buy)) % 2;
-        let rank = std::iter::repeat_with(|| population.draw_account_rank())
-            .find(|rank| rank % 2 == rank_parity)
-            .expect("the iterator is infinite");
-        let account = population.get_account(rank);
+        let account = population.draw_account_for_side(market, side);
         let price_ticks = compute_book_price(book_side, distance_ticks);
         let time_in_force = TimeInForce::Gtc;
         let terms = OrderTerms { market, side, time_in_force, price_ticks, quantity_lots };

@@ -3,6 +3,8 @@
 
 mod cancels;
 mod fill_heavy;
+mod phased_traffic;
+mod phases;
 mod population;
 mod quote_heavy;
 mod sweep;
@@ -20,7 +22,12 @@ use rand::Rng;
 use rand_distr::Exp1;
 
 use self::{
-    cancels::WithCancels, fill_heavy::FillHeavy, population::Population, quote_heavy::QuoteHeavy,
+    cancels::WithCancels,
+    fill_heavy::FillHeavy,
+    phased_traffic::PhasedTraffic,
+    phases::{list_bursty_phases, list_crash_phases},
+    population::Population,
+    quote_heavy::QuoteHeavy,
     sweep::Sweep,
 };
 use crate::trace::{TraceRow, TraceWriter};
@@ -39,6 +46,10 @@ pub enum Profile {
     FillHeavy,
     /// 0.03 fills per order; half of the actions are cancels or amends.
     QuoteHeavy,
+    /// Quotes build deep books; after 60% of the trace, sellers sweep them for 10 s at 2.5 times the rate.
+    Crash,
+    /// Every 3 to 5 s, a sub-second burst in three markets takes its second to 2 to 3.8 times the mean rate.
+    Bursty,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -49,7 +60,7 @@ pub struct GenerateArguments {
     /// The same seed and options give the same trace
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// Mean actions per second
+    /// Mean actions per second; for `crash`, the rate outside the crash
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
     /// The length of the trace
@@ -80,6 +91,11 @@ pub struct GenerateArguments {
 
 /// Chooses the action of each arrival.
 trait ActionSource {
+    /// Moves to `time_seconds`, and returns the factor of `--rate` that applies there.
+    fn advance_to(&mut self, _time_seconds: f64) -> f64 {
+        1.0
+    }
+
     fn create_action(&mut self, population: &mut Population) -> (AccountId, Action);
 }
 
@@ -126,12 +142,16 @@ impl TraceGenerator {
         let market_count = arguments.markets - u16::from(sweep_at_seconds.is_some());
         ensure!(market_count > 0, "--sweep-at-seconds needs --markets of at least 2");
         let rate = f64::from(arguments.rate);
+        let mut population = Population::new(arguments.seed, arguments.accounts, market_count);
+        let create_phased = |phases| Box::new(PhasedTraffic::new(phases, market_count));
         let mut generator = Self {
-            population: Population::new(arguments.seed, arguments.accounts, market_count),
             source: match arguments.profile {
                 Profile::FillHeavy => Box::new(FillHeavy::new(market_count, rate)),
                 Profile::QuoteHeavy => Box::new(QuoteHeavy::default()),
+                Profile::Crash => create_phased(list_crash_phases(seconds)),
+                Profile::Bursty => create_phased(list_bursty_phases(seconds, &mut population)),
             },
+            population,
             sweep: sweep_at_seconds
                 .map(|time| Sweep::new(u64::from(time) * SECOND_US, arguments.sweep_fills)),
             rate,
@@ -153,7 +173,8 @@ impl TraceGenerator {
 
     fn schedule_arrival(&mut self) {
         let is_burst = self.burst_at_seconds == Some(self.next_arrival_seconds as u32);
-        let rate = if is_burst { self.rate * BURST_RATE_FACTOR } else { self.rate };
+        let rate = self.rate * self.source.advance_to(self.next_arrival_seconds);
+        let rate = if is_burst { rate * BURST_RATE_FACTOR } else { rate };
         self.next_arrival_seconds += self.population.random.sample::<f64, _>(Exp1) / rate;
     }
 }

@@ -49,6 +49,15 @@ impl Population {
         (self.random.sample(self.account_ranks) as u32 - 1).min(self.account_count - 1)
     }
 
+    /// Returns an account that trades only on `side` of `market`.
+    pub fn draw_account_for_side(&mut self, market: MarketId, side: Side) -> AccountId {
+        let rank_parity = (u32::from(market.0) + u32::from(side == Side::Buy)) % 2;
+        let rank = std::iter::repeat_with(|| self.draw_account_rank())
+            .find(|rank| rank % 2 == rank_parity)
+            .expect("the iterator is infinite");
+        self.get_account(rank)
+    }
+
     /// Market 0 is the busiest.
     pub fn draw_market(&mut self) -> MarketId {
         MarketId((self.random.sample(self.market_ranks) as u16 - 1).min(self.market_count - 1))

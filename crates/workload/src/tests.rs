@@ -29,7 +29,7 @@ fn generate_rows(arguments: &GenerateArguments) -> Vec<TraceRow> {
 
 #[test]
 fn the_seed_determines_the_trace() {
-    for profile in [Profile::FillHeavy, Profile::QuoteHeavy] {
+    for profile in [Profile::FillHeavy, Profile::QuoteHeavy, Profile::Crash, Profile::Bursty] {
         let arguments = create_arguments(profile);
         let rows = generate_rows(&arguments);
         assert!(rows == generate_rows(&arguments));
@@ -179,4 +179,39 @@ fn a_sweep_has_exactly_its_fill_count() {
         ..create_arguments(Profile::FillHeavy)
     };
     assert_eq!(measure_shape(arguments).max_order_fill_count, 40_000);
+}
+
+fn count_rows_per_second(arguments: &GenerateArguments) -> Vec<f64> {
+    let mut row_counts = vec![0.0; arguments.seconds as usize];
+    generate_rows(arguments)
+        .iter()
+        .for_each(|row| row_counts[(row.time_us / SECOND_US) as usize] += 1.0);
+    row_counts.iter().map(|count| count / f64::from(arguments.rate)).collect()
+}
+
+#[test]
+fn a_crash_has_two_fills_for_each_calm_action_during_ten_seconds() {
+    let arguments =
+        GenerateArguments { rate: 4_000, seconds: 65, ..create_arguments(Profile::Crash) };
+    for (second, factor) in count_rows_per_second(&arguments).into_iter().enumerate() {
+        let expected = if (39..49).contains(&second) { 2.5 } else { 1.0 };
+        assert!((factor - expected).abs() < 0.1, "second {second} has the factor {factor}");
+    }
+    // The 55 calm seconds have 0.02 fills per action.
+    let crash_fill_count = measure_shape(arguments).fill_count - 55.0 * 4_000.0 * 0.02;
+    assert!(crash_fill_count >= 2.0 * 4_000.0 * 10.0, "{crash_fill_count}");
+}
+
+#[test]
+fn bursts_reach_two_to_four_times_the_mean_rate() {
+    let arguments =
+        GenerateArguments { rate: 3_000, seconds: 120, ..create_arguments(Profile::Bursty) };
+    let factors = count_rows_per_second(&arguments);
+    let (bursts, others): (Vec<f64>, Vec<f64>) = factors.iter().partition(|&&factor| factor > 1.0);
+    assert!((24..=40).contains(&bursts.len()), "{bursts:?}");
+    assert!(bursts.iter().all(|factor| (1.9..3.95).contains(factor)), "{bursts:?}");
+    assert!(others.iter().all(|factor| (0.35..0.48).contains(factor)), "{others:?}");
+    assert!((factors.iter().sum::<f64>() / 120.0 - 1.0).abs() < 0.15);
+    let shape = measure_shape(arguments);
+    assert!(shape.fill_count / shape.action_count > 0.1, "{shape:?}");
 }
