@@ -6,6 +6,8 @@
 //! `journal/matcher-throughput.md`.
 
 mod field;
+#[cfg(test)]
+mod field_tests;
 mod point;
 #[cfg(test)]
 mod tests;

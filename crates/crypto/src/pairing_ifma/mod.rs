@@ -8,6 +8,8 @@
 
 mod curve;
 mod field;
+#[cfg(test)]
+mod field_tests;
 mod fp12;
 mod fp2;
 #[cfg(test)]

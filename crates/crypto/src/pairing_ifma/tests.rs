@@ -6,8 +6,8 @@
 )]
 
 use blst::{
-    blst_fp_cneg, blst_fp2_mul, blst_fp6, blst_fp12_cyclotomic_sqr,
-    min_sig::{AggregateSignature, SecretKey, Signature},
+    BLST_ERROR, blst_fp_cneg, blst_fp2_mul, blst_fp6, blst_fp12_cyclotomic_sqr,
+    min_sig::{AggregateSignature, PublicKey, SecretKey, Signature},
 };
 use rand_chacha::{
     ChaCha20Rng,
@@ -128,4 +128,27 @@ fn keys_at_infinity_add_nothing_and_never_verify() {
             assert_verdict(&infinities, b"message", &signature, false);
         }
     }
+}
+
+/// The reference is blst's own verification, which shares no code with either Miller loop here.
+#[test]
+fn seeded_key_lists_match_the_library() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    let mut accepted_count = 0;
+    for round in 0..200u8 {
+        let (mut keys, signature) = sign_with_keys(1 + rng.next_u32() as usize % 20, &[round]);
+        let (others, _) = sign_with_keys(1 + rng.next_u32() as usize % 3, b"other keys");
+        let negated = others.iter().copied().map(negate_key).skip(usize::from(round % 4 == 0));
+        let cancelled = keys.iter().copied().map(negate_key).filter(|_| round % 4 == 1).collect();
+        for key in [others.clone(), negated.collect(), cancelled].concat() {
+            keys.insert(rng.next_u32() as usize % (keys.len() + 1), key);
+        }
+        let library_keys: Vec<_> = keys.iter().copied().map(PublicKey::from).collect();
+        let library_keys: Vec<_> = library_keys.iter().collect();
+        let verdict =
+            Signature::from(signature).fast_aggregate_verify(true, &[round], TAG, &library_keys);
+        assert_verdict(&keys, &[round], &signature, verdict == BLST_ERROR::BLST_SUCCESS);
+        accepted_count += usize::from(verdict == BLST_ERROR::BLST_SUCCESS);
+    }
+    assert_eq!(accepted_count, 100);
 }

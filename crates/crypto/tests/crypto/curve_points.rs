@@ -59,6 +59,25 @@ fn rejects_keys_at_infinity_and_outside_the_subgroup() {
     }
 }
 
+#[test]
+fn rejects_a_genuine_key_with_a_component_outside_the_subgroup() {
+    let mut order = GROUP_ORDER.parse::<Digest>().unwrap().0;
+    order.reverse();
+    let curve_points =
+        (1..).filter_map(|x| PublicKey::uncompress(&encode_point::<96>(COMPRESSED_FLAG, x)).ok());
+    for (curve_point, index) in curve_points.zip(0..16) {
+        let (signer, message) =
+            (NativeCrypto.create_bls_signer(&create_seed(index)), create_message(0));
+        let (key, proof) = (signer.get_public_key(), signer.prove_possession(&message));
+        let mut sum = [curve_point; 2].mult(&order.repeat(2), 256);
+        sum.add_public_key(&PublicKey::uncompress(&key.0).unwrap(), false).unwrap();
+        assert!(sum.to_public_key().validate().is_err());
+        assert!(NativeCrypto.verify_possession(&key, &message, &proof));
+        let shifted_key = BlsPublicKey(sum.to_public_key().compress());
+        assert!(!NativeCrypto.verify_possession(&shifted_key, &message, &proof));
+    }
+}
+
 /// The pairing ignores a component outside G1, so only the subgroup check rejects this share.
 #[test]
 fn rejects_a_share_with_a_component_outside_the_subgroup() {

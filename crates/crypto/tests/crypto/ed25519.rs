@@ -4,6 +4,10 @@ use bexley_crypto::*;
 use bexley_types::*;
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, traits::Identity};
 use ed25519_zebra::{SigningKey, VerificationKey};
+use rand_chacha::{
+    ChaCha20Rng,
+    rand_core::{Rng, SeedableRng},
+};
 use sha2::{Digest as _, Sha512};
 
 use crate::fixture::*;
@@ -150,6 +154,31 @@ fn rejects_errors_that_cancel_in_a_batch() {
     add_to_s(&mut checks[10], Scalar::ONE);
     add_to_s(&mut checks[11], -Scalar::ONE);
     assert_eq!(count_valid_checks(&checks), 98);
+}
+
+#[test]
+fn seeded_batches_with_mixed_defects_match_the_reference() {
+    let encodings = list_small_order_encodings();
+    for seed in 0..60 {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let mut draw_index = |length: usize| rng.next_u32() as usize % length;
+        let length = 2 + draw_index(150);
+        // Few distinct keys make the verifier merge their terms.
+        let mut checks: Vec<_> =
+            (0..length).map(|_| create_check(&NativeCrypto, draw_index(length / 2))).collect();
+        for _ in 0..draw_index(6) {
+            let [key, r] = [(); 2].map(|()| encodings[draw_index(encodings.len())]);
+            checks[draw_index(length)] = assemble_check(key, r, Scalar::ZERO);
+        }
+        // The errors of up to four signatures sum to zero.
+        let errors: Vec<_> =
+            (0..seed % 4).map(|_| Scalar::from(draw_index(usize::MAX) as u64)).collect();
+        for error in errors.iter().copied().chain([-errors.iter().sum::<Scalar>()]) {
+            add_to_s(&mut checks[draw_index(length)], error);
+        }
+        let valid_count = count_valid_checks(&checks);
+        assert!(valid_count + 4 >= length && (valid_count == length || !errors.is_empty()));
+    }
 }
 
 #[test]
