@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId,
+    RulesVersion,
     client_protocol::{AssetView, BalanceView},
 };
 
@@ -15,6 +16,7 @@ use crate::{
     ACCOUNTS_PER_CHUNK, LockStatus,
     account_record::{AccountRecord, Credentials},
     account_table::AssetAmount,
+    extended_state::ExtendedState,
     listings::Listings,
     snapshot::Chunk,
 };
@@ -28,11 +30,16 @@ pub struct GenesisLedgerBuilder {
     account_count: u32,
     account_chunks: Vec<Vec<u8>>,
     pending_records: Vec<AccountRecord>,
+    extended: ExtendedState,
 }
 
 impl GenesisLedgerBuilder {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    pub fn set_rules_version(&mut self, version: RulesVersion) {
+        self.extended.rules.version = version;
     }
 
     pub fn add_asset(&mut self, asset: Asset) -> AssetId {
@@ -100,7 +107,12 @@ impl GenesisLedgerBuilder {
             .map(|(asset, supply)| AssetView { asset, supply, next_deposit_sequence: 0 })
             .collect();
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
-        let globals = Chunk::Genesis { listings, account_count: self.account_count };
+        let (account_count, extended) = (self.account_count, self.extended);
+        let globals = if extended.is_default() {
+            Chunk::Genesis { listings, account_count }
+        } else {
+            Chunk::ExtendedGenesis { listings, account_count, extended }
+        };
         std::iter::once(globals.encode()).chain(self.account_chunks)
     }
 }

@@ -8,8 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
-    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet, Timestamp,
-    TradingKey,
+    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet,
+    RulesVersion, Timestamp, TradingKey,
     client_protocol::{AccountSelector, AccountView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +19,7 @@ use crate::{
     account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
+    extended_state::ExtendedState,
     listings::Listings,
     write_set::SpareBuffers,
 };
@@ -55,6 +56,9 @@ pub(crate) struct Globals {
     /// Has no size limit, so a snapshot stores it in chunks of its own.
     #[borsh(skip)]
     pub epoch_registry: Arc<EpochRegistry>,
+    /// A snapshot stores it after `epoch_registry`, unless it is the default.
+    #[borsh(skip)]
+    pub extended: ExtendedState,
 }
 
 #[derive(Clone)]
@@ -142,6 +146,11 @@ impl Ledger {
 
     pub fn get_parameters(&self) -> &ChainParameters {
         &self.chain.genesis.parameters
+    }
+
+    /// Returns the rules under which the newest block executed.
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.globals.extended.rules.version
     }
 
     pub fn get_clock(&self) -> LedgerTime {

@@ -12,6 +12,7 @@ mod account_table;
 mod epochs;
 mod error;
 mod execution;
+mod extended_state;
 #[cfg(feature = "test-fixtures")]
 pub mod fixtures;
 mod genesis;

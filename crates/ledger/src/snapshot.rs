@@ -1,5 +1,5 @@
 //! The ledger as a sequence of chunks: one of globals, one per `ACCOUNTS_PER_CHUNK` accounts,
-//! and then, except at genesis, the epoch registry in one or more.
+//! and then, except at genesis, the epoch registry and the extended state in one or more.
 //!
 //! The encoding is canonical: it depends on the state, not on the layout in memory. Each chunk
 //! opens with a tag. A block header opens with an epoch, which never reaches a tag's value.
@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::{SharedCrypto, has_small_order};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, GenesisHeader, LedgerTime,
+    AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, LedgerTime,
     client_protocol::{AccountView, AssetView},
     decode_value, encode_value, prefetch_address,
 };
@@ -20,6 +20,7 @@ use crate::{
     account_store::AccountStore,
     account_table::AssetAmount,
     epochs::EpochRegistry,
+    extended_state::ExtendedState,
     ledger::{ChainContext, Globals},
     listings::Listings,
 };
@@ -48,6 +49,12 @@ pub(crate) enum Chunk {
     Epochs {
         bytes: Vec<u8>,
         is_last: bool,
+    },
+    /// Replaces `Genesis` on a chain that starts above rules version 1.
+    ExtendedGenesis {
+        listings: Listings,
+        account_count: u32,
+        extended: ExtendedState,
     },
 }
 
@@ -108,8 +115,7 @@ impl Ledger {
             records.iter().for_each(|record| prefetch_address(record.locked.as_ptr()));
             encode_accounts(first_account, &records)
         });
-        let registry = self.globals.epoch_registry.clone();
-        let epoch_chunks = std::iter::once(registry).flat_map(|registry| split_registry(&registry));
+        let epoch_chunks = std::iter::once(self.globals.clone()).flat_map(split_large_globals);
         let globals = Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
         (std::iter::once(globals).map(|chunk| chunk.encode()))
             .chain(account_chunks)
@@ -117,12 +123,24 @@ impl Ledger {
     }
 }
 
-fn split_registry(registry: &EpochRegistry) -> Vec<Chunk> {
-    let bytes = encode_value(registry);
+fn split_large_globals(globals: Globals) -> Vec<Chunk> {
+    let mut bytes = encode_value(&globals.epoch_registry);
+    if !globals.extended.is_default() {
+        bytes.extend(encode_value(&globals.extended));
+    }
     let chunk_count = bytes.len().div_ceil(EPOCH_BYTES_PER_CHUNK);
     (bytes.chunks(EPOCH_BYTES_PER_CHUNK).zip(1..))
         .map(|(part, count)| Chunk::Epochs { bytes: part.to_vec(), is_last: count == chunk_count })
         .collect()
+}
+
+fn decode_large_globals(mut bytes: &[u8], globals: &mut Globals) -> Result<(), SnapshotError> {
+    globals.epoch_registry =
+        BorshDeserialize::deserialize(&mut bytes).map_err(DecodeError::new::<EpochRegistry>)?;
+    if !bytes.is_empty() {
+        globals.extended = decode_value(bytes)?;
+    }
+    Ok(())
 }
 
 /// Returns the index, among the ledger's own chunks, of the one that holds `account`.
@@ -195,6 +213,10 @@ impl LedgerRestorer {
                     account_count,
                 ))?;
             }
+            (Chunk::ExtendedGenesis { listings, account_count, extended }, None) => {
+                let globals = create_genesis_globals(&self.chain.genesis, listings, account_count);
+                self.set_globals(Globals { extended, ..globals })?;
+            }
             (Chunk::Globals { chain_id, globals }, None) => {
                 require_state(chain_id == self.chain.chain_id, || {
                     format!("chain_id {chain_id} is of another chain")
@@ -216,7 +238,7 @@ impl LedgerRestorer {
                 if let Some((bytes, globals)) =
                     self.epoch_bytes.take_if(|_| is_last).zip(self.globals.as_mut())
                 {
-                    globals.epoch_registry = decode_value(&bytes)?;
+                    decode_large_globals(&bytes, globals)?;
                 }
             }
             _ => return Err(unexpected_chunk),
@@ -303,5 +325,6 @@ fn create_genesis_globals(
         replay_record: ReplayRecord::new(listings.markets.len()),
         listings,
         epoch_registry: Arc::new(EpochRegistry::new(genesis.matchers.clone())),
+        extended: ExtendedState::default(),
     }
 }

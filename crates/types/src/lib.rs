@@ -31,6 +31,7 @@ mod signing;
 mod store;
 mod time;
 mod transaction;
+mod versions;
 
 pub use amount::*;
 pub use block::*;
@@ -54,6 +55,7 @@ pub use signing::*;
 pub use store::*;
 pub use time::*;
 pub use transaction::*;
+pub use versions::*;
 
 /// The version in every signed message, handshake and genesis header.
 pub const PROTOCOL_VERSION: u16 = 1;

@@ -189,7 +189,12 @@ pub fn create_balance_proof(chain: &mut TestChain) -> BalanceProof {
 }
 
 fn create_vectors() -> Value {
-    let config = TestConfig { account_count: 3, market_count: 1, ..TestConfig::default() };
+    let config = TestConfig {
+        rules_version: bexley_types::RulesVersion::V1,
+        account_count: 3,
+        market_count: 1,
+        ..TestConfig::default()
+    };
     let mut chain = TestChain::new(NativeCrypto::new_shared(), config);
     let (genesis, chain_id) = (chain.genesis.header.clone(), chain.genesis.chain_id);
     let verifier = Verifier::new(&genesis).unwrap();

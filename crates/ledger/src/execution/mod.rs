@@ -229,6 +229,7 @@ fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals
         replay_record,
         listings: Listings { assets, markets },
         epoch_registry,
+        extended,
     } = globals;
     let counters = (height, timestamp, clock, account_count, next_governance_nonce);
     let changed_sections = (
@@ -237,9 +238,12 @@ fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals
         (*markets != parent.listings.markets).then_some(markets),
         (*epoch_registry != parent.epoch_registry).then_some(epoch_registry),
     );
-    // The trailing length separates the writes from what follows them.
-    (parent_state_digest, counters, changed_sections, bytes.len() as u64)
+    let write_byte_count = bytes.len() as u64;
+    (parent_state_digest, counters, changed_sections)
         .serialize(bytes)
         .expect("writing to a Vec cannot fail");
+    extended.append_changes(&parent.extended, bytes);
+    // The trailing length separates the writes from what follows them.
+    bytes.extend(write_byte_count.to_le_bytes());
     hash_bytes(HashDomain::StateDigest, bytes)
 }

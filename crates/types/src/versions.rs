@@ -1,0 +1,29 @@
+//! Version numbers. Each one changes independently of the others.
+
+use crate::{BlockHeight, identifiers::integer_types, wire_types};
+
+integer_types! {
+    /// Selects the rules by which blocks execute. A value above `NEWEST` names rules that this
+    /// build lacks.
+    RulesVersion(u16);
+}
+
+impl RulesVersion {
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The newest rules that this build executes. It also executes all older ones.
+    pub const NEWEST: Self = Self::V2;
+
+    pub fn is_supported(self) -> bool {
+        (Self::V1..=Self::NEWEST).contains(&self)
+    }
+}
+
+wire_types! {
+    /// The settlement block at `height` is the first that executes under `version`.
+    #[derive(Copy)]
+    pub struct RulesActivation {
+        pub version: RulesVersion,
+        pub height: BlockHeight,
+    }
+}
