@@ -13,9 +13,11 @@ static GENESIS: LazyLock<TestGenesis> = LazyLock::new(|| create_genesis(4));
 /// Borsh input is converted to JSON, because its mutations reach extreme values more often.
 fn run_input(input: &[u8]) {
     let json = decode_value::<GenesisHeader>(input).map(|header| serde_json::to_vec(&header));
-    let file = create_input_file(&json.map_or(input.to_vec(), Result::unwrap));
-    let Ok(header) = bexley_node::read_genesis(&file) else { return };
-    _ = Verifier::with_crypto(&header, GENESIS.crypto.clone());
+    let json = json.map_or(input.to_vec(), Result::unwrap);
+    // It refuses the fake proofs of possession, which the verifier below checks instead.
+    _ = bexley_node::read_genesis(create_input_file(&json));
+    let Ok(header) = serde_json::from_slice::<GenesisHeader>(&json) else { return };
+    let Ok(_) = Verifier::with_crypto(&header, GENESIS.crypto.clone()) else { return };
     let (chain_id, header) = (header.compute_chain_id(), header.into());
     let scenario = Scenario::from_genesis(TestGenesis { header, chain_id, ..GENESIS.clone() });
     scenario.run_cluster(Vec::new(), 8, |_| true);

@@ -29,8 +29,7 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
         let create_directory = move || {
-            let verifier = Verifier::with_crypto(&genesis, options.crypto.clone());
-            verifier.map(|verifier| Directory::new(genesis, options, verifier))
+            Verifier::new(&genesis).map(|verifier| Directory::new(genesis, options, verifier))
         };
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.read_initial_ledger().await?;

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_crypto::{NativeCrypto, SharedCrypto};
 use bexley_types::{NodeKey, SignedRequest, client_protocol::Response};
 
 #[derive(Clone)]
@@ -28,7 +27,6 @@ pub struct ClientOptions {
     pub ledger_refresh_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
-    pub crypto: SharedCrypto,
 }
 
 impl Default for ClientOptions {
@@ -43,7 +41,6 @@ impl Default for ClientOptions {
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
             attempt_observer: None,
-            crypto: NativeCrypto::new_shared(),
         }
     }
 }

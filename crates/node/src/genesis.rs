@@ -2,13 +2,14 @@
 
 use std::{fs, path::Path};
 
+use bexley_genesis::verify_genesis_cached;
 use bexley_storage::SnapshotFile;
 use bexley_types::{GenesisHeader, PROTOCOL_VERSION, merkle::MerkleTree};
 use serde::Deserialize;
 
 use crate::NodeError;
 
-/// Reads a JSON genesis header, and refuses one of another protocol version.
+/// Reads a JSON genesis header, and refuses one of another version or with an unproven key.
 pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> {
     /// Parsed first, because another version may have other fields.
     #[derive(Deserialize)]
@@ -23,14 +24,13 @@ pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> 
     if protocol_version != PROTOCOL_VERSION {
         return Err(NodeError::ProtocolVersion { path: path.into(), version: protocol_version });
     }
-    serde_json::from_slice(&bytes).map_err(convert_error)
+    let genesis = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    verify_genesis_cached(&genesis).map_err(|error| NodeError::for_content(path, error))?;
+    Ok(genesis)
 }
 
 /// Checks the snapshot's manifest, against which each chunk is checked when it is read.
-pub(crate) fn verify_genesis_snapshot(
-    path: &Path,
-    genesis: &GenesisHeader,
-) -> Result<(), NodeError> {
+pub fn verify_genesis_snapshot(path: &Path, genesis: &GenesisHeader) -> Result<(), NodeError> {
     let root = MerkleTree::new(SnapshotFile::open(path)?.get_manifest().to_vec()).get_root();
     if root != genesis.state_root {
         return Err(NodeError::GenesisRoot {

@@ -27,7 +27,7 @@ mod status;
 
 pub use config::*;
 pub use error::NodeError;
-pub use genesis::read_genesis;
+pub use genesis::{read_genesis, verify_genesis_snapshot};
 pub use handle::{ListenAddresses, NodeHandle};
 pub use logging::init_logging;
 pub use options::NodeOptions;

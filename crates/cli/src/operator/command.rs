@@ -23,6 +23,7 @@ use serde_json::json;
 
 use bexley_cluster::operator::{
     GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier, rotate_matchers,
+    verify_genesis_files,
 };
 
 #[derive(Subcommand)]
@@ -33,6 +34,9 @@ pub enum AdminCommand {
     CreateMember(CreateMember),
     /// Write genesis.json and genesis.snapshot from public member records
     AssembleGenesis(Box<AssembleGenesis>),
+    /// Offline: check a genesis's keys, proofs of possession, parameters and ledger, and print its
+    /// chain ID
+    VerifyGenesis(VerifyGenesis),
     /// On a generated cluster: rotate onto the standby matchers, or onto fresh keys if there are
     /// none. Return when the new epoch trades
     RotateMatchers {
@@ -117,12 +121,23 @@ pub struct AssembleGenesis {
     parameters: ParameterOptions,
 }
 
+#[derive(Args)]
+pub struct VerifyGenesis {
+    /// The directory that holds genesis.json and genesis.snapshot
+    #[arg(long, value_name = "DIR", default_value = ".", conflicts_with = "genesis")]
+    directory: PathBuf,
+    /// Check only this header's keys and proofs of possession, as a client does
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+}
+
 impl AdminCommand {
     pub fn run_command(self, output: Output) -> Result<()> {
         match self {
             Self::InitNode(command) => command.run_command(output),
             Self::CreateMember(command) => command.run_command(output),
             Self::AssembleGenesis(command) => command.run_command(output),
+            Self::VerifyGenesis(command) => command.run_command(output),
             Self::RotateMatchers { directory, options } => output
                 .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
         }
@@ -189,6 +204,29 @@ impl AssembleGenesis {
         create_directory(&self.directory)?;
         let chain_id = draft.write_genesis(&self.directory)?.compute_chain_id();
         output.print_result(&json!({ "chain_id": chain_id }), format!("Chain ID: {chain_id}"))
+    }
+}
+
+impl VerifyGenesis {
+    fn run_command(self, output: Output) -> Result<()> {
+        let genesis = match &self.genesis {
+            Some(path) => read_genesis(path)?.into(),
+            None => verify_genesis_files(&self.directory)?,
+        };
+        let (chain_id, chain_name) = (genesis.compute_chain_id(), &genesis.chain_name);
+        let (validator_count, matcher_count) =
+            (genesis.validators.len(), genesis.matchers.members.len());
+        let report = json!({
+            "chain_id": chain_id,
+            "chain_name": chain_name,
+            "validator_count": validator_count,
+            "matcher_count": matcher_count,
+        });
+        let text = format!(
+            "Genesis verified: {chain_name:?}, {validator_count} validators, {matcher_count} matchers\n\
+             Chain ID: {chain_id}"
+        );
+        output.print_result(&report, text)
     }
 }
 

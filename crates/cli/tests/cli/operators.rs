@@ -161,3 +161,35 @@ fn refuses_bad_records_and_approvals_offline() {
     workspace.assert_failure("governance show p0 --directory other", "is for chain");
     workspace.assert_failure("key create --output g0.key", "exists");
 }
+
+#[test]
+fn every_command_refuses_a_genesis_with_an_unproven_key() {
+    let workspace = Workspace::new();
+    let ports = reserve_ports(10).unwrap();
+    workspace.run_json(&format!(
+        "cluster init --directory net --matchers 4 --validators 4 --base-port {}",
+        ports.base_port
+    ));
+    assert_eq!(workspace.run_json("admin verify-genesis --directory net")["validator_count"], 4);
+    let path = workspace.get_path("net/genesis.json");
+    let valid: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let mut genesis = valid.clone();
+    genesis["state_root"] = json!("00".repeat(32));
+    fs::write(&path, genesis.to_string()).unwrap();
+    workspace.assert_failure("admin verify-genesis --directory net", "state_root");
+    // A node that accepted the header would now fail with another error, instead of running.
+    fs::remove_file(workspace.get_path("net/genesis.snapshot")).unwrap();
+    genesis = valid;
+    genesis["validators"][3]["bls_key"] = genesis["matchers"]["members"][0]["bls_key"].clone();
+    fs::write(&path, genesis.to_string()).unwrap();
+    for command in [
+        "admin verify-genesis --directory net",
+        "admin verify-genesis --genesis net/genesis.json",
+        "node --config net/nodes/validator-0/config.toml",
+        "audit --directory net",
+        "ledger --genesis net/genesis.json",
+        "proof verify proof.json --genesis net/genesis.json",
+    ] {
+        workspace.assert_failure(command, "member 3 has an invalid bls_key or proof_of_possession");
+    }
+}

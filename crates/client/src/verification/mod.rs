@@ -9,6 +9,7 @@ mod proofs;
 use std::{collections::HashMap, sync::Arc};
 
 use bexley_crypto::{CertificateError, Committee, CommitteeError, NativeCrypto, SharedCrypto};
+use bexley_genesis::{GenesisError, verify_genesis, verify_genesis_cached};
 use bexley_types::{
     AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, BlockHeight,
     CertifiedExtract, Digest, Epoch, FillId, FinalHeader, FinalityProof, GenesisHeader, MatcherSet,
@@ -24,6 +25,8 @@ const MAX_CACHED_COMMITTEE_COUNT: usize = 64;
 pub enum VerificationError {
     #[error("protocol_version {0} is not supported, expected {PROTOCOL_VERSION}")]
     UnsupportedVersion(u16),
+    #[error("invalid genesis: {0}")]
+    InvalidGenesis(#[from] GenesisError),
     #[error("invalid committee: {0}")]
     InvalidCommittee(#[from] CommitteeError),
     #[error("invalid finality proof: {0}")]
@@ -58,11 +61,21 @@ pub struct Verifier {
 }
 
 impl Verifier {
+    /// Checks the members' proofs of possession, unless this user has verified `genesis` before.
     pub fn new(genesis: &GenesisHeader) -> Result<Self, VerificationError> {
-        Self::with_crypto(genesis, NativeCrypto::new_shared())
+        verify_genesis_cached(genesis)?;
+        Self::from_verified_genesis(genesis, NativeCrypto::new_shared())
     }
 
     pub fn with_crypto(
+        genesis: &GenesisHeader,
+        crypto: SharedCrypto,
+    ) -> Result<Self, VerificationError> {
+        verify_genesis(&*crypto, genesis)?;
+        Self::from_verified_genesis(genesis, crypto)
+    }
+
+    fn from_verified_genesis(
         genesis: &GenesisHeader,
         crypto: SharedCrypto,
     ) -> Result<Self, VerificationError> {

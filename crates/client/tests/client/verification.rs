@@ -221,3 +221,13 @@ fn balance_proof_shows_an_expired_lock_as_refunded() {
         assert_eq!(result, Err(VerificationError::InvalidChunkPath));
     }
 }
+
+#[tokio::test]
+async fn refuses_a_genesis_with_an_unproven_key() {
+    let cluster = crate::mock::MockCluster::start().await;
+    let mut genesis = cluster.read(|state| (*state.chain.genesis.header).clone());
+    genesis.validators[3].bls_key = genesis.matchers.members[0].bls_key;
+    let error = Verifier::new(&genesis).err().unwrap();
+    assert!(matches!(error, VerificationError::InvalidGenesis(_)), "{error}");
+    assert_eq!(bexley_client::Client::connect(genesis).await.err(), Some(error.into()));
+}

@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::get_wall_time;
-use bexley_crypto::{CryptoProvider, NativeCrypto, verify_members};
+use bexley_crypto::NativeCrypto;
+use bexley_genesis::{GenesisError, verify_genesis, verify_genesis_cached};
 use bexley_ledger::{GenesisLedgerBuilder, LedgerRestorer};
-use bexley_storage::write_snapshot_file;
+use bexley_node::{read_genesis, verify_genesis_snapshot};
+use bexley_storage::{SnapshotFile, write_snapshot_file};
 use bexley_terminal::{files::create_json_file, progress::create_spinner};
 use bexley_types::{
     ChainParameters, Epoch, GenesisHeader, GovernanceKeys, MatcherSet, Member, PROTOCOL_VERSION,
-    Tier, compute_genesis_registration_id,
     merkle::{MerkleTree, hash_leaf},
 };
 use rayon::prelude::*;
@@ -36,8 +37,6 @@ impl GenesisDraft {
         for path in &paths {
             ensure!(!path.exists(), "{} exists", path.display());
         }
-        check_parameters(&self.parameters)?;
-        check_governance(&self.governance)?;
         let chunks: Vec<_> = self.ledger.build().collect();
         let leaf_digests = chunks.par_iter().map(|chunk| hash_leaf(chunk)).collect();
         let header = Arc::new(GenesisHeader {
@@ -50,46 +49,37 @@ impl GenesisDraft {
             matchers: MatcherSet { epoch: Epoch(0), members: self.matchers },
             state_root: MerkleTree::new(leaf_digests).get_root(),
         });
-        let results = rayon::join(|| check_members(&header), || check_ledger(&header, &chunks));
-        results.0.and(results.1.context("the genesis ledger is invalid"))?;
+        check_genesis(&header, &chunks, verify_genesis_cached)?;
         write_snapshot_file(&paths[1], &mut chunks.into_iter())?;
         create_json_file(&paths[0], &header)?;
         Ok(header)
     }
 }
 
-fn check_governance(GovernanceKeys { keys, threshold }: &GovernanceKeys) -> Result<()> {
-    ensure!(
-        (1..=keys.len()).contains(&usize::from(*threshold)),
-        "the governance threshold {threshold} is not from 1 to the key count {}",
-        keys.len()
-    );
-    let mut distinct_keys = BTreeSet::new();
-    for key in keys {
-        ensure!(NativeCrypto.is_valid_ed25519_key(key), "governance key {key} is not a valid key");
-        ensure!(distinct_keys.insert(key), "governance key {key} is listed twice");
-    }
-    Ok(())
+/// Applies every check of `GenesisDraft::write_genesis` to the files in `directory`, with no cache.
+pub fn verify_genesis_files(directory: &Path) -> Result<Arc<GenesisHeader>> {
+    let _spinner = create_spinner("Checking genesis");
+    let header = Arc::new(read_genesis(directory.join(GENESIS_FILE))?);
+    let snapshot_path = directory.join(GENESIS_SNAPSHOT_FILE);
+    verify_genesis_snapshot(&snapshot_path, &header)?;
+    let snapshot = SnapshotFile::open(&snapshot_path)?;
+    let chunks = (0..snapshot.get_manifest().len() as u32).map(|index| snapshot.read_chunk(index));
+    let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
+    check_genesis(&header, &chunks, |header| verify_genesis(&NativeCrypto, header))?;
+    Ok(header)
 }
 
-fn check_members(header: &GenesisHeader) -> Result<()> {
-    let registration_id = compute_genesis_registration_id(&header.chain_name);
-    for (tier, role, members) in [
-        (Tier::Settlement, "validator", &header.validators),
-        (Tier::OrderLog, "matcher", &header.matchers.members),
-    ] {
-        verify_members(&NativeCrypto, &registration_id, tier, Epoch(0), members).with_context(
-            || {
-                format!(
-                    "the {role} records, counted from 0, are invalid for chain {:?}",
-                    header.chain_name
-                )
-            },
-        )?;
-    }
-    let (mut node_keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+fn check_genesis(
+    header: &Arc<GenesisHeader>,
+    chunks: &[Vec<u8>],
+    verify_keys: fn(&GenesisHeader) -> Result<(), GenesisError>,
+) -> Result<()> {
+    check_parameters(&header.parameters)?;
+    let results = rayon::join(|| verify_keys(header), || check_ledger(header, chunks));
+    results.0?;
+    results.1.context("the genesis ledger is invalid")?;
+    let mut addresses = BTreeSet::new();
     for member in header.validators.iter().chain(&header.matchers.members) {
-        ensure!(node_keys.insert(member.node_key), "node_key {} has two roles", member.node_key);
         for address in [&member.peer_address, &member.client_address] {
             ensure!(addresses.insert(address), "address {address:?} is listed twice");
         }

@@ -6,7 +6,7 @@ mod parameters;
 mod proposal;
 mod rotation;
 
-pub use genesis::GenesisDraft;
+pub use genesis::{GenesisDraft, verify_genesis_files};
 pub use node_keys::{NodeKeys, get_tier};
 pub use parameters::ParameterOptions;
 pub use proposal::{ProposalFile, check_matcher_set};
