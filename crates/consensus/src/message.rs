@@ -5,14 +5,17 @@
 use bexley_crypto::Committee;
 use bexley_types::{
     Block, BlockHeader, BlockReference, BlsShare, Digest, Ed25519Signature, MemberIndex,
-    SignerBitmap, SigningDomain, SigningMessage, View, Vote, VoteCertificate,
+    SignerBitmap, SigningDomain, SigningMessage, Tier, View, Vote, VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Grid;
 
 /// The limit on the certificates of one message.
 pub const MAX_CERTIFICATES_PER_MESSAGE: usize = 32;
 /// The limit on the nonces that one recovery answer covers.
 pub const MAX_NONCES_PER_BATCH: usize = 256;
+const MAX_CERTIFICATES_PER_RESPONSE: usize = 3;
 
 macro_rules! message_types {
     ($($item:item)*) => {
@@ -148,6 +151,37 @@ pub fn hash_nonces(nonces: &[Digest]) -> Digest {
         hasher.update(&nonce.0);
     }
     Digest(*hasher.finalize().as_bytes())
+}
+
+impl Broadcast {
+    pub(crate) fn get_requested_vote(&self) -> Option<Vote> {
+        match self {
+            Self::Proposal(proposal) => Some(Vote::Notarize(proposal.block.get_reference())),
+            Self::Certificate(certificate) => match certificate.vote {
+                Vote::Notarize(block) => Some(Vote::Finalize(block)),
+                Vote::Nullify(_) | Vote::Finalize(_) => None,
+            },
+            Self::NullifyRequest { view, .. } => Some(Vote::Nullify(*view)),
+        }
+    }
+}
+
+impl VoteSignature {
+    /// Returns the tier whose members vote in this form.
+    pub(crate) fn get_tier(&self) -> Tier {
+        match self {
+            Self::Ed25519(_) => Tier::OrderLog,
+            Self::Bls(_) => Tier::Settlement,
+        }
+    }
+}
+
+impl RecoveryResponse {
+    pub(crate) fn is_within_limits(&self, grid: &Grid) -> bool {
+        self.nonces.len() <= MAX_NONCES_PER_BATCH
+            && self.answers.len() <= grid.list_rows()[0].len()
+            && self.certificates.len() <= MAX_CERTIFICATES_PER_RESPONSE
+    }
 }
 
 impl RecoveryAnswer {

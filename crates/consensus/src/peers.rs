@@ -1,6 +1,6 @@
 //! What this node has observed of each member. It affects only routing and reputation.
 
-use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime};
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, View};
 
 use crate::SignedVote;
 
@@ -39,12 +39,14 @@ struct Peer {
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     entered_view_count: u64,
+    /// The member with the highest unverified claim of a current view, and that view.
+    highest_claim: Option<(MemberIndex, View)>,
 }
 
 impl Peers {
     pub fn new(member_count: usize) -> Self {
         let peer = Peer { absent_from: INITIAL_PRESENCE_VIEWS, ..Peer::default() };
-        Self { peers: vec![peer; member_count], entered_view_count: 0 }
+        Self { peers: vec![peer; member_count], entered_view_count: 0, highest_claim: None }
     }
 
     fn get_peer(&self, member: MemberIndex) -> &Peer {
@@ -77,6 +79,21 @@ impl Peers {
 
     pub fn get_newest_vote(&self, member: MemberIndex) -> Option<SignedVote> {
         self.get_peer(member).newest_vote
+    }
+
+    pub fn record_view_claim(&mut self, member: MemberIndex, view: View) {
+        if self.highest_claim.is_none_or(|(_, highest_view)| highest_view < view) {
+            self.highest_claim = Some((member, view));
+        }
+    }
+
+    /// Returns a member that has claimed a view above `view` since `clear_view_claims`.
+    pub fn find_peer_ahead(&self, view: View) -> Option<MemberIndex> {
+        self.highest_claim.filter(|(_, claim)| *claim > view).map(|(member, _)| member)
+    }
+
+    pub fn clear_view_claims(&mut self) {
+        self.highest_claim = None;
     }
 
     pub fn ban_member(&mut self, member: MemberIndex) {

@@ -44,6 +44,8 @@ struct Summary {
     failure_count: u64,
     simulated_us: u64,
     view_count: u64,
+    /// The XOR of each seed's trace hash. A change that keeps it sends the same frames.
+    trace_hash: u64,
     /// For each path, the seeds that reached it and the total count.
     paths: BTreeMap<&'static str, (u64, u64)>,
 }
@@ -53,6 +55,7 @@ impl Summary {
         self.seed_count += 1;
         self.simulated_us += report.simulated_us;
         self.view_count += report.view_count;
+        self.trace_hash ^= report.trace_hash;
         for (path, count) in report.coverage.0.into_iter().filter(|(_, count)| *count > 0) {
             let (seed_count, total_count) = self.paths.entry(path).or_default();
             (*seed_count, *total_count) = (*seed_count + 1, *total_count + count);
@@ -69,6 +72,7 @@ impl Summary {
         for (path, (seed_count, total_count)) in &self.paths {
             println!("{path:<44}{seed_count:>10}{total_count:>14}");
         }
+        println!("trace hash {:016x}", self.trace_hash);
         println!(
             "{} seeds, {} failed; {} views and {} simulated seconds in {elapsed_seconds:.1} s",
             self.seed_count,

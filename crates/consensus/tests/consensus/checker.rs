@@ -42,6 +42,6 @@ fn detects_a_fork_from_more_than_f_twins() {
 fn detects_a_vote_that_is_not_durable() {
     let mut cluster = Cluster::create_running(Tier::OrderLog, 4, 1);
     cluster.sync_delay_us = 50_000;
-    cluster.deliver_input(0, bexley_consensus::Input::RecordsSynced { record_count: u64::MAX });
+    cluster.reports_sync_early = true;
     cluster.wait_for_blocks(2);
 }

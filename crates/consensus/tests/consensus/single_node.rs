@@ -206,6 +206,13 @@ fn vote_leaves_only_after_its_last_record_is_synced() {
 }
 
 #[test]
+#[should_panic(expected = "exceeds persisted_count")]
+fn sync_of_a_record_that_was_not_appended_stops_the_node() {
+    let mut subject = Subject::new();
+    subject.apply_input(Input::RecordsSynced { record_count: subject.records.len() as u64 + 1 });
+}
+
+#[test]
 fn second_proposal_gets_no_vote_before_or_after_a_restart() {
     let mut subject = Subject::new();
     let [first, second] = [(); 2].map(|()| subject.create_block(View(1)));

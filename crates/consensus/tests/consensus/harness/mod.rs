@@ -41,6 +41,8 @@ pub struct Cluster {
     pub latency_us: Range<u64>,
     pub loss_probability: f64,
     pub sync_delay_us: u64,
+    /// Tells each node that a record is durable as soon as it is appended.
+    pub reports_sync_early: bool,
     pub build_delay_us: u64,
     /// The member whose blocks fail verification.
     pub invalid_proposer: Option<MemberIndex>,
@@ -74,6 +76,7 @@ impl Cluster {
             latency_us: 800..1_200,
             loss_probability: 0.0,
             sync_delay_us: 500,
+            reports_sync_early: false,
             build_delay_us: 200,
             invalid_proposer: None,
             forced_absent_mask: None,

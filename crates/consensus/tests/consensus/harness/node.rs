@@ -180,6 +180,9 @@ impl Cluster {
                 let node = &mut self.nodes[index];
                 node.unsynced_records.push_back(record);
                 let record_count = node.synced_count + node.unsynced_records.len() as u64;
+                if self.reports_sync_early {
+                    self.deliver_input(index, Input::RecordsSynced { record_count });
+                }
                 self.schedule_input(
                     index,
                     self.sync_delay_us,

@@ -5,18 +5,26 @@
 
 use bexley_types::{Block, Digest, MemberIndex, MonotonicTime, View};
 
+use crate::Output;
+
 const MAX_ANNOUNCED_PER_VIEW: usize = 4;
 const MAX_ANNOUNCED_PER_PROPOSER: usize = 2;
 /// Larger proposals are relayed only when announced, and share `MAX_LARGE_BYTES` until then.
-pub(crate) const MAX_SMALL_PROPOSAL_BYTES: usize = 48 << 10;
+const MAX_SMALL_PROPOSAL_BYTES: usize = 48 << 10;
 const MAX_LARGE_BYTES: usize = 16 << 20;
 
 pub(crate) struct StoredProposal {
     pub block: Block,
-    pub sender: MemberIndex,
+    sender: MemberIndex,
     pub received_at: MonotonicTime,
-    pub byte_count: usize,
+    byte_count: usize,
     pub is_announced: bool,
+}
+
+impl StoredProposal {
+    pub fn is_small(&self) -> bool {
+        self.byte_count <= MAX_SMALL_PROPOSAL_BYTES
+    }
 }
 
 pub(crate) struct ProposalStore {
@@ -47,11 +55,17 @@ impl ProposalStore {
     }
 
     /// Above the sender's limit, drops its oldest proposal that is not announced.
-    pub fn insert_proposal(&mut self, proposal: StoredProposal) {
+    pub fn insert_proposal(
+        &mut self,
+        block: Block,
+        sender: MemberIndex,
+        received_at: MonotonicTime,
+        is_announced: bool,
+    ) {
+        let byte_count = borsh::object_length(&block).expect("counting bytes cannot fail");
+        let proposal = StoredProposal { block, sender, received_at, byte_count, is_announced };
         if !proposal.is_announced {
-            let is_large = |stored: &&StoredProposal| {
-                !stored.is_announced && stored.byte_count > MAX_SMALL_PROPOSAL_BYTES
-            };
+            let is_large = |stored: &&StoredProposal| !stored.is_announced && !stored.is_small();
             let large = self.proposals.iter().chain([&proposal]).filter(is_large);
             if large.map(|stored| stored.byte_count).sum::<usize>() > MAX_LARGE_BYTES {
                 return;
@@ -69,11 +83,12 @@ impl ProposalStore {
         self.proposals.push(proposal);
     }
 
-    /// Returns the block if it is stored and was not announced before.
-    pub fn mark_announced(&mut self, digest: &Digest) -> Option<Block> {
+    /// Returns the announcement if the block is stored and was not announced before.
+    pub fn announce_block(&mut self, digest: &Digest) -> Option<Output> {
         let stored =
             self.proposals.iter_mut().rfind(|stored| stored.block.get_digest() == *digest)?;
-        (!std::mem::replace(&mut stored.is_announced, true)).then(|| stored.block.clone())
+        (!std::mem::replace(&mut stored.is_announced, true))
+            .then(|| Output::BlockReceived(stored.block.clone()))
     }
 
     pub fn prune_below(&mut self, view: View) {

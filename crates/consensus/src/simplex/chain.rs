@@ -86,6 +86,12 @@ impl Chain {
             && self.get_missing_tip().is_none()
     }
 
+    /// At the anchor, the caller of this crate checks `parent_digest`.
+    pub fn is_child_of_tip(&self, header: &BlockHeader) -> bool {
+        header.parent_view == self.get_tip_view()
+            && self.get_tip().is_none_or(|tip| tip.digest == header.parent_digest)
+    }
+
     /// Returns whether a certificate of `vote` would add anything.
     pub fn needs_certificate(&self, vote: &Vote) -> bool {
         let is_above_tip = vote.get_view() > self.get_tip_view();
@@ -123,13 +129,14 @@ impl Chain {
 
     /// `certificate` is verified, and passed `needs_certificate`.
     pub fn insert_certificate(&mut self, certificate: VoteCertificate) {
-        let view = certificate.vote.get_view();
-        self.unpersisted_votes.insert(certificate.vote);
-        if let Vote::Finalize(_) = certificate.vote {
+        let (vote, view) = (certificate.vote, certificate.vote.get_view());
+        assert!(self.needs_certificate(&vote), "the chain does not need a certificate of {vote:?}");
+        self.unpersisted_votes.insert(vote);
+        if let Vote::Finalize(_) = vote {
             self.finalized_view = self.finalized_view.max(view);
             self.finalization = Some(certificate.clone());
         }
-        if let Vote::Nullify(_) = certificate.vote {
+        if let Vote::Nullify(_) = vote {
             self.nullifications.insert(view, certificate);
         } else if view > self.get_tip_view() {
             self.tip_certificate = Some(certificate);

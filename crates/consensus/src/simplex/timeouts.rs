@@ -7,6 +7,8 @@
 
 use bexley_types::{MILLISECOND_US, SECOND_US};
 
+use crate::ConsensusConfig;
+
 const SAMPLE_COUNT: usize = 8;
 const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
 const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
@@ -16,6 +18,7 @@ const FINALIZED_VIEWS_PER_LEVEL: u32 = 4;
 const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
 
 pub(crate) struct Timeouts {
+    block_interval_us: u64,
     min_timeout_us: u64,
     /// Twice the first view timeout.
     max_stall_timeout_us: u64,
@@ -31,10 +34,11 @@ pub(crate) struct Timeouts {
 }
 
 impl Timeouts {
-    pub fn new(min_timeout_us: u64, member_count: usize) -> Self {
-        let round_us = member_count as u64 * INITIAL_ROUND_US_PER_MEMBER;
-        let min_timeout_us = min_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
+    pub fn new(config: &ConsensusConfig) -> Self {
+        let round_us = config.committee.get_members().len() as u64 * INITIAL_ROUND_US_PER_MEMBER;
+        let min_timeout_us = config.min_view_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
         Self {
+            block_interval_us: config.idle_block_interval_us.max(config.min_block_interval_us),
             min_timeout_us,
             max_stall_timeout_us: 2 * min_timeout_us.max(4 * round_us),
             samples_us: [round_us; SAMPLE_COUNT],
@@ -90,10 +94,21 @@ impl Timeouts {
         self.apply_backoff(self.get_base_timeout_us(), 2).min(MAX_TIMEOUT_US)
     }
 
-    /// The view timeout by which a recovering node detects that views stall. It has a low cap,
+    /// The longest time that a correct leader takes to propose.
+    pub fn get_block_interval_us(&self) -> u64 {
+        self.block_interval_us
+    }
+
+    /// The longest time that a view without a proposal lasts before this node abandons it.
+    pub fn get_view_duration_us(&self) -> u64 {
+        self.block_interval_us.saturating_add(self.get_view_timeout_us())
+    }
+
+    /// The view duration by which a recovering node detects that views stall. It has a low cap,
     /// because Byzantine members can slow each round for as long as this node does not vote.
-    pub fn get_stall_timeout_us(&self) -> u64 {
-        self.get_view_timeout_us().min(self.max_stall_timeout_us)
+    pub fn get_stall_duration_us(&self) -> u64 {
+        let timeout_us = self.get_view_timeout_us().min(self.max_stall_timeout_us);
+        self.block_interval_us.saturating_add(timeout_us)
     }
 
     /// The time after which a root that lacks a quorum tries further relays.

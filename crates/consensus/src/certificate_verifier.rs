@@ -1,0 +1,165 @@
+//! Verifies the certificates that peers send, in order of priority and within limits.
+
+use bexley_types::{
+    MemberIndex, MonotonicTime, QuorumSignature, Tier, View, Vote, VoteCertificate,
+};
+
+use crate::{Output, certificate_queue::CertificateQueue, context::Context, simplex::Simplex};
+
+/// The limits on delegated checks in progress.
+const MAX_URGENT_CHECK_COUNT: usize = 2;
+const MAX_DEFERRED_CHECK_COUNT: usize = 1;
+/// A finalization further above the finalized view is urgent, so that a node that is short of CPU
+/// does not vote on new blocks ahead of applying final ones.
+const MAX_DEFERRED_VIEW_COUNT: u64 = 2;
+
+struct DelegatedCheck {
+    sender: MemberIndex,
+    certificate: VoteCertificate,
+    is_urgent: bool,
+}
+
+pub(crate) enum CertificateVerdict {
+    NoneQueued,
+    /// The certificate was invalid, dropped, or passed to another thread.
+    NotAccepted,
+    Valid(VoteCertificate),
+}
+
+pub(crate) struct CertificateVerifier {
+    /// Whether members relay. A node then delegates its checks, so that it keeps relaying, and the
+    /// members of its row forward certificates that they have not verified.
+    is_relaying: bool,
+    queue: CertificateQueue,
+    checks: Vec<DelegatedCheck>,
+}
+
+impl CertificateVerifier {
+    pub fn new(is_relaying: bool) -> Self {
+        Self { is_relaying, queue: CertificateQueue::default(), checks: Vec::new() }
+    }
+
+    /// Returns `false`, and bans `sender`, if `certificate` is malformed.
+    pub fn queue_certificate(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        sender: MemberIndex,
+        certificate: &VoteCertificate,
+    ) -> bool {
+        if !is_well_formed(context, certificate) {
+            context.peers.ban_member(sender);
+            return false;
+        }
+        if is_needed(context, simplex, certificate) {
+            self.queue.push(sender, certificate.clone());
+        }
+        true
+    }
+
+    /// Returns whether a certificate of a sender that is not throttled awaits its check.
+    pub fn has_queued_certificate(&self) -> bool {
+        self.queue.get_deadline() == MonotonicTime(0)
+    }
+
+    /// Returns whether a delegated check may prove that the vote log is old.
+    pub fn is_checking_own_signature(&self, context: &Context, simplex: &Simplex) -> bool {
+        self.checks.iter().any(|check| shows_missing_vote(context, simplex, &check.certificate))
+    }
+
+    pub fn get_deadline(&self) -> MonotonicTime {
+        match self.has_check_capacity(true) {
+            true => self.queue.get_deadline(),
+            false => MonotonicTime::MAX,
+        }
+    }
+
+    pub fn verify_next(&mut self, context: &mut Context, simplex: &Simplex) -> CertificateVerdict {
+        if !self.has_check_capacity(true) {
+            return CertificateVerdict::NoneQueued;
+        }
+        let Some((sender, certificate)) =
+            self.queue.pop_needed(context.now, |queued| is_needed(context, simplex, queued))
+        else {
+            return CertificateVerdict::NoneQueued;
+        };
+        if self.is_relaying {
+            self.delegate_check(context, simplex, sender, certificate);
+        } else if context.get_committee().verify_vote_certificate(&certificate).is_ok() {
+            return CertificateVerdict::Valid(certificate);
+        } else {
+            self.record_failure(context, sender);
+        }
+        CertificateVerdict::NotAccepted
+    }
+
+    /// Ends a delegated check. Returns `certificate` if it is valid.
+    pub fn finish_check(
+        &mut self,
+        context: &mut Context,
+        certificate: VoteCertificate,
+        is_valid: bool,
+    ) -> Option<VoteCertificate> {
+        let index = self.checks.iter().position(|check| check.certificate == certificate)?;
+        let sender = self.checks.swap_remove(index).sender;
+        if !is_valid {
+            self.record_failure(context, sender);
+        }
+        is_valid.then_some(certificate)
+    }
+
+    fn has_check_capacity(&self, is_urgent: bool) -> bool {
+        let limit = if is_urgent { MAX_URGENT_CHECK_COUNT } else { MAX_DEFERRED_CHECK_COUNT };
+        self.checks.iter().filter(|check| check.is_urgent == is_urgent).count() < limit
+    }
+
+    fn delegate_check(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        sender: MemberIndex,
+        certificate: VoteCertificate,
+    ) {
+        let chain = simplex.get_chain();
+        let last_deferred_view = View(chain.get_finalized_view().0 + MAX_DEFERRED_VIEW_COUNT);
+        let is_urgent = !matches!(certificate.vote, Vote::Finalize(_))
+            || certificate.vote.get_view() > chain.get_tip_view().min(last_deferred_view);
+        // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
+        if self.has_check_capacity(is_urgent)
+            && self.checks.iter().all(|check| check.certificate != certificate)
+        {
+            let request = Output::VerifyCertificate { certificate: certificate.clone(), is_urgent };
+            context.outputs.push(request);
+            self.checks.push(DelegatedCheck { sender, certificate, is_urgent });
+        }
+    }
+
+    fn record_failure(&mut self, context: &mut Context, sender: MemberIndex) {
+        self.queue.record_failure(sender, context.now);
+        if !(self.is_relaying && context.is_in_own_row(sender)) {
+            context.peers.ban_member(sender);
+        }
+    }
+}
+
+fn is_well_formed(context: &Context, certificate: &VoteCertificate) -> bool {
+    let committee = context.get_committee();
+    let has_signature_count = match &certificate.signature {
+        QuorumSignature::Aggregate(_) => true,
+        QuorumSignature::List { signers, signatures } => {
+            committee.get_tier() == Tier::OrderLog && signatures.len() == signers.count_signers()
+        }
+    };
+    has_signature_count && committee.check_signers(certificate.signature.get_signers()).is_ok()
+}
+
+/// Returns whether `certificate` advances the chain, or proves that the vote log is old.
+fn is_needed(context: &Context, simplex: &Simplex, certificate: &VoteCertificate) -> bool {
+    simplex.get_chain().needs_certificate(&certificate.vote)
+        || shows_missing_vote(context, simplex, certificate)
+}
+
+fn shows_missing_vote(context: &Context, simplex: &Simplex, certificate: &VoteCertificate) -> bool {
+    certificate.signature.get_signers().contains(context.get_own_index())
+        && simplex.is_vote_missing(&certificate.vote)
+}

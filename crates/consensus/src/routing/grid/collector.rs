@@ -1,0 +1,254 @@
+//! The root of a tree: asking for votes, and widening.
+//!
+//! The root alone chooses routes, and each vote returns along the path of its request. Without a
+//! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
+//! and after 8 it asks every missing member directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bexley_types::{BlsShare, MemberIndex, MonotonicTime, SignerBitmap, Vote};
+
+use super::relay_table::RelayTable;
+use crate::{
+    Broadcast, Hop, Message,
+    context::Context,
+    routing::vote_pools::{Contribution, PoolKey, VotePools, get_pool_key},
+    simplex::Simplex,
+};
+
+const RELAY_WIDENING_COUNT: u32 = 3;
+/// Allows for sums that were in flight when the relay learned of the first rejection.
+const MAX_REJECTIONS_PER_RELAY: u8 = 3;
+
+/// A member that answered the root, and the hop at which to address it.
+type Route = (MemberIndex, Hop);
+
+/// A request for a quorum of `vote`.
+struct Collection {
+    vote: Vote,
+    content: Broadcast,
+    /// The members that were asked to relay, with the number of their sums that were invalid.
+    relays: BTreeMap<MemberIndex, u8>,
+    sums: BTreeMap<MemberIndex, Contribution>,
+    widening_count: u32,
+    widen_at: MonotonicTime,
+}
+
+impl Collection {
+    fn add_relays(&mut self, context: &mut Context, relays: Vec<MemberIndex>) {
+        for relay in &relays {
+            self.relays.entry(*relay).or_default();
+        }
+        context.send_broadcast(relays, Hop::ToRelay, self.content.clone());
+    }
+
+    /// Asks further relays, or at the last step the missing members.
+    fn widen_routes(&mut self, context: &mut Context, pools: &VotePools, table: &RelayTable) {
+        let step = self.widening_count;
+        self.widening_count += 1;
+        let sums = self.sums.values().cloned().collect();
+        let (_, signers) = pools.select_disjoint(context, self.vote, sums);
+        let is_missing = |member: &MemberIndex| !signers.contains(*member);
+        let Context { grid, peers, .. } = &*context;
+        if step >= RELAY_WIDENING_COUNT {
+            let members = grid.list_rows().iter().flatten().copied();
+            let missing: Vec<_> = members.filter(is_missing).collect();
+            return context.send_broadcast(missing, Hop::Direct, self.content.clone());
+        }
+        // The first step tries only the rows whose relay seems to have failed.
+        let is_incomplete = |row: &[MemberIndex]| {
+            let mut missing = row.iter().copied().filter(is_missing);
+            2 * missing.clone().count() > row.len()
+                || step > 0 && missing.any(|member| peers.is_present(member))
+        };
+        let is_untried = |member: &MemberIndex| !self.relays.contains_key(member);
+        let relays = (grid.list_rows().iter().enumerate())
+            .filter(|(_, row)| is_incomplete(row))
+            .map(|(row_index, _)| table.list_substitutes(grid, peers, row_index))
+            .flat_map(|members| members.into_iter().filter(is_untried).take(step as usize + 1))
+            .collect();
+        self.add_relays(context, relays);
+    }
+}
+
+pub(super) struct Collector {
+    relay_table: RelayTable,
+    collections: BTreeMap<PoolKey, Collection>,
+}
+
+impl Collector {
+    pub fn new(context: &Context) -> Self {
+        let relay_table = RelayTable::new(&context.grid, context.get_own_index());
+        Self { relay_table, collections: BTreeMap::new() }
+    }
+
+    pub fn get_deadline(&self) -> MonotonicTime {
+        let widen_times = self.collections.values().map(|collection| collection.widen_at);
+        widen_times.min().unwrap_or(MonotonicTime::MAX)
+    }
+
+    /// Returns to the persistent links.
+    pub fn reset_routes(&mut self) {
+        self.relay_table.reset_routes();
+    }
+
+    /// Sends `content` down this node's tree and along `extra_routes`, and collects the vote that
+    /// it asks for.
+    pub fn send_content(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        content: Broadcast,
+        extra_routes: Vec<Route>,
+    ) {
+        let (now, timeouts) = (context.now, simplex.get_timeouts());
+        let silence_limit = MonotonicTime(now.0.saturating_sub(timeouts.get_view_duration_us()));
+        let relays = self.relay_table.select_relays(&context.grid, &context.peers, silence_limit);
+        let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
+        for (member, hop) in extra_routes {
+            if hop == Hop::ToRelay { &mut relays } else { &mut members }.insert(member);
+        }
+        context.send_broadcast(relays.iter().copied(), Hop::ToRelay, content.clone());
+        context.send_broadcast(members, Hop::Direct, content.clone());
+        let vote = content.get_requested_vote();
+        let Some(vote) = vote.filter(|vote| simplex.get_chain().needs_certificate(vote)) else {
+            return;
+        };
+        self.relay_table.record_request(now);
+        if simplex.is_in_window(vote.get_view()) {
+            let collection = Collection {
+                vote,
+                content,
+                relays: relays.into_iter().map(|relay| (relay, 0)).collect(),
+                sums: BTreeMap::new(),
+                widening_count: 0,
+                widen_at: now.add_us(timeouts.get_widening_delay_us()),
+            };
+            self.collections.insert(get_pool_key(&vote), collection);
+        }
+    }
+
+    fn iter_sums(&self, vote: Vote) -> impl Iterator<Item = &Contribution> {
+        let collection = self.collections.get(&get_pool_key(&vote));
+        let collection = collection.filter(|collection| collection.vote == vote);
+        collection.into_iter().flat_map(|collection| collection.sums.values())
+    }
+
+    pub fn list_sums(&self, vote: Vote) -> Vec<Contribution> {
+        self.iter_sums(vote).cloned().collect()
+    }
+
+    /// Counts a member once for each sum that holds it.
+    pub fn count_summed_signers(&self, vote: Vote) -> usize {
+        self.iter_sums(vote).map(|sum| sum.signers.count_signers()).sum()
+    }
+
+    /// Returns whether the sum was requested, and is the largest from `sender`.
+    pub fn insert_sum(
+        &mut self,
+        context: &mut Context,
+        sender: MemberIndex,
+        vote: Vote,
+        signers: SignerBitmap,
+        share: BlsShare,
+    ) -> bool {
+        let row = context.grid.get_row(sender);
+        let signer_count = row.iter().filter(|member| signers.contains(**member)).count();
+        if !signers.is_well_formed(context.get_member_count())
+            || signer_count == 0
+            || signer_count != signers.count_signers()
+        {
+            context.peers.ban_member(sender);
+            return false;
+        }
+        self.relay_table.record_answer(&context.grid, sender);
+        let Some(collection) = self.collections.get_mut(&get_pool_key(&vote)) else { return false };
+        let is_accepted = collection.vote == vote
+            && collection
+                .relays
+                .get(&sender)
+                .is_some_and(|count| *count < MAX_REJECTIONS_PER_RELAY)
+            && (collection.sums.get(&sender))
+                .is_none_or(|held| held.signers.count_signers() < signer_count);
+        if is_accepted {
+            collection.sums.insert(sender, Contribution { sender, signers, share, is_sum: true });
+        }
+        is_accepted
+    }
+
+    /// Drops the invalid sums of `relays`, and has them check their shares.
+    pub fn reject_sums(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        vote: Vote,
+        relays: &[MemberIndex],
+    ) {
+        context.send_message(relays.iter().copied(), Message::SumRejected(vote));
+        let Some(collection) = self.collections.get_mut(&get_pool_key(&vote)) else { return };
+        for relay in relays {
+            collection.sums.remove(relay);
+            collection.relays.entry(*relay).and_modify(|count| *count += 1);
+            self.relay_table.record_rejected_sum(&context.grid, *relay);
+        }
+        // A false sum may have hidden members from the last widening step.
+        let retry_at = context.now.add_us(simplex.get_timeouts().get_widening_delay_us());
+        collection.widen_at = collection.widen_at.min(retry_at);
+    }
+
+    /// Makes the sender of each row's largest contribution its relay. Returns the routes of all
+    /// contributions.
+    pub fn adopt_working_routes(
+        &mut self,
+        context: &Context,
+        pools: &VotePools,
+        vote: Vote,
+    ) -> Vec<Route> {
+        let (contributions, _) = pools.select_disjoint(context, vote, self.list_sums(vote));
+        for used in contributions.iter().rev() {
+            if used.sender != context.get_own_index() {
+                self.relay_table.set_relay(context.grid.get_row_index(used.sender), used.sender);
+            }
+        }
+        let get_route = |used: Contribution| {
+            (used.sender, if used.is_sum { Hop::ToRelay } else { Hop::Direct })
+        };
+        contributions.into_iter().map(get_route).collect()
+    }
+
+    pub fn widen_due_collections(
+        &mut self,
+        context: &mut Context,
+        simplex: &Simplex,
+        pools: &VotePools,
+    ) {
+        let (now, delay_us) = (context.now, simplex.get_timeouts().get_widening_delay_us());
+        for collection in self.collections.values_mut().filter(|open| open.widen_at <= now) {
+            collection.widen_at = match collection.widening_count {
+                step @ ..RELAY_WIDENING_COUNT => now.add_us(delay_us << step),
+                _ => MonotonicTime::MAX,
+            };
+            collection.widen_routes(context, pools, &self.relay_table);
+        }
+    }
+
+    /// Repeats the open requests through another relay if `member` was one.
+    pub fn route_around(&mut self, context: &mut Context, member: MemberIndex) {
+        let row_index = context.grid.get_row_index(member);
+        if self.relay_table.get_relay(row_index) != Some(member) {
+            return;
+        }
+        let relay = self.relay_table.replace_relay(&context.grid, &context.peers, row_index);
+        for collection in self.collections.values_mut() {
+            if !collection.relays.contains_key(&relay) {
+                collection.add_relays(context, vec![relay]);
+            }
+        }
+    }
+
+    pub fn prune_views(&mut self, simplex: &Simplex) {
+        self.collections.retain(|(view, _), collection| {
+            simplex.is_in_window(*view) && simplex.get_chain().needs_certificate(&collection.vote)
+        });
+    }
+}

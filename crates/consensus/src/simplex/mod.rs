@@ -1,0 +1,526 @@
+//! The Simplex protocol: views, proposals, and this node's votes. It knows nothing of routing.
+//!
+//! It takes verified certificates, and reports what the other components act on as [`Event`]s.
+//! A notarize vote goes only to a valid child of the tip, from the leader that the tip and the
+//! view determine, when every view between them is nullified.
+
+mod chain;
+mod leaders;
+mod proposals;
+mod rules;
+mod timeouts;
+mod view_state;
+mod voter;
+
+use std::collections::VecDeque;
+
+use bexley_types::{
+    Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View, Vote, VoteCertificate,
+};
+
+pub use self::rules::{MemberState, VoteKind, VotingRules};
+pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
+use self::{
+    chain::get_block_reference,
+    leaders::{LeaderSchedule, Term},
+    view_state::ViewState,
+    voter::Voter,
+};
+use crate::{Output, Proposal, SignedVote, VoteRecord, context::Context, create_proposal_message};
+
+/// Divided by the member count, this is the distance from the current view within which votes
+/// and proposals are kept: 64 views for 12 members, and 4 for 1,000.
+const VIEW_WINDOW_BUDGET: usize = 1_024;
+
+pub(crate) enum Event {
+    /// `has_late_leader`: the previous view timed out, and then turned out to be notarized.
+    ViewEntered {
+        has_late_leader: bool,
+    },
+    ViewAbandoned,
+    /// A certificate was added, so older votes may be obsolete.
+    ChainAdvanced,
+    /// This node's proposal is durable. Its notarize vote follows.
+    ProposalReleased(Proposal),
+    /// This node's vote is durable.
+    VoteReleased(SignedVote),
+}
+
+pub(crate) struct Simplex {
+    voter: Voter,
+    chain: Chain,
+    proposals: ProposalStore,
+    schedule: LeaderSchedule,
+    /// The term of the current view. It is stale while the tip's header is missing.
+    term: Term,
+    view_window: u64,
+    view_state: ViewState,
+    timeouts: Timeouts,
+    next_proposal_at: MonotonicTime,
+    events: VecDeque<Event>,
+}
+
+/// Starting, and reading the state.
+impl Simplex {
+    pub fn new(context: &mut Context, records: Vec<VoteRecord>) -> Self {
+        let view_window = (VIEW_WINDOW_BUDGET / context.get_member_count()).clamp(4, 64);
+        let mut simplex = Self {
+            voter: Voter::new(context, &records),
+            chain: Chain::default(),
+            proposals: ProposalStore::new(view_window),
+            schedule: LeaderSchedule::new(context.get_committee()),
+            term: Term::default(),
+            view_window: view_window as u64,
+            view_state: ViewState::new(context.now, 0),
+            timeouts: Timeouts::new(&context.config),
+            next_proposal_at: context.now,
+            events: VecDeque::new(),
+        };
+        simplex.replay_chain(context, records);
+        simplex.enter_view(context, false);
+        // The last votes may be needed for a quorum. They are persisted again, because a record
+        // can survive a crash of the process without being durable.
+        for vote in simplex.voter.list_last_votes() {
+            if simplex.is_in_window(vote.get_view()) {
+                simplex.persist_vote(context, vote, None);
+            }
+        }
+        simplex
+    }
+
+    fn replay_chain(&mut self, context: &mut Context, records: Vec<VoteRecord>) {
+        let (committed, epoch) = (&context.config.committed, context.get_committee().get_epoch());
+        if committed.epoch == epoch && committed.view > View(0) {
+            self.chain.record_committed(committed.clone());
+        }
+        for record in records {
+            match record {
+                VoteRecord::Certificate(certificate)
+                    if certificate.epoch == epoch
+                        && self.chain.needs_certificate(&certificate.vote) =>
+                {
+                    self.insert_certificate(context, certificate);
+                }
+                VoteRecord::Header(header) => {
+                    self.chain.insert_header(get_block_reference(&header), *header);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn export_records(&self) -> Vec<VoteRecord> {
+        let certificates = self.chain.iter_certificates().cloned().map(VoteRecord::Certificate);
+        let headers = self.chain.iter_headers().cloned().map(Box::new).map(VoteRecord::Header);
+        let votes = self.voter.list_last_votes().into_iter().map(VoteRecord::Vote);
+        let floors = self.voter.export_floors().into_iter();
+        floors.chain(certificates).chain(headers).chain(votes).collect()
+    }
+
+    pub fn get_rules(&self) -> &VotingRules {
+        self.voter.get_rules()
+    }
+
+    pub fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn get_proposals(&self) -> &ProposalStore {
+        &self.proposals
+    }
+
+    pub fn get_timeouts(&self) -> &Timeouts {
+        &self.timeouts
+    }
+
+    pub fn get_view_state(&self) -> &ViewState {
+        &self.view_state
+    }
+
+    pub fn get_view(&self) -> View {
+        self.get_rules().get_view()
+    }
+
+    pub fn get_leader(&self) -> MemberIndex {
+        self.schedule.get_leader(&self.term)
+    }
+
+    pub fn is_first_block_of_term(&self) -> bool {
+        self.term.is_first_block()
+    }
+
+    /// Returns the index of `member` among those that take over a failed view: the next leader
+    /// first, and then every member in an order that depends on the view alone.
+    pub fn compute_successor_rank(&self, member: MemberIndex) -> u64 {
+        let view = self.get_view();
+        let next_term = (self.chain.get_missing_tip().is_none())
+            .then(|| self.schedule.compute_term(self.chain.get_tip_header(), view.next()));
+        match next_term.is_some_and(|term| self.schedule.get_leader(&term) == member) {
+            true => 0,
+            false => 1 + self.schedule.compute_rank(member, view),
+        }
+    }
+
+    /// Returns whether votes and proposals of `view` are kept.
+    pub fn is_in_window(&self, view: View) -> bool {
+        view > self.chain.get_finalized_view()
+            && view.0.abs_diff(self.get_view().0) <= self.view_window
+    }
+
+    pub fn get_deadline(&self, context: &Context) -> MonotonicTime {
+        match self.voter.has_unsigned_vote() {
+            true => MonotonicTime(0),
+            false => self.view_state.timeout_at.min(self.get_proposal_deadline(context)),
+        }
+    }
+
+    pub fn take_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+}
+
+/// Certificates and views.
+impl Simplex {
+    /// `certificate` is verified, and the chain needs it.
+    pub fn accept_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
+        let (previous_view, previous_tip) = (self.get_view(), self.chain.get_tip());
+        let ends_current_view = certificate.vote.get_view() == previous_view;
+        if ends_current_view {
+            self.adapt_timeouts(context, &certificate.vote);
+        }
+        self.insert_certificate(context, certificate);
+        self.resolve_tip_header(context);
+        if self.get_view() != previous_view {
+            self.enter_view(context, ends_current_view && self.view_state.has_timed_out);
+        } else if self.chain.get_tip() != previous_tip {
+            self.view_state.reviewed_block = None;
+            self.view_state.has_requested_block = false;
+            self.update_term();
+        }
+        let window_start = self.get_view().0.saturating_sub(self.view_window);
+        self.proposals.prune_below(self.chain.get_tip_view().max(View(window_start)));
+        self.events.push_back(Event::ChainAdvanced);
+    }
+
+    fn insert_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
+        let view = certificate.vote.get_view();
+        if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
+            self.timeouts.record_finalization();
+            context.outputs.push(Output::Finalized(certificate.clone()));
+        }
+        self.voter.record_certificate(view);
+        self.chain.insert_certificate(certificate);
+    }
+
+    /// `vote` is that of the certificate that ends the current view.
+    fn adapt_timeouts(&mut self, context: &Context, vote: &Vote) {
+        let ViewState { entered_at, has_timed_out, is_shortened, .. } = self.view_state;
+        match vote {
+            Vote::Nullify(_) if has_timed_out && !is_shortened => self.timeouts.record_timeout(),
+            Vote::Nullify(_) => {}
+            Vote::Notarize(block) | Vote::Finalize(block) => {
+                let due_at = entered_at.add_us(self.timeouts.get_block_interval_us());
+                if let Some(stored) = self.proposals.find_proposal(&block.digest) {
+                    let started_at = stored.received_at.clamp(entered_at, due_at);
+                    self.timeouts.record_round(context.now.get_us_since(started_at));
+                }
+            }
+        }
+    }
+
+    pub fn record_commit(&mut self, header: BlockHeader) {
+        self.chain.record_committed(header);
+        self.update_term();
+    }
+
+    /// Takes a peer's unauthenticated `header`, which counts only once it is the tip's.
+    pub fn offer_header(&mut self, header: BlockHeader) {
+        if header.view >= self.chain.get_tip_view() {
+            self.chain.offer_header(get_block_reference(&header), header);
+            self.update_term();
+        }
+    }
+
+    /// Starts the current view, or restarts its timer when this node begins to vote.
+    fn enter_view(&mut self, context: &mut Context, follows_timeout: bool) {
+        self.view_state = ViewState::new(context.now, self.timeouts.get_view_duration_us());
+        context.peers.record_view_entry();
+        self.update_term();
+        if self.term.is_first_block() {
+            self.timeouts.record_term_start();
+        }
+        let has_late_leader = follows_timeout
+            && self.chain.get_missing_tip().is_none()
+            && !self.term.is_first_block();
+        self.events.push_back(Event::ViewEntered { has_late_leader });
+    }
+
+    fn update_term(&mut self) {
+        if self.chain.get_missing_tip().is_none() {
+            self.term = self.schedule.compute_term(self.chain.get_tip_header(), self.get_view());
+        }
+    }
+
+    /// Leaves the leader half a view timeout to propose.
+    pub fn shorten_view(&mut self, context: &Context) {
+        self.view_state.timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us() / 2);
+        self.view_state.is_shortened = true;
+    }
+
+    pub fn poll_view_timer(&mut self, context: &Context) {
+        if context.now >= self.view_state.timeout_at {
+            self.view_state.timeout_at = MonotonicTime::MAX;
+            self.view_state.has_timed_out = true;
+            self.abandon_view();
+        }
+    }
+
+    /// Abandons the view, unless its proposal has arrived or its leader is uncertain.
+    pub fn abandon_view_without_proposal(&mut self) {
+        if self.chain.can_extend_tip(self.get_view()) && self.view_state.reviewed_block.is_none() {
+            self.abandon_view();
+        }
+    }
+
+    fn abandon_view(&mut self) {
+        if !std::mem::replace(&mut self.view_state.is_abandoned, true) {
+            self.events.push_back(Event::ViewAbandoned);
+        }
+    }
+}
+
+/// Proposals.
+impl Simplex {
+    /// Returns when this node asks for a block, if it leads the view and has not asked yet.
+    pub fn get_proposal_deadline(&self, context: &Context) -> MonotonicTime {
+        let is_due = self.get_leader() == context.get_own_index()
+            && !self.view_state.has_requested_block
+            && self.can_notarize();
+        if is_due { self.next_proposal_at } else { MonotonicTime::MAX }
+    }
+
+    pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
+        self.view_state.has_requested_block = true;
+        let is_absent = |member| !context.peers.is_present(member);
+        let consensus_data =
+            self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
+        let (view, parent) = (self.get_view(), self.chain.get_tip());
+        context.outputs.push(Output::BuildBlock { view, parent, consensus_data });
+    }
+
+    pub fn handle_built_block(&mut self, context: &mut Context, block: Block) {
+        let header = block.get_header();
+        if header.proposer == context.get_own_index()
+            && self.can_notarize()
+            && self.is_current_block(header)
+        {
+            self.next_proposal_at = context.now.add_us(context.config.min_block_interval_us);
+            self.proposals.insert_proposal(block.clone(), header.proposer, context.now, true);
+            self.view_state.reviewed_block = Some(block.get_reference());
+            self.cast_vote(context, Vote::Notarize(block.get_reference()), Some(block));
+        }
+    }
+
+    /// Returns whether the proposal is genuine and recent.
+    pub fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        sender: MemberIndex,
+        Proposal { block, signature }: &Proposal,
+    ) -> bool {
+        let header = block.get_header();
+        if header.view < self.chain.get_tip_view() {
+            return false;
+        }
+        let message = create_proposal_message(context.get_committee(), &block.get_reference());
+        if !context.verify_node_signature(header.proposer, message, *signature) {
+            context.peers.ban_member(sender);
+            return false;
+        }
+        if header.epoch != context.get_committee().get_epoch() {
+            return false;
+        }
+        // A parent above the tip, in a view that this node reached through nullifications, shows
+        // a notarization that it lacks.
+        let lacks_parent =
+            header.view <= self.get_view() && header.parent_view > self.chain.get_tip_view();
+        let claimed_view = if lacks_parent { self.get_view().next() } else { header.view };
+        context.peers.record_view_claim(sender, claimed_view);
+        if self.proposals.find_proposal(&block.get_digest()).is_none() {
+            let is_announced = self.is_from_leader(header)
+                && self.proposals.has_announcement_capacity(header.view, header.proposer);
+            if is_announced {
+                context.outputs.push(Output::BlockReceived(block.clone()));
+            }
+            self.proposals.insert_proposal(block.clone(), sender, context.now, is_announced);
+            self.resolve_tip_header(context);
+        }
+        true
+    }
+
+    /// Returns whether a known parent, notarized or not, makes `header.proposer` the leader of a
+    /// view that is current or follows the parent's.
+    fn is_from_leader(&self, header: &BlockHeader) -> bool {
+        let announced = (self.proposals.find_proposal(&header.parent_digest))
+            .filter(|stored| stored.is_announced)
+            .map(|stored| stored.block.get_header());
+        let parent = self.chain.find_header(&header.parent_digest).or(announced);
+        let parent_view = parent.map_or(View(0), |parent| parent.view);
+        let is_near = header.view.0 <= parent_view.0.max(self.get_view().0) + 1;
+        if !self.is_in_window(header.view) || !is_near || header.parent_view != parent_view {
+            return false;
+        }
+        self.schedule.is_block_of_term(header, &self.schedule.compute_term(parent, header.view))
+    }
+
+    /// Returns whether `header` is of the current view and term, on the tip.
+    fn is_current_block(&self, header: &BlockHeader) -> bool {
+        header.view == self.get_view()
+            && self.chain.is_child_of_tip(header)
+            && self.schedule.is_block_of_term(header, &self.term)
+    }
+
+    /// Takes the tip's header from its proposal, if that is stored.
+    fn resolve_tip_header(&mut self, context: &mut Context) {
+        let Some(tip) = self.chain.get_missing_tip() else { return };
+        if let Some(stored) = self.proposals.find_proposal(&tip.digest) {
+            self.chain.insert_header(tip, stored.block.get_header().clone());
+            context.outputs.extend(self.proposals.announce_block(&tip.digest));
+            self.update_term();
+        }
+    }
+
+    /// Passes the leader's first proposal on for verification, or abandons the view if that
+    /// proposal has the wrong `consensus_data`.
+    pub fn review_proposals(&mut self, context: &mut Context) {
+        if self.view_state.reviewed_block.is_some() || !self.can_notarize() {
+            return;
+        }
+        let from_leader =
+            self.proposals.iter_view(self.get_view()).map(|stored| &stored.block).find(|block| {
+                block.get_header().proposer == self.get_leader()
+                    && self.chain.is_child_of_tip(block.get_header())
+            });
+        let Some(block) = from_leader.cloned() else { return };
+        self.view_state.reviewed_block = Some(block.get_reference());
+        if !self.is_current_block(block.get_header()) {
+            return self.abandon_view();
+        }
+        if !self.view_state.has_timed_out {
+            self.view_state.timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us());
+            self.view_state.is_shortened = false;
+        }
+        context.outputs.extend(self.proposals.announce_block(&block.get_digest()));
+        context.outputs.push(Output::VerifyBlock(block));
+    }
+
+    pub fn handle_verdict(&mut self, context: &mut Context, block: BlockReference, is_valid: bool) {
+        if self.view_state.reviewed_block != Some(block) {
+            return;
+        }
+        if !is_valid {
+            return self.abandon_view();
+        }
+        if let Some(stored) = self.proposals.find_proposal(&block.digest)
+            && self.can_notarize()
+            && self.is_current_block(stored.block.get_header())
+        {
+            self.cast_vote(context, Vote::Notarize(block), Some(stored.block.clone()));
+        }
+    }
+}
+
+/// Votes.
+impl Simplex {
+    fn can_vote(&self, kind: VoteKind, view: View) -> bool {
+        self.get_rules().can_sign(kind, view) && self.is_in_window(view)
+    }
+
+    fn can_notarize(&self) -> bool {
+        let view = self.get_view();
+        self.can_vote(VoteKind::Notarize, view) && self.chain.can_extend_tip(view)
+    }
+
+    pub fn cast_finalize_vote(&mut self, context: &mut Context) {
+        if let Some(tip) = self.chain.get_tip() {
+            self.cast_vote(context, Vote::Finalize(tip), None);
+        }
+    }
+
+    pub fn cast_nullify_vote(&mut self, context: &mut Context) {
+        if self.view_state.is_abandoned {
+            self.cast_vote(context, Vote::Nullify(self.get_view()), None);
+        }
+    }
+
+    /// The only source of new votes. It does nothing if the rules forbid `vote`. `block` is the
+    /// block of a notarize vote.
+    fn cast_vote(&mut self, context: &mut Context, vote: Vote, block: Option<Block>) {
+        if !self.can_vote((&vote).into(), vote.get_view()) {
+            return;
+        }
+        self.voter.record_new_vote(vote);
+        if let Some(block) = &block {
+            let header = block.get_header();
+            assert!(
+                self.chain.can_extend_tip(header.view) && self.chain.is_child_of_tip(header),
+                "the block of {vote:?} does not extend the tip {:?}",
+                self.chain.get_tip()
+            );
+            self.chain.insert_header(block.get_reference(), header.clone());
+            self.voter.persist_record(context, VoteRecord::Header(Box::new(header.clone())));
+        }
+        let proposal = block.filter(|block| block.get_header().proposer == context.get_own_index());
+        self.persist_vote(context, vote, proposal);
+    }
+
+    fn persist_vote(&mut self, context: &mut Context, vote: Vote, proposal: Option<Block>) {
+        for certificate in self.chain.take_unpersisted_certificates() {
+            self.voter.persist_record(context, VoteRecord::Certificate(certificate));
+        }
+        self.voter.persist_vote(context, vote, proposal);
+    }
+
+    /// Returns whether it signed a vote.
+    pub fn sign_pending_vote(&mut self, context: &Context) -> bool {
+        self.voter.sign_pending_vote(context)
+    }
+
+    pub fn record_sync(&mut self, record_count: u64) {
+        self.voter.record_sync(record_count);
+    }
+
+    pub fn release_votes(&mut self, context: &Context) {
+        while let Some((signed, proposal)) = self.voter.take_durable_vote() {
+            if let Some(block) = proposal {
+                let message =
+                    create_proposal_message(context.get_committee(), &block.get_reference());
+                let signature = context.config.node_signer.sign_message(&message);
+                self.events.push_back(Event::ProposalReleased(Proposal { block, signature }));
+            }
+            self.events.push_back(Event::VoteReleased(signed));
+        }
+    }
+
+    /// Applies the recovery rules to the `answers` of distinct other members.
+    pub fn apply_answers(
+        &mut self,
+        context: &mut Context,
+        answers: &[MemberState],
+        is_stalled: bool,
+    ) {
+        self.voter.apply_answers(context, answers, is_stalled);
+        if self.get_rules().is_voting() {
+            self.enter_view(context, false);
+        }
+    }
+
+    /// Returns whether this node's signature on `vote` would show that the vote log is old.
+    pub fn is_vote_missing(&self, vote: &Vote) -> bool {
+        self.get_rules().is_vote_missing(vote.into(), vote.get_view())
+    }
+
+    pub fn record_missing_vote(&mut self, context: &mut Context, view: View) {
+        self.voter.record_missing_vote(context, view);
+    }
+}

@@ -1,0 +1,168 @@
+//! This node's votes and its vote log.
+//!
+//! `record_vote` admits every vote, new or replayed. A vote leaves the node, and counts toward a
+//! certificate, only after the log is synced up to its record.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bexley_types::{Block, Tier, View, Vote};
+
+use super::{MemberState, VoteKind, VotingRules};
+use crate::{Output, SignedVote, VoteRecord, VoteSignature, context::Context, create_vote_message};
+
+struct PendingVote {
+    vote: Vote,
+    /// The number of records that must be durable first.
+    record_count: u64,
+    /// Made while the log syncs.
+    signature: Option<VoteSignature>,
+    /// This node's proposal, which leaves with the vote.
+    proposal: Option<Block>,
+}
+
+pub(super) struct Voter {
+    rules: VotingRules,
+    /// The newest vote of each kind.
+    last_votes: BTreeMap<VoteKind, Vote>,
+    /// Votes that are persisted but not yet sent, in order.
+    pending_votes: VecDeque<PendingVote>,
+    persisted_count: u64,
+    synced_count: u64,
+}
+
+impl Voter {
+    /// Replays the votes and floors among `records`.
+    pub fn new(context: &Context, records: &[VoteRecord]) -> Self {
+        let quorum_size = context.get_committee().get_quorum_size();
+        let mut voter = Self {
+            rules: VotingRules::new(quorum_size, context.config.has_complete_vote_log),
+            last_votes: BTreeMap::new(),
+            pending_votes: VecDeque::new(),
+            persisted_count: 0,
+            synced_count: 0,
+        };
+        for record in records {
+            match record {
+                VoteRecord::Vote(vote) => voter.record_vote(*vote),
+                VoteRecord::Floor(floor) => voter.rules.record_binding_floor(*floor),
+                VoteRecord::MissingVote(view) => voter.rules.record_missing_vote(*view),
+                VoteRecord::Certificate(_) | VoteRecord::Header(_) => {}
+            }
+        }
+        voter
+    }
+
+    pub fn get_rules(&self) -> &VotingRules {
+        &self.rules
+    }
+
+    pub fn list_last_votes(&self) -> Vec<Vote> {
+        self.last_votes.values().copied().collect()
+    }
+
+    pub fn export_floors(&self) -> [VoteRecord; 2] {
+        [
+            VoteRecord::Floor(self.rules.get_binding_floor()),
+            VoteRecord::MissingVote(self.rules.get_missing_vote_view()),
+        ]
+    }
+
+    pub fn record_certificate(&mut self, view: View) {
+        self.rules.record_certificate(view);
+    }
+
+    /// Records a new vote, which the rules allow. The assertion does not rely on them.
+    pub fn record_new_vote(&mut self, vote: Vote) {
+        for last_vote in self.last_votes.values() {
+            assert!(can_follow(last_vote, &vote), "vote {vote:?} must not follow {last_vote:?}");
+        }
+        self.record_vote(vote);
+    }
+
+    fn record_vote(&mut self, vote: Vote) {
+        self.rules.record_vote((&vote).into(), vote.get_view());
+        let last_vote = self.last_votes.entry((&vote).into()).or_insert(vote);
+        *last_vote = vote.max(*last_vote);
+    }
+
+    pub fn persist_record(&mut self, context: &mut Context, record: VoteRecord) {
+        self.persisted_count += 1;
+        context.outputs.push(Output::Persist(record));
+    }
+
+    /// Logs the newest vote of its kind, and queues it for signing and sending.
+    pub fn persist_vote(&mut self, context: &mut Context, vote: Vote, proposal: Option<Block>) {
+        assert_eq!(self.last_votes.get(&(&vote).into()), Some(&vote), "the vote is not recorded");
+        self.persist_record(context, VoteRecord::Vote(vote));
+        let record_count = self.persisted_count;
+        self.pending_votes.push_back(PendingVote { vote, record_count, signature: None, proposal });
+    }
+
+    pub fn record_sync(&mut self, record_count: u64) {
+        let persisted_count = self.persisted_count;
+        assert!(
+            record_count <= persisted_count,
+            "record_count {record_count} of a sync exceeds persisted_count {persisted_count}"
+        );
+        self.synced_count = self.synced_count.max(record_count);
+    }
+
+    pub fn has_unsigned_vote(&self) -> bool {
+        self.pending_votes.iter().any(|pending| pending.signature.is_none())
+    }
+
+    /// Returns whether it signed a vote.
+    pub fn sign_pending_vote(&mut self, context: &Context) -> bool {
+        let mut pending_votes = self.pending_votes.iter_mut();
+        let Some(pending) = pending_votes.find(|pending| pending.signature.is_none()) else {
+            return false;
+        };
+        let config = &context.config;
+        let message = create_vote_message(&config.committee, &pending.vote);
+        pending.signature = Some(match config.committee.get_tier() {
+            Tier::Settlement => VoteSignature::Bls(config.bls_signer.sign_message(&message)),
+            Tier::OrderLog => VoteSignature::Ed25519(config.node_signer.sign_message(&message)),
+        });
+        true
+    }
+
+    /// Returns the oldest pending vote if it is signed and durable, with its proposal.
+    pub fn take_durable_vote(&mut self) -> Option<(SignedVote, Option<Block>)> {
+        let PendingVote { vote, record_count, signature, .. } = *self.pending_votes.front()?;
+        let signature = signature.filter(|_| record_count <= self.synced_count)?;
+        Some((SignedVote { vote, signature }, self.pending_votes.pop_front()?.proposal))
+    }
+
+    pub fn apply_answers(
+        &mut self,
+        context: &mut Context,
+        answers: &[MemberState],
+        is_stalled: bool,
+    ) {
+        let previous_floor = self.rules.get_binding_floor();
+        self.rules.apply_answers(answers, is_stalled);
+        self.persist_new_floor(context, previous_floor);
+    }
+
+    pub fn record_missing_vote(&mut self, context: &mut Context, view: View) {
+        let previous_floor = self.rules.get_binding_floor();
+        self.rules.record_missing_vote(view);
+        self.persist_record(context, VoteRecord::MissingVote(view));
+        self.persist_new_floor(context, previous_floor);
+    }
+
+    fn persist_new_floor(&mut self, context: &mut Context, previous_floor: View) {
+        let floor = self.rules.get_binding_floor();
+        assert!(floor >= previous_floor, "binding floor {floor} is below {previous_floor}");
+        if floor > previous_floor {
+            self.persist_record(context, VoteRecord::Floor(floor));
+        }
+    }
+}
+
+/// Votes never decrease in view, and within a view only a notarize vote has a successor.
+fn can_follow(earlier: &Vote, later: &Vote) -> bool {
+    let is_notarize = |vote: &Vote| matches!(vote, Vote::Notarize(_));
+    earlier.get_view() < later.get_view()
+        || earlier.get_view() == later.get_view() && is_notarize(earlier) && !is_notarize(later)
+}
