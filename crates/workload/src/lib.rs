@@ -25,7 +25,7 @@ use self::{
     cancels::WithCancels,
     fill_heavy::FillHeavy,
     phased_traffic::PhasedTraffic,
-    phases::{list_bursty_phases, list_crash_phases},
+    phases::{list_bursty_phases, list_crash_phases, list_mixed_phases},
     population::Population,
     quote_heavy::QuoteHeavy,
     sweep::Sweep,
@@ -46,6 +46,8 @@ pub enum Profile {
     FillHeavy,
     /// 0.03 fills per order; half of the actions are cancels or amends.
     QuoteHeavy,
+    /// 0.32 fills per action; a quarter of the actions are cancels.
+    Mixed,
     /// Quotes build deep books; after 60% of the trace, sellers sweep them for 10 s at 2.5 times the rate.
     Crash,
     /// Every 3 to 5 s, a sub-second burst in three markets takes its second to 2 to 3.8 times the mean rate.
@@ -148,6 +150,7 @@ impl TraceGenerator {
             source: match arguments.profile {
                 Profile::FillHeavy => Box::new(FillHeavy::new(market_count, rate)),
                 Profile::QuoteHeavy => Box::new(QuoteHeavy::default()),
+                Profile::Mixed => create_phased(list_mixed_phases()),
                 Profile::Crash => create_phased(list_crash_phases(seconds)),
                 Profile::Bursty => create_phased(list_bursty_phases(seconds, &mut population)),
             },

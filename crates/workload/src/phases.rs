@@ -1,4 +1,4 @@
-//! The `crash` and `bursty` profiles, as sequences of phases with a rate and a mix of actions.
+//! The `mixed`, `crash` and `bursty` profiles, as sequences of phases with a rate and a mix of actions.
 
 use bexley_types::MarketId;
 use rand::Rng;
@@ -44,6 +44,11 @@ const QUOTING: ActionMix = ActionMix {
     price_drop_ticks: 0,
     markets: None,
 };
+
+pub fn list_mixed_phases() -> Vec<Phase> {
+    let mix = ActionMix { cancel_share: 0.25, taker_share: 0.12, ..QUOTING };
+    vec![Phase { end_seconds: f64::INFINITY, rate_factor: 1.0, mix }]
+}
 
 pub fn list_crash_phases(seconds: u32) -> Vec<Phase> {
     let start_seconds = (f64::from(seconds) * CALM_SHARE).floor();

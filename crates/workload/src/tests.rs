@@ -181,6 +181,12 @@ fn a_sweep_has_exactly_its_fill_count() {
     assert_eq!(measure_shape(arguments).max_order_fill_count, 40_000);
 }
 
+#[test]
+fn mixed_has_a_third_of_a_fill_per_action() {
+    let shape = measure_shape(create_arguments(Profile::Mixed));
+    assert!((0.30..0.34).contains(&(shape.fill_count / shape.action_count)), "{shape:?}");
+}
+
 fn count_rows_per_second(arguments: &GenerateArguments) -> Vec<f64> {
     let mut row_counts = vec![0.0; arguments.seconds as usize];
     generate_rows(arguments)

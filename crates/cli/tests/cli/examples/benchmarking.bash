@@ -22,3 +22,12 @@ eval "${commands[0]}" &
 eval "${commands[1]}"
 wait $!
 eval "${commands[2]}"
+
+bexley cluster stop --directory net
+echo 127.0.0.1 >hosts.txt
+HOST=127.0.0.1 LOAD_HOST=127.0.0.1
+(
+  trap 'scripts/stress-test stop --directory run' EXIT
+  # include benchmarking.md: scripts/stress-test prepare
+) 2>stress.log
+grep -i 'audit passed' stress.log
