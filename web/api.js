@@ -1,24 +1,51 @@
-// The gateway's REST API, and its WebSocket, which resumes each topic from its cursor.
+// The gateway's REST API.
 
-const RETRY_DELAY_MS = 1000;
+export const RETRY_DELAY_MS = 1000;
+const READ_TIMEOUT_MS = 10_000;
 
+/** A failed call. `code` is undefined unless the gateway itself answered. */
+export class CallError extends Error {
+  /** @param {string} message @param {string} [code] */
+  constructor(message, code) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** @param {unknown} error */
+export const getErrorCode = (error) => (error instanceof CallError ? error.code : undefined);
+
+/** @param {unknown} error */
+export const getErrorMessage = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @param {string} path @param {RequestInit} options @returns {Promise<any>} */
 async function fetchJson(path, options) {
-  const response = await fetch(`v1/${path}`, options);
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.message), { code: body.code });
-  return body;
+  const response = await fetch(`v1/${path}`, options).catch(() => {
+    throw new CallError("the gateway did not answer");
+  });
+  const body = await response.json().catch(() => undefined);
+  if (response.ok && body !== undefined) return body;
+  if (typeof body?.code === "string") throw new CallError(body.message, body.code);
+  throw new CallError(`the gateway's response is invalid (HTTP status ${response.status})`);
 }
 
-export const getJson = (path, signal) => fetchJson(path, { signal });
+/** @param {string} path @param {AbortSignal} [signal] */
+export function getJson(path, signal) {
+  const timeout = AbortSignal.timeout(READ_TIMEOUT_MS);
+  return fetchJson(path, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
+}
 
-export function relayBytes(path, borsh) {
+/** @param {string} path @param {string} borsh @param {AbortSignal} signal */
+export function relayBytes(path, borsh, signal) {
   const headers = { "content-type": "application/json" };
-  return fetchJson(path, { method: "POST", headers, body: JSON.stringify({ borsh }) });
+  return fetchJson(path, { method: "POST", headers, body: JSON.stringify({ borsh }), signal });
 }
 
-const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+/** @param {number} durationMs */
+export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-/** Retries while the gateway syncs or restarts. */
+/** Retries while the gateway syncs or restarts.
+ * @param {string} path @param {AbortSignal} [signal] */
 export async function waitForJson(path, signal) {
   for (;;) {
     try {
@@ -26,71 +53,6 @@ export async function waitForJson(path, signal) {
     } catch (error) {
       if (signal?.aborted) throw error;
       await sleep(RETRY_DELAY_MS);
-    }
-  }
-}
-
-/** Runs `refresh` now and then after each `intervalMs`, until `signal` aborts. */
-export async function startPolling(refresh, intervalMs, signal) {
-  while (!signal?.aborted) {
-    await refresh().catch((error) => signal?.aborted || console.warn(error));
-    await sleep(intervalMs);
-  }
-}
-
-export class Stream {
-  #socket;
-  #subscriptions = new Map();
-
-  constructor(onStateChange) {
-    const url = new URL("v1/stream", location.href);
-    url.protocol = url.protocol.replace("http", "ws");
-    const connect = () => {
-      this.#socket = new WebSocket(url);
-      this.#socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
-      this.#socket.onopen = () => {
-        onStateChange(true);
-        this.#subscriptions.forEach((_, topic) => this.#sendSubscription(topic));
-      };
-      this.#socket.onclose = () => {
-        onStateChange(false);
-        setTimeout(connect, RETRY_DELAY_MS);
-      };
-    };
-    connect();
-  }
-
-  /** Calls `onMessage(type, data)` for each message after the cursor `after`. */
-  subscribe(topic, onMessage, { after, signal } = {}) {
-    this.#subscriptions.set(topic, { onMessage, after });
-    this.#sendSubscription(topic);
-    signal?.addEventListener("abort", () => {
-      this.#subscriptions.delete(topic);
-      this.#sendMessage({ op: "unsubscribe", topic });
-    });
-  }
-
-  #sendSubscription(topic) {
-    const subscription = this.#subscriptions.get(topic);
-    if (!subscription) return;
-    subscription.isConfirmed = false;
-    this.#sendMessage({ op: "subscribe", topic, after: subscription.after });
-  }
-
-  #sendMessage(message) {
-    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
-  }
-
-  #handleMessage({ topic, cursor, type, data }) {
-    const subscription = this.#subscriptions.get(topic);
-    if (!subscription) return;
-    if (type === "error") {
-      setTimeout(() => this.#sendSubscription(topic), RETRY_DELAY_MS);
-    } else if (type === "subscribed") {
-      subscription.isConfirmed = true;
-    } else if (subscription.isConfirmed && type !== "unsubscribed") {
-      subscription.after = cursor ?? subscription.after;
-      subscription.onMessage(type, data);
     }
   }
 }

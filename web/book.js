@@ -4,18 +4,23 @@ import { createElement, createScheduler, createSpan, getElement, listenForPress 
 
 const VISIBLE_LEVEL_COUNT = 24;
 
-/** Returns the best levels as `[price, quantity, cumulative quantity]`. */
+/** @typedef {Map<bigint, bigint>} Levels Quantities by price. */
+
+/** Returns the best levels as `[price, quantity, cumulative quantity]`.
+ * @param {Levels} levels @param {number} direction */
 function listBestLevels(levels, direction) {
-  const prices = [...levels.keys()].sort((left, right) => (left < right ? -direction : direction));
+  const entries = [...levels].sort(([left], [right]) => (left < right ? -direction : direction));
   let total = 0n;
-  return prices
+  return entries
     .slice(0, VISIBLE_LEVEL_COUNT)
-    .map((price) => [price, levels.get(price), (total += levels.get(price))]);
+    .map(([price, quantity]) => [price, quantity, (total += quantity)]);
 }
 
+/** @param {Market} market @param {{bids: Levels, asks: Levels}} book */
 function renderBook({ tick, lot }, book) {
   const [bids, asks] = [listBestLevels(book.bids, -1), listBestLevels(book.asks, 1)];
   const maxTotal = Math.max(...[bids, asks].map((levels) => Number(levels.at(-1)?.[2] ?? 0)));
+  /** @param {Side} side @param {bigint[]} level */
   const createLevel = (side, [price, quantity, total]) => {
     const sizes = [quantity, total].map((lots) => createSpan("", lot.formatCount(lots)));
     const priceCell = createSpan(side, tick.formatCount(price));
@@ -30,9 +35,12 @@ function renderBook({ tick, lot }, book) {
   getElement("spread").textContent = `Spread ${spread}`;
 }
 
+/** @param {Stream} stream @param {Market} market
+ * @param {(price: string) => void} onPriceSelect @param {AbortSignal} signal */
 export function showBook(stream, market, onPriceSelect, signal) {
   const book = { bids: new Map(), asks: new Map() };
   const scheduleRender = createScheduler(() => renderBook(market, book), signal);
+  /** @param {string} type @param {Record<string, Uint64[][]>} data */
   const applyMessage = (type, data) => {
     for (const [side, levels] of Object.entries(book)) {
       if (type === "book_snapshot") levels.clear();
@@ -44,7 +52,8 @@ export function showBook(stream, market, onPriceSelect, signal) {
     scheduleRender();
   };
   stream.subscribe(`book:${market.market}`, applyMessage, { signal });
-  const selectPrice = (row) => onPriceSelect(row.firstChild.textContent);
+  /** @param {HTMLElement} row */
+  const selectPrice = (row) => onPriceSelect(row.children[0].textContent);
   listenForPress(getElement("book-panel"), ".level:not(.heading)", selectPrice, signal);
-  scheduleRender();
+  renderBook(market, book);
 }

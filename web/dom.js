@@ -1,39 +1,59 @@
 // Builds elements. Strings always become text nodes, so no data can inject markup.
 
-export const getElement = (id) => document.getElementById(id);
+/** The longest delay between the two clicks of a double click, by most systems' default. */
+export const DOUBLE_CLICK_MS = 500;
 
+/** @param {string} id */
+export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @param {string} formId @param {string} name */
+export function getField(formId, name) {
+  const form = /** @type {HTMLFormElement} */ (getElement(formId));
+  return /** @type {{value: string}} */ (form.elements.namedItem(name));
+}
+
+/** @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tagName @param {Partial<HTMLElementTagNameMap[Tag]>} properties @param {...(Node | string)} children */
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
   element.append(...children);
   return element;
 }
 
+/** @param {string} className */
 export const createSpan = (className, text = "") => createElement("span", { className }, text);
 
+/** @param {(Node | string)[]} cells */
 export function createRow(cells) {
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
+/** @param {HTMLElement} table @param {string[]} headings @param {Node[]} rows */
 export function renderTable(table, headings, rows) {
   const cells = headings.map((heading) => createElement("th", {}, heading));
   table.replaceChildren(createElement("tr", {}, ...cells), ...rows);
 }
 
+/** @param {HTMLElement} list @param {Record<string, Node | string>} fields */
 export function renderFields(list, fields) {
+  /** @param {[string, Node | string]} field */
   const createField = ([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
   list.replaceChildren(...Object.entries(fields).map(createField));
 }
 
-/** Draws a committee as a square grid. */
+/** Draws a committee as a square grid.
+ * @param {HTMLElement} grid @param {number} memberCount @param {(index: number) => string} getClassName */
 export function renderMembers(grid, memberCount, getClassName) {
-  grid.style.setProperty("--columns", Math.ceil(Math.sqrt(memberCount)));
+  grid.style.setProperty("--columns", String(Math.ceil(Math.sqrt(memberCount))));
+  /** @param {unknown} _ @param {number} index */
   const createMember = (_, index) =>
     createElement("span", { className: getClassName(index), title: `Member ${index}` });
   grid.replaceChildren(...Array.from({ length: memberCount }, createMember));
 }
 
-/** Returns a function that runs `render` at most once per frame, until `signal` aborts. */
+/** Returns a function that runs `render` at most once per frame, until `signal` aborts.
+ * @param {() => void} render @param {AbortSignal} signal */
 export function createScheduler(render, signal) {
   let isScheduled = false;
   return () => {
@@ -41,17 +61,42 @@ export function createScheduler(render, signal) {
     isScheduled = true;
     requestAnimationFrame(() => {
       isScheduled = false;
-      if (!signal?.aborted) render();
+      if (!signal.aborted) render();
     });
   };
 }
 
 /** Calls `onSelect` with the nearest element that matches `selector`. A live row can be replaced
- * between a press and its release, which would cancel a click. */
+ * between a press and its release, which would cancel a click.
+ * @param {HTMLElement} parent @param {string} selector
+ * @param {(element: HTMLElement) => void} onSelect @param {AbortSignal} signal */
 export function listenForPress(parent, selector, onSelect, signal) {
+  /** @param {MouseEvent} event */
   const handlePress = (event) => {
-    const element = event.target.closest(selector);
-    if (element && event.button === 0) onSelect(element);
+    const element = findTarget(event, selector);
+    if (element && event.button === 0 && event.detail <= 1) onSelect(element);
   };
   parent.addEventListener("mousedown", handlePress, { signal });
+}
+
+/** Discards a held Enter key, and the second click of a double click on `selector`.
+ * @param {HTMLElement} parent @param {string} selector @param {AbortSignal} [signal] */
+export function ignoreRepeatedInput(parent, selector, signal) {
+  /** @param {MouseEvent | KeyboardEvent} event */
+  const discardRepeat = (event) => {
+    const isRepeat =
+      event instanceof KeyboardEvent
+        ? event.repeat && event.key === "Enter"
+        : event.detail > 1 && findTarget(event, selector);
+    if (!isRepeat) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  parent.addEventListener("click", discardRepeat, { capture: true, signal });
+  parent.addEventListener("keydown", discardRepeat, { capture: true, signal });
+}
+
+/** @param {Event} event @param {string} selector @returns {HTMLElement | null} */
+function findTarget({ target }, selector) {
+  return target instanceof Element ? target.closest(selector) : null;
 }

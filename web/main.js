@@ -1,74 +1,55 @@
 // Connects the panels to the selected market and the loaded key.
 
-import { showAccount } from "./account.js";
-import { Stream, getJson, waitForJson } from "./api.js";
+import { clearAccount, showAccount } from "./account.js";
+import { Catalog } from "./catalog.js";
 import { showCluster } from "./cluster.js";
 import { createElement, getElement } from "./dom.js";
+import { manageKeys } from "./keys.js";
 import { showMarket } from "./market.js";
-import { importSeed } from "./signing.js";
-import { cancelOrder, placeOrder, reportOutcome } from "./ticket.js";
-import { describeMarket } from "./units.js";
+import { startPolling } from "./polling.js";
+import { Stream } from "./stream.js";
+import { Ticket } from "./ticket.js";
 
-const stream = new Stream((isConnected) => {
-  const state = isConnected ? "live" : "reconnecting";
-  Object.assign(getElement("connection"), { className: state, textContent: state });
-});
-showCluster(stream);
+const CATALOG_INTERVAL_MS = 3000;
+const MARKET_STORAGE_KEY = "market";
 
-// Assets are read second, so they include those of every market.
-const listings = await waitForJson("markets");
-const assets = await waitForJson("assets");
-const markets = listings.map((market) => describeMarket(market, assets));
-const getSelectedMarket = () => markets[getElement("market").selectedIndex];
-let marketController, accountController, signer;
+const [stream, catalog, ticket] = [new Stream(), new Catalog(), new Ticket()];
+const marketMenu = /** @type {HTMLSelectElement} */ (getElement("market"));
+let [marketController, accountController] = [new AbortController(), new AbortController()];
 
 function selectMarket() {
-  marketController?.abort();
+  const market = catalog.markets[marketMenu.selectedIndex];
+  sessionStorage.setItem(MARKET_STORAGE_KEY, String(market.market));
+  marketController.abort();
   marketController = new AbortController();
-  showMarket(stream, getSelectedMarket(), marketController.signal);
+  ticket.setMarket(market);
+  showMarket({ stream, catalog, signal: marketController.signal }, market);
 }
 
-/** Without `accountText`, `seed` must be an owner key. */
-async function loadKey(seed, accountText) {
-  const keys = await importSeed(seed);
-  const path = accountText
-    ? `accounts/${encodeURIComponent(accountText)}`
-    : `owners/${keys.publicKey}`;
-  const { account } = await getJson(path);
-  signer = { account, ...keys };
-  accountController?.abort();
+function addMarketOptions() {
+  const wasEmpty = marketMenu.length === 0;
+  const newMarkets = catalog.markets.slice(marketMenu.length);
+  marketMenu.append(...newMarkets.map(({ symbol }) => createElement("option", {}, symbol)));
+  if (!wasEmpty || newMarkets.length === 0) return;
+  const storedIndex = Number(sessionStorage.getItem(MARKET_STORAGE_KEY));
+  marketMenu.selectedIndex = storedIndex < marketMenu.length ? storedIndex : 0;
+  selectMarket();
+}
+
+/** @param {number} [account] @param {Signer} [signer] @param {boolean} [isDemo] */
+function selectAccount(account, signer, isDemo) {
+  accountController.abort();
   accountController = new AbortController();
-  const cancel = (order) => reportOutcome(() => cancelOrder(signer, order));
-  showAccount({
-    stream,
-    assets,
-    markets,
-    account,
-    cancelOrder: cancel,
-    signal: accountController.signal,
-  });
-  Object.assign(getElement("submit"), { disabled: false, textContent: "Sign and place order" });
-  getElement("key-details").open = false;
-  return `Loaded the key of account ${account}`;
+  ticket.setSigner(signer);
+  clearAccount();
+  if (account === undefined) return;
+  const note = isDemo ? ", shared demo" : signer ? "" : ", read-only";
+  getElement("account-name").textContent = `Account ${account}${note}`;
+  showAccount({ stream, catalog, signal: accountController.signal }, account, signer);
 }
 
-function handleSubmit(formId, run) {
-  getElement(formId).onsubmit = (event) => {
-    event.preventDefault();
-    reportOutcome(() => run(event.target));
-  };
-}
-
-handleSubmit("ticket", () => placeOrder(signer, getSelectedMarket()));
-handleSubmit("key-form", (form) => {
-  const [seed, account] = [form.elements.seed.value.trim(), form.elements.account.value.trim()];
-  form.reset();
-  return loadKey(seed, account);
-});
-getElement("market").append(...markets.map(({ symbol }) => createElement("option", {}, symbol)));
-getElement("market").onchange = selectMarket;
-if (markets.length > 0) selectMarket();
-
-const demoKey = await waitForJson("demo-key");
-if (demoKey) reportOutcome(() => loadKey(demoKey.seed));
-else getElement("key-details").open = true;
+marketMenu.onchange = selectMarket;
+catalog.addEventListener("change", addMarketOptions);
+startPolling(marketMenu, () => catalog.refreshListings(), undefined, CATALOG_INTERVAL_MS);
+showCluster(stream);
+manageKeys(selectAccount);

@@ -1,45 +1,47 @@
 // The panels of the selected market.
 
-import { getJson, startPolling } from "./api.js";
+import { getJson } from "./api.js";
 import { showBook } from "./book.js";
 import { showChart } from "./chart.js";
-import { createSpan, getElement, renderFields } from "./dom.js";
+import { createSpan, getElement, getField, renderFields } from "./dom.js";
 import { showFills } from "./fills.js";
+import { startPolling } from "./polling.js";
 import { formatTime } from "./units.js";
 
-const TICKER_INTERVAL_MS = 1000;
-
+/** @param {Market} market @param {AbortSignal} signal */
 async function refreshTicker({ market, tick, lot, tickLot, base, quote, ...listing }, signal) {
   const { last_price_ticks, day } = await getJson(`markets/${market}/ticker`, signal);
-  const lastPrice = last_price_ticks === null ? "" : tick.formatCount(last_price_ticks);
+  const lastPrice = last_price_ticks === null ? "–" : tick.formatCount(last_price_ticks);
   const change = day ? (100 * (day.close_ticks - day.open_ticks)) / day.open_ticks : 0;
   const className = change < 0 ? "sell" : "buy";
-  Object.assign(getElement("last-price"), { className, textContent: lastPrice || "–" });
+  Object.assign(getElement("last-price"), { className, textContent: lastPrice });
   renderFields(getElement("ticker"), {
+    ...(listing.status !== "open" && {
+      Market: createSpan("failure", listing.status.replace("_", " ")),
+    }),
     "24h change": createSpan(className, `${change < 0 ? "" : "+"}${change.toFixed(2)}%`),
     "24h high": day ? tick.formatCount(day.high_ticks) : "–",
     "24h low": day ? tick.formatCount(day.low_ticks) : "–",
     [`24h volume (${base.symbol})`]: lot.formatCount(day?.volume_lots ?? 0),
-    [`24h volume (${quote.symbol})`]: tickLot.formatCount(day?.turnover_tick_lots ?? 0, 2),
+    [`24h volume (${quote.symbol})`]: tickLot.formatTrimmed(day?.turnover_tick_lots ?? 0, 2),
     "Maker / taker fee": `${listing.maker_fee_ppm / 1e4}% / ${listing.taker_fee_ppm / 1e4}%`,
   });
-  const priceInput = getElement("ticket").elements.price;
-  if (priceInput.value === "" && document.activeElement !== priceInput)
-    priceInput.value = lastPrice;
 }
 
-export function showMarket(stream, market, signal) {
-  const setPrice = (price) => (getElement("ticket").elements.price.value = price);
-  setPrice("");
+/** @param {PanelContext} context @param {Market} market */
+export function showMarket(context, market) {
+  const { stream, catalog, signal } = context;
   document.title = `${market.symbol} · Bexley`;
-  getElement("price-unit").textContent = market.quote.symbol;
-  getElement("quantity-unit").textContent = market.base.symbol;
-  startPolling(() => refreshTicker(market, signal), TICKER_INTERVAL_MS, signal);
-  showChart(market, signal);
-  showBook(stream, market, setPrice, signal);
-  showFills({
-    stream,
+  getElement("last-price").textContent = "–";
+  getElement("ticker").replaceChildren();
+  startPolling(
+    getElement("summary"),
+    () => refreshTicker(catalog.markets[market.market], signal),
     signal,
+  );
+  showChart(market, signal);
+  showBook(stream, market, (price) => (getField("ticket", "price").value = price), signal);
+  showFills(context, {
     table: getElement("trades"),
     path: `markets/${market.market}/trades`,
     topic: `trades:${market.market}`,

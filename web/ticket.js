@@ -1,51 +1,109 @@
-// Signs orders and cancels, relays them, and shows their results.
+// The order form, and cancels.
 
-import { getJson, relayBytes } from "./api.js";
-import { getElement } from "./dom.js";
-import { encodeCancel, encodePlace, generateId, signRequest } from "./signing.js";
+import { sleep } from "./api.js";
+import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
+import { reportOutcome } from "./outcomes.js";
+import { submitAction } from "./requests.js";
+import { encodeCancel, encodePlace, generateId } from "./signing.js";
 
-/** Shows the text that `run` returns, or its error. */
-export async function reportOutcome(run) {
-  const output = getElement("ticket-result");
-  Object.assign(output, { className: "", textContent: "" });
-  try {
-    output.textContent = await run();
-  } catch (error) {
-    Object.assign(output, { className: "failure", textContent: error.message });
+const RETRY_TEXT = "No confirmation yet, and it may have executed. Checking";
+
+/** Sends one order at a time, with the values that the form has when it is submitted. */
+export class Ticket {
+  /** @type {Signer | undefined} */
+  #signer;
+  /** @type {Market | undefined} */
+  #market;
+  #isBusy = false;
+
+  constructor() {
+    const form = getElement("ticket");
+    ignoreRepeatedInput(form, "#submit");
+    form.onsubmit = async (event) => {
+      event.preventDefault();
+      const [signer, market] = [this.#signer, this.#market];
+      if (this.#isBusy || !signer || !market) return;
+      this.#setBusy(true);
+      const placement = reportOutcome((showProgress) => placeOrder(signer, market, showProgress));
+      await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
+      this.#setBusy(false);
+    };
+  }
+
+  /** @param {Signer | undefined} signer */
+  setSigner(signer) {
+    this.#signer = signer;
+    this.#renderButton();
+  }
+
+  /** @param {Market} market */
+  setMarket(market) {
+    this.#market = market;
+    getField("ticket", "price").value = "";
+    getElement("price-unit").textContent = market.quote.symbol;
+    getElement("quantity-unit").textContent = market.base.symbol;
+    this.#renderButton();
+  }
+
+  /** @param {boolean} isBusy */
+  #setBusy(isBusy) {
+    this.#isBusy = isBusy;
+    this.#renderButton();
+  }
+
+  #renderButton() {
+    Object.assign(getElement("submit"), {
+      disabled: this.#isBusy || !this.#signer || !this.#market,
+      textContent: this.#signer ? "Sign and place order" : "Load a key to trade",
+    });
   }
 }
 
-async function submitAction(signer, action) {
-  const signedRequest = await signRequest(signer, await getJson("status"), action);
-  const [result] = (await relayBytes("requests", signedRequest)).results;
-  if (result.type === "error") throw new Error(result.message);
-  return result;
-}
-
-export async function placeOrder(signer, { market, tick, lot }) {
-  const { side, timeInForce, price, quantity } = Object.fromEntries(
-    new FormData(getElement("ticket")),
+/** @param {Signer} signer @param {Market} market @param {(text: string) => void} showProgress */
+async function placeOrder(signer, { market, symbol, tick, lot }, showProgress) {
+  const [side, timeInForce, price, quantity] = ["side", "timeInForce", "price", "quantity"].map(
+    (name) => getField("ticket", name).value,
   );
   const [priceTicks, quantityLots] = [
     tick.parseCount("price", price),
     lot.parseCount("size", quantity),
   ];
-  const order = {
-    clientOrderId: generateId(),
+  const clientOrderId = generateId();
+  const action = encodePlace({
+    clientOrderId,
     market,
     side,
     timeInForce,
     priceTicks,
     quantityLots,
-  };
-  const result = await submitAction(signer, encodePlace(order));
-  const [filled, resting] = [result.filled_lots, result.resting_lots].map((lots) =>
+  });
+  const subject = `${side} ${lot.formatCount(quantityLots)} ${symbol} at ${tick.formatCount(priceTicks)}`;
+  showProgress(`Sending: ${subject}`);
+  const onRetry = () => showProgress(`${RETRY_TEXT}: ${subject}`);
+  const { result, lookup } = await submitAction(signer, action, clientOrderId, onRetry);
+  if (lookup && !lookup.order && !lookup.isComplete) {
+    throw new Error(
+      `Outcome unknown: ${subject}. It is not open; check My fills before you repeat it`,
+    );
+  }
+  const order = result ?? lookup?.order;
+  if (!order || order.status === "rejected") throw new Error(`Not placed: ${subject}`);
+  const [filled, resting] = [order.filled_lots, order.resting_lots].map((lots) =>
     lot.formatCount(lots),
   );
-  return `Accepted: ${filled} filled, ${resting} resting`;
+  return `Accepted: ${filled} filled, ${resting} resting (${subject})`;
 }
 
-export async function cancelOrder(signer, order) {
-  await submitAction(signer, encodeCancel(order.client_order_id, order.market));
-  return "Cancelled";
+/** @param {Signer} signer @param {Order} order @param {string} subject */
+export function cancelOrder(signer, order, subject) {
+  return reportOutcome(async (showProgress) => {
+    const clientOrderId = BigInt(order.client_order_id);
+    const action = encodeCancel(clientOrderId, order.market);
+    showProgress(`Cancelling: ${subject}`);
+    const onRetry = () => showProgress(`${RETRY_TEXT}: cancel ${subject}`);
+    const { lookup } = await submitAction(signer, action, clientOrderId, onRetry);
+    const status = lookup ? lookup.order?.status : "cancelled";
+    if (status === "resting") throw new Error(`Still open: ${subject}`);
+    return `${status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;
+  });
 }

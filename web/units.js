@@ -1,30 +1,49 @@
 // Exact conversion between decimal text and ticks, lots or atoms. No amount becomes a float.
 
 const MAX_UINT64 = 2n ** 64n - 1n;
-const MAX_DISPLAY_DECIMALS = 12;
+/** The significant digits of a unit whose size is no finite decimal. */
+const INEXACT_DIGIT_COUNT = 12;
 
 /** A unit whose size is `numerator / denominator`. */
 export class Unit {
+  /** @param {bigint} numerator @param {bigint} denominator */
   constructor(numerator, denominator) {
     this.numerator = numerator;
     this.denominator = denominator;
     this.decimals = 0;
-    const isExact = () => (numerator * 10n ** BigInt(this.decimals)) % denominator === 0n;
-    while (!isExact() && this.decimals < MAX_DISPLAY_DECIMALS) this.decimals++;
+    /** @param {number} decimals */
+    const scaleNumerator = (decimals) => numerator * 10n ** BigInt(decimals);
+    /** @param {number} decimals */
+    const isExact = (decimals) => scaleNumerator(decimals) % denominator === 0n;
+    /** @param {number} decimals */
+    const isPrecise = (decimals) =>
+      String(scaleNumerator(decimals) / denominator).length >= INEXACT_DIGIT_COUNT;
+    // A finite decimal has no more fractional digits than its denominator has bits.
+    const hasEnoughDigits = isExact(denominator.toString(2).length) ? isExact : isPrecise;
+    while (!hasEnoughDigits(this.decimals)) this.decimals++;
   }
 
+  /** @param {Asset} asset */
   static forAsset(asset) {
     return new Unit(1n, 10n ** BigInt(asset.decimals));
   }
 
-  /** Truncates to `decimals`. */
-  formatCount(count, decimals = this.decimals) {
+  /** @param {bigint | number | string} count */
+  formatCount(count) {
+    const { decimals } = this;
     const scaled = (BigInt(count) * this.numerator * 10n ** BigInt(decimals)) / this.denominator;
     const digits = scaled.toString().padStart(decimals + 1, "0");
     return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
   }
 
-  /** Throws instead of rounding. */
+  /** Omits the trailing zeros after the first `minDecimals` fractional digits.
+   * @param {bigint | number | string} count @param {number} minDecimals */
+  formatTrimmed(count, minDecimals) {
+    return this.formatCount(count).replace(new RegExp(`(\\.\\d{${minDecimals}}\\d*?)0+$`), "$1");
+  }
+
+  /** Throws instead of rounding.
+   * @param {string} name @param {string} text */
   parseCount(name, text) {
     const [, whole, fraction = ""] = /^(?=.*\d)(\d*)(?:\.(\d*))?$/.exec(text.trim()) ?? [];
     if (whole === undefined) throw new Error(`${name} "${text}" is not a decimal number`);
@@ -38,7 +57,8 @@ export class Unit {
   }
 }
 
-/** Adds the assets and units to a market of the API. */
+/** Adds the assets and units to a market of the API.
+ * @param {Listing} market @param {Asset[]} assets */
 export function describeMarket(market, assets) {
   const [base, quote] = [assets[market.base_asset], assets[market.quote_asset]];
   const [baseScale, quoteScale] = [base, quote].map((asset) => 10n ** BigInt(asset.decimals));
@@ -49,6 +69,10 @@ export function describeMarket(market, assets) {
   return { ...market, base, quote, tick, lot, tickLot };
 }
 
+/** Includes the date unless it is today.
+ * @param {Uint64} timeUs */
 export function formatTime(timeUs) {
-  return new Date(Number(timeUs) / 1000).toLocaleTimeString("en-GB");
+  const time = new Date(Number(timeUs) / 1000);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return isToday ? time.toLocaleTimeString("en-GB") : time.toLocaleString("en-GB");
 }

@@ -7,12 +7,10 @@ import { readFileSync } from "node:fs";
 import { delimiter, dirname } from "node:path";
 import { after, before, test } from "node:test";
 
-import { chromium } from "playwright-core";
+import { BEXLEY, TIMEOUT_MS, launchBrowser, runBexley } from "./support.js";
 
-const { BEXLEY, CHROMIUM, SCREENSHOT } = process.env;
-const TIMEOUT_MS = 120_000;
+const { SCREENSHOT } = process.env;
 const SCREENSHOT_CANDLE_COUNT = 62;
-const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update"];
 
 let demo, browser, page, url, directory;
 const problems = [];
@@ -29,10 +27,7 @@ function startDemo() {
   });
 }
 
-function runCommand(...commandArguments) {
-  const env = { ...process.env, BEXLEY_DIRECTORY: directory };
-  return JSON.parse(execFileSync(BEXLEY, [...commandArguments, "--json"], { env, stdio: "pipe" }));
-}
+const runCommand = (...commandArguments) => runBexley(directory, ...commandArguments);
 
 const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -46,7 +41,7 @@ async function placeOrder(side, price, quantity, expectedResult) {
 
 before(async () => {
   [url, directory] = await startDemo();
-  browser = await chromium.launch({ executablePath: CHROMIUM, args: BROWSER_ARGUMENTS });
+  browser = await launchBrowser();
   page = await browser.newPage({ viewport: { width: 1600, height: 900 } });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => problems.push(error.stack));

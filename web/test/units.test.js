@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Unit, describeMarket } from "../units.js";
+import { Unit, describeMarket, formatTime } from "../units.js";
 
 const listing = {
   base_asset: 1,
@@ -31,4 +31,17 @@ test("a value is refused instead of rounded or wrapped", () => {
   for (const price of ["", ".", "-1", "1e3", "1,5", "1.2.3", "0x10"]) {
     assert.throws(() => tick.parseCount("price", price), /not a decimal number/);
   }
+});
+
+test("a small amount keeps its last digit", () => {
+  const atom = Unit.forAsset({ decimals: 6 });
+  const texts = [900, 1, 1_500_000, 100_000_000, 0].map((atoms) => atom.formatTrimmed(atoms, 3));
+  assert.deepEqual(texts, ["0.0009", "0.000001", "1.500", "100.000", "0.000"]);
+  assert.equal(Unit.forAsset({ decimals: 0 }).formatTrimmed(1000, 3), "1000");
+  assert.equal(Unit.forAsset({ decimals: 18 }).formatCount(1), "0.000000000000000001");
+  assert.equal(new Unit(1n, 3n * 10n ** 13n).formatCount(1), "0.0000000000000333333333333");
+});
+
+test("a time shows its date unless it is today", () => {
+  assert.match(formatTime(String(Date.now() * 1000 - 172_800e6)), /^\d\d\/\d\d\/\d{4}, /);
 });

@@ -6,8 +6,10 @@ use axum::{
     routing::get,
 };
 
-/// The page holds a signing key, so it loads nothing from another origin and cannot be framed.
-const SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+/// The page holds a signing key, so it loads nothing from another origin, submits no form and
+/// cannot be framed.
+const SECURITY_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 macro_rules! embed_files {
     ($($content_type:literal: $($name:literal),*;)*) => {&[$($(
@@ -20,9 +22,10 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/html; charset=utf-8": "index.html";
     "text/css; charset=utf-8": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "chart.js", "cluster.js",
-        "dom.js", "fills.js", "main.js", "market.js", "receipt.js", "signing.js", "ticket.js",
-        "units.js";
+    "text/javascript; charset=utf-8": "account.js", "api.js", "book.js", "catalog.js", "chart.js",
+        "cluster.js", "dom.js", "fills.js", "health.js", "keys.js", "main.js", "market.js",
+        "orders.js", "outcomes.js", "polling.js", "receipt.js", "requests.js", "signing.js",
+        "stream.js", "ticket.js", "units.js";
 };
 
 pub fn create_web_router() -> Router {

@@ -1,0 +1,37 @@
+// The messages below the order form: one line per operation, so that none replaces another's.
+
+import { getErrorMessage } from "./api.js";
+import { getElement } from "./dom.js";
+
+/** @type {{text: string, isPending: boolean, isFailure: boolean}[]} */
+let outcomes = [];
+
+function renderOutcomes() {
+  Object.assign(getElement("ticket-result"), {
+    className: outcomes.some(({ isFailure }) => isFailure) ? "failure" : "",
+    textContent: outcomes
+      .map(({ text }) => text)
+      .filter(Boolean)
+      .join("\n"),
+  });
+}
+
+/** Shows the text that `run` returns, or its error. It removes the finished operations' lines.
+ * @param {(showProgress: (text: string) => void) => Promise<string>} run */
+export async function reportOutcome(run) {
+  const outcome = { text: "", isPending: true, isFailure: false };
+  outcomes = [...outcomes.filter(({ isPending }) => isPending), outcome];
+  /** @param {string} text */
+  const showText = (text) => {
+    outcome.text = text;
+    renderOutcomes();
+  };
+  renderOutcomes();
+  try {
+    showText(await run(showText));
+  } catch (error) {
+    outcome.isFailure = true;
+    showText(getErrorMessage(error));
+  }
+  outcome.isPending = false;
+}

@@ -1,0 +1,66 @@
+// Signs an action once, and determines its outcome even if responses are lost.
+
+import {
+  RETRY_DELAY_MS,
+  getErrorCode,
+  getErrorMessage,
+  getJson,
+  relayBytes,
+  sleep,
+} from "./api.js";
+import { signRequest } from "./signing.js";
+
+const REQUEST_LIFETIME_MS = 10_000;
+/** Bounds the delay from the click to the signature. */
+const STATUS_TIMEOUT_MS = 3000;
+const RELAY_TIMEOUT_MS = 4000;
+const GENERATION_SHIFT = 40n;
+/** The codes with which the gateway reports that it relayed no copy that can execute. */
+const REFUSAL_CODES = ["invalid_argument", "rate_limited", "request_rejected"];
+
+/** Returns the order as of a log time after `expiresAtUs`, or undefined before that time.
+ * `isComplete` is false if the matchers may have discarded the order's record.
+ * @param {string} path @param {bigint} expiresAtUs @param {number} bookGeneration */
+async function lookUpOrder(path, expiresAtUs, bookGeneration) {
+  /** @type {{sequence: Uint64, time_us: Uint64, order: Order | null}} */
+  const { sequence, time_us, order } = await getJson(path);
+  if (BigInt(time_us) <= expiresAtUs) return undefined;
+  const { result_retention_us } = (await getJson("genesis")).json.parameters;
+  const isRetained = BigInt(time_us) < expiresAtUs + BigInt(result_retention_us);
+  const isSameGeneration = BigInt(sequence) >> GENERATION_SHIFT === BigInt(bookGeneration);
+  return { order, isComplete: isRetained && isSameGeneration };
+}
+
+/** Returns the action's `result`. If no ack arrives before the request expires, it returns a
+ * `lookup` of the order `clientOrderId` instead. It throws only if the action did not execute.
+ * @param {Signer} signer @param {number[]} action @param {bigint} clientOrderId
+ * @param {() => void} onRetry Called while the outcome is unknown. */
+export async function submitAction(signer, action, clientOrderId, onRetry) {
+  /** @type {Status} */
+  const status = await getJson("status", AbortSignal.timeout(STATUS_TIMEOUT_MS)).catch((error) => {
+    throw new Error(`Not sent: ${getErrorMessage(error)}`);
+  });
+  const expiresAtUs = BigInt(status.server_time_us) + BigInt(1000 * REQUEST_LIFETIME_MS);
+  const expiresAtMs = performance.now() + REQUEST_LIFETIME_MS;
+  const signedRequest = await signRequest(signer, status, expiresAtUs, action);
+  const orderPath = `accounts/${signer.account}/orders/${clientOrderId}`;
+  // The matchers execute the same bytes at most once, and answer a retry with the first result.
+  for (let isFirstAttempt = true; ; isFirstAttempt = false) {
+    const timeout = AbortSignal.timeout(RELAY_TIMEOUT_MS);
+    const ack = await relayBytes("requests", signedRequest, timeout).catch((error) => {
+      // The refusal of a later copy says nothing about an earlier one.
+      if (isFirstAttempt && REFUSAL_CODES.includes(getErrorCode(error) ?? "")) throw error;
+    });
+    const result = ack?.results?.[0];
+    if (result?.type === "error") throw new Error(result.message);
+    if (result) return { result };
+    onRetry();
+    if (performance.now() > expiresAtMs) {
+      const lookup = await lookUpOrder(orderPath, expiresAtUs, status.book_generation).catch(
+        console.warn,
+      );
+      if (lookup) return { lookup };
+    }
+    await sleep(RETRY_DELAY_MS);
+  }
+}

@@ -1,0 +1,107 @@
+// The key never leaves the page, and the page trades only the account that the user chose.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster, holdResponses } from "./support.js";
+
+const cluster = new Cluster();
+
+/** Returns a function that makes a page's gateway offer the key of a new account. */
+function createDemoAccount() {
+  const { seed, publicKey } = cluster.createKey();
+  cluster.runCommand(`account deposit --asset 0 --amount 900 --owner ${publicKey}`);
+  return (page, released) =>
+    page.route(/demo-key/, async (route) => {
+      await released;
+      await route.fulfill({ json: { seed } });
+    });
+}
+
+const SYNCING = { status: 503, json: { code: "syncing", message: "the gateway is syncing" } };
+const FAILED_STARTS = {
+  "the gateway syncs": (page) => page.route(/\/v1\//, (route) => route.fulfill(SYNCING)),
+  "a script does not load": (page) => page.route(/main\.js/, (route) => route.abort()),
+};
+for (const [cause, prepare] of Object.entries(FAILED_STARTS)) {
+  test(`sends no key while ${cause}`, async (context) => {
+    const [tab, key, requests] = [await cluster.openTab(context, prepare), cluster.createKey(), []];
+    tab.page.on("request", (request) => requests.push(request.url() + request.postData()));
+    await tab.submitKey(key);
+    await tab.page.$eval("#key-form", (form) => form.submit());
+    await tab.page.goto(`${cluster.url}/icon.svg`).catch(() => {});
+    assert.ok(requests.length > 0);
+    assert.deepEqual(
+      requests.filter((text) => text.includes(key.seed)),
+      [],
+    );
+  });
+}
+
+test("asks for a key if the gateway has no demo key", async (context) => {
+  const { page } = await cluster.openTab(context);
+  await page.locator("#key-details[open]").waitFor();
+  assert.ok(await page.isDisabled("#submit"));
+  assert.ok(await page.isHidden("#load-demo-key"));
+});
+
+test("refuses a wrong or expired key, and unloads the previous one", async (context) => {
+  const expired = await cluster.createTrader(" --lifetime-s 3");
+  const { trader, tab, page } = await cluster.openTraderTab(context);
+  await page.waitForTimeout(3000);
+  for (const [key, message] of [
+    [{ ...trader, account: 99 }, "not the owner key or a trading key of account 99"],
+    [{ seed: trader.seed }, "this key owns no account"],
+    [{ ...trader, account: "../status" }, "the account is not a number"],
+    [expired, /expired|not the owner key or a trading key of account \d$/],
+  ]) {
+    await tab.submitKey(key);
+    await tab.waitForText("#ticket-result.failure", message);
+    assert.ok(await page.isDisabled("#submit"));
+    assert.equal(await page.textContent("#account-name"), "");
+  }
+});
+
+test("a reload keeps the account and the market, and loads no demo key", async (context) => {
+  const [trader, tab] = [
+    await cluster.createTrader(),
+    await cluster.openTab(context, createDemoAccount()),
+  ];
+  const { page } = tab;
+  await tab.waitForText("#balances", "USD0.0000.0000.0009");
+  await tab.loadKey(trader);
+  await page.selectOption("#market", "COIN1/USD");
+  await page.reload();
+  await tab.waitForPolls(/ticker/);
+  assert.ok(await page.isDisabled("#submit"));
+  assert.equal(await page.textContent("#account-name"), `Account ${trader.account}, read-only`);
+  assert.equal(await page.inputValue("#market"), "COIN1/USD");
+  const storage = await page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
+  assert.ok(!storage.includes(trader.seed));
+  await page.click("#load-demo-key");
+  await tab.waitForText("#account-name", "shared demo");
+});
+
+test("a slow demo key does not replace the user's key", async (context) => {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  const [trader, offerKey] = [await cluster.createTrader(), createDemoAccount()];
+  const tab = await cluster.openTab(context, (page) => offerKey(page, released));
+  await tab.loadKey(trader);
+  release();
+  await tab.waitForPolls(/ticker/);
+  assert.equal(await tab.page.textContent("#account-name"), `Account ${trader.account}`);
+});
+
+test("a slow load does not replace a later key", async (context) => {
+  const [first, second] = [await cluster.createTrader(), await cluster.createTrader()];
+  const tab = await cluster.openTab(context);
+  await tab.waitForState("live");
+  const { held, release } = await holdResponses(tab.page, `**/accounts/${first.account}`);
+  await tab.submitKey(first);
+  await held;
+  await tab.loadKey(second);
+  release();
+  await tab.waitForPolls(/ticker/);
+  assert.equal(await tab.page.textContent("#account-name"), `Account ${second.account}`);
+});

@@ -1,0 +1,179 @@
+// A generated cluster, whose gateway has no demo key, and a browser tab for each test.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before } from "node:test";
+
+import { chromium } from "playwright-core";
+
+export const { BEXLEY } = process.env;
+export const TIMEOUT_MS = Number(process.env.TIMEOUT_MS ?? 120_000);
+const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update"];
+
+export const launchBrowser = () =>
+  chromium.launch({ executablePath: process.env.CHROMIUM, args: BROWSER_ARGUMENTS });
+
+export function runBexley(directory, ...commandArguments) {
+  const env = { ...process.env, BEXLEY_DIRECTORY: directory };
+  const options = { env, cwd: directory, stdio: "pipe" };
+  return JSON.parse(execFileSync(BEXLEY, [...commandArguments, "--json"], options));
+}
+
+/** Runs for the tests of one file. */
+export class Cluster {
+  directory = mkdtempSync(join(tmpdir(), "bexley-web-"));
+  #nextAccount = 0;
+  #fileCount = 0;
+
+  constructor() {
+    before(async () => {
+      this.runCommand("cluster init --directory . --matchers 4 --result-retention-ms 60000");
+      this.runCommand("cluster start");
+      this.nodes = this.runCommand("cluster status").nodes;
+      this.url = this.nodes.find(({ role }) => role === "gateway").url;
+      this.browser = await launchBrowser();
+    });
+    after(async () => {
+      await this.browser?.close();
+      this.runCommand("cluster stop");
+      rmSync(this.directory, { recursive: true });
+    });
+  }
+
+  runCommand(line) {
+    return runBexley(this.directory, ...line.split(" "));
+  }
+
+  createKey() {
+    const file = `${this.#fileCount++}.key`;
+    const { public_key } = this.runCommand(`key create --output ${file}`);
+    const seed = readFileSync(join(this.directory, file), "utf8").trim();
+    return { file, seed, publicKey: public_key };
+  }
+
+  /** Returns an unused funded account, with a trading key. */
+  async createTrader(keyOptions = "") {
+    const trader = { ...this.createKey(), account: this.#nextAccount++ };
+    const line = `account add-key --account ${trader.account} --public-key ${trader.publicKey}`;
+    const { height } = this.runCommand(line + keyOptions);
+    await this.getJson(`accounts/${trader.account}?min_height=${height}`);
+    return trader;
+  }
+
+  placeOrder(account, side, priceTicks, market = 0) {
+    const terms = `--market ${market} --side ${side} --price-ticks ${priceTicks} --quantity-lots 1`;
+    return this.runCommand(`order place --account ${account} ${terms}`);
+  }
+
+  passProposal(operation) {
+    const proposal = `${this.#fileCount++}.json`;
+    this.runCommand(`governance propose ${operation} --output ${proposal}`);
+    const approvals = [0, 1].map((index) => {
+      const key = `keys/governance-${index}.key`;
+      this.runCommand(`governance sign ${proposal} --key ${key} --output ${index}-${proposal}`);
+      return `${index}-${proposal}`;
+    });
+    this.runCommand(`governance submit ${proposal} --approvals ${approvals.join(" ")}`);
+  }
+
+  async getJson(path) {
+    const response = await fetch(`${this.url}/v1/${path}`, { headers: { connection: "close" } });
+    return response.json();
+  }
+
+  /** Reads from the matchers, so it includes every acked request. */
+  countOpenOrders({ account }) {
+    return this.runCommand(`account show --account ${account}`).trading.open_orders.length;
+  }
+
+  /** Runs `run` while the nodes of `role` are paused. */
+  async runWhilePaused(role, run) {
+    const pids = this.nodes.filter((node) => node.role === role).map(({ pid }) => pid);
+    pids.forEach((pid) => process.kill(pid, "SIGSTOP"));
+    try {
+      await run();
+    } finally {
+      pids.forEach((pid) => process.kill(pid, "SIGCONT"));
+    }
+  }
+
+  /** `prepare` runs before the page loads. The tab fails its test if it raises an exception. */
+  async openTab(testContext, prepare, contextOptions) {
+    const viewport = { width: 1600, height: 900 };
+    const context = await this.browser.newContext({ viewport, ...contextOptions });
+    const [page, exceptions] = [await context.newPage(), []];
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => exceptions.push(error.stack));
+    testContext.after(async () => {
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+      await context.close();
+      assert.deepEqual(exceptions, []);
+    });
+    await prepare?.(page);
+    await page.goto(this.url);
+    return new Tab(page);
+  }
+
+  async openTraderTab(testContext) {
+    const [trader, tab] = [await this.createTrader(), await this.openTab(testContext)];
+    await tab.loadKey(trader);
+    return { trader, tab, page: tab.page };
+  }
+}
+
+class Tab {
+  constructor(page) {
+    this.page = page;
+  }
+
+  waitForText(selector, hasText) {
+    return this.page.locator(selector, { hasText }).first().waitFor();
+  }
+
+  waitForState(state) {
+    return this.waitForText("#connection", new RegExp(`^${state}$`));
+  }
+
+  /** Waits for `count` responses whose URL matches `pattern`. */
+  async waitForPolls(pattern, count = 3) {
+    for (let index = 0; index < count; index++) await this.page.waitForResponse(pattern);
+  }
+
+  async submitKey({ seed, account = "" }) {
+    await this.page.$eval("#key-details", (details) => (details.open = true));
+    await this.page.fill("[name=seed]", seed);
+    await this.page.fill("[name=account]", String(account));
+    await this.page.press("[name=seed]", "Enter");
+  }
+
+  async loadKey(trader) {
+    await this.page.locator("#market option").first().waitFor({ state: "attached" });
+    await this.submitKey(trader);
+    await this.waitForText("#ticket-result", `Loaded the key of account ${trader.account}`);
+  }
+
+  async placeOrder(price = "0.005") {
+    await this.page.fill("[name=price]", price);
+    await this.page.click("#submit");
+  }
+}
+
+/** Holds the responses whose URL matches `pattern` until `release` is called. */
+export async function holdResponses(page, pattern) {
+  let release, reportHeld;
+  const released = new Promise((resolve) => (release = resolve));
+  const held = new Promise((resolve) => (reportHeld = resolve));
+  await page.route(pattern, async (route) => {
+    const response = await route.fetch();
+    reportHeld();
+    await released;
+    await route.fulfill({ response });
+  });
+  return { held, release };
+}
+
+export const sendBadGateway = (route) =>
+  route.fulfill({ status: 502, contentType: "text/html", body: "<h1>Bad Gateway</h1>" });

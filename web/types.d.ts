@@ -1,0 +1,119 @@
+// The fields of the gateway's JSON that the page reads. `/openapi.json` describes them.
+
+type Uint64 = string;
+type Side = "buy" | "sell";
+
+interface Status {
+  chain_id: string;
+  protocol_version: number;
+  server_time_us: Uint64;
+  is_ready: boolean;
+  matcher_epoch: Uint64;
+  book_generation: number;
+  height: Uint64;
+  log_height: Uint64;
+  fill_count: Uint64;
+  fills_per_s: number;
+  match_to_final_p50_ms: number | null;
+  match_to_final_p99_ms: number | null;
+}
+
+interface Block {
+  height: Uint64;
+  time_us: Uint64;
+  proposer: number;
+  signer_bitmap: string;
+  receipt_count: number;
+  fill_count: number;
+}
+
+interface Epoch {
+  epoch: Uint64;
+  status: string | null;
+  quorum_size: number;
+  members: unknown[];
+}
+
+interface Asset {
+  symbol: string;
+  decimals: number;
+}
+
+interface Listing {
+  market: number;
+  symbol: string;
+  status: string;
+  base_asset: number;
+  quote_asset: number;
+  base_atoms_per_lot: Uint64;
+  quote_atoms_per_tick_lot: Uint64;
+  maker_fee_ppm: number;
+  taker_fee_ppm: number;
+}
+
+interface Candle {
+  start_time_us: Uint64;
+  open_ticks: Uint64;
+  high_ticks: Uint64;
+  low_ticks: Uint64;
+  close_ticks: Uint64;
+  volume_lots: Uint64;
+}
+
+interface Balance {
+  asset: number;
+  available: Uint64;
+  locked: Uint64;
+  reserved: Uint64;
+  pending: Uint64;
+}
+
+interface Account {
+  account: number;
+  owner_key: string;
+  trading_keys: { public_key: string; expires_at_us: Uint64 | null }[];
+  balances: Balance[];
+}
+
+interface Order {
+  client_order_id: Uint64;
+  market: number;
+  side: Side;
+  price_ticks: Uint64;
+  filled_lots: Uint64;
+  resting_lots: Uint64;
+  status: string;
+}
+
+interface Fill {
+  id: string;
+  market: number;
+  fill_sequence: Uint64;
+  status: string;
+  time_us: Uint64;
+  price_ticks: Uint64;
+  quantity_lots: Uint64;
+  taker_side: Side;
+  taker_account: number;
+  receipt_sequence: Uint64;
+  height: Uint64 | null;
+}
+
+// The page's own types.
+
+type Market = ReturnType<typeof import("./units.js").describeMarket>;
+type Catalog = import("./catalog.js").Catalog;
+type Stream = import("./stream.js").Stream;
+
+interface Signer {
+  account: number;
+  privateKey: CryptoKey;
+  publicKey: string;
+}
+
+/** What a panel reads from. `signal` aborts when the panel's market or account is replaced. */
+interface PanelContext {
+  stream: Stream;
+  catalog: Catalog;
+  signal: AbortSignal;
+}
