@@ -13,7 +13,7 @@ use std::{
 use bexley_client::{ClientError, FinalTransaction, SubmitError};
 use bexley_gateway::{Backend, Gateway};
 use bexley_ledger::fixtures::TestConfig;
-use bexley_node::GatewaySettings;
+use bexley_node::{GatewaySettings, Staleness};
 use bexley_types::{client_protocol::*, *};
 use futures_util::{FutureExt, future::BoxFuture, stream::BoxStream};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
@@ -40,6 +40,10 @@ impl Backend for FixedBackend {
 
     fn get_status(&self) -> NodeStatus {
         self.cluster.get_status()
+    }
+
+    fn get_staleness(&self) -> Staleness {
+        self.cluster.get_staleness()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

@@ -6,7 +6,7 @@ use bexley_types::{
     client_protocol::{AccountView, LogPosition, OrderView, TradingAccountView},
 };
 
-use super::{OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types};
+use super::{LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types};
 use crate::error::get_variant_name;
 
 json_types! {
@@ -16,11 +16,15 @@ json_types! {
         pub height: Uint64,
         /// The order log height of the matchers' fields.
         pub log_height: Uint64,
+        /// The time of that order log block.
+        pub log_time_us: Uint64,
         /// The last settlement block that the matchers' fields reflect. It can be above `height`.
         pub log_settlement_height: Uint64,
         pub owner_key: String,
         pub next_nonce: Uint64,
-        /// On the ledger clock.
+        pub lock_deadline_ledger_us: LedgerTime,
+        /// The same value as `lock_deadline_ledger_us`. It is not a Unix time.
+        #[schema(deprecated)]
         pub lock_deadline_us: Uint64,
         pub trading_keys: Vec<TradingKey>,
         pub balances: Vec<Balance>,
@@ -113,6 +117,20 @@ json_types! {
         pub market: Option<u16>,
     }
 
+    /// A transaction that a final block executed.
+    pub struct TransactionLookup {
+        pub digest: String,
+        #[serde(flatten)]
+        pub result: TransactionResult,
+        /// The time of the block.
+        pub time_us: Uint64,
+        /// Null if it succeeded.
+        pub failure_reason: Option<String>,
+        /// In hexadecimal, the Borsh encoding of the block's `BlockHeader`, its
+        /// `Vec<ExecutedTransaction>` and its `FinalityProof`.
+        pub proof: String,
+    }
+
     pub struct DemoKey {
         /// The Ed25519 seed of a funded account, in hexadecimal.
         pub seed: String,
@@ -144,9 +162,11 @@ impl Account {
             account: view.account.0,
             height: Uint64(height.0),
             log_height: Uint64(position.log_height.0),
+            log_time_us: Uint64(position.log_time.0),
             log_settlement_height: Uint64(position.settlement_height.0),
             owner_key: view.owner_key.to_string(),
             next_nonce: Uint64(view.next_nonce),
+            lock_deadline_ledger_us: view.lock_deadline.into(),
             lock_deadline_us: Uint64(view.lock_deadline.0),
             trading_keys: trading_keys.collect(),
             balances: balances.collect(),

@@ -2,7 +2,7 @@
 
 use bexley_types::{self as types, ExecutedTransaction, client_protocol::EpochView, encode_value};
 
-use super::{Certificate, EpochStatus, Uint64, json_types};
+use super::{Certificate, EpochStatus, LedgerTime, Uint64, json_types};
 use crate::error::get_variant_name;
 
 json_types! {
@@ -11,8 +11,21 @@ json_types! {
         pub protocol_version: u16,
         /// The gateway's wall clock.
         pub server_time_us: Uint64,
-        /// Whether the follower and the index have caught up.
+        /// Whether the gateway has caught up, and neither chain is stale.
         pub is_ready: bool,
+        /// The last order log block is over five seconds old: the gateway is cut off or behind, or
+        /// the matchers are halted.
+        pub is_log_stale: bool,
+        /// The same for the settlement chain. Orders still match while only it is halted.
+        pub is_settlement_stale: bool,
+        /// The time of the last order log block.
+        pub log_time_us: Uint64,
+        /// The time of the last indexed settlement block.
+        pub settlement_time_us: Uint64,
+        /// The ledger clock at `settlement_time_us`.
+        pub ledger_clock_us: LedgerTime,
+        /// No interval that ends at or before this time gets another fill.
+        pub candles_closed_before_us: Uint64,
         pub matcher_epoch: Uint64,
         /// Every signed request names it.
         pub book_generation: u32,
@@ -27,7 +40,7 @@ json_types! {
         /// Final fills since genesis.
         pub fill_count: Uint64,
         pub unresolved_receipt_count: Uint64,
-        /// Over the last ten seconds, like the latencies.
+        /// In the blocks of the last ten seconds, like the latencies.
         pub fills_per_s: f64,
         /// From a batch's log time until this gateway has indexed its block.
         pub match_to_final_p50_ms: Option<f64>,
@@ -38,7 +51,7 @@ json_types! {
         pub height: Uint64,
         pub digest: String,
         pub time_us: Uint64,
-        pub ledger_clock_us: Uint64,
+        pub ledger_clock_us: LedgerTime,
         pub proposer: u16,
         /// Hexadecimal. Bit `i % 8` of byte `i / 8` is set if validator `i` finalized the block.
         pub signer_bitmap: String,

@@ -75,6 +75,14 @@ impl ApiError {
         Self::new(ErrorCode::NotFound, format!("{subject} was not found"))
     }
 
+    /// `subject` names the chain of which the gateway has no recent block.
+    pub fn for_stale(subject: &str) -> Self {
+        let message = format!(
+            "the gateway has no recent block of {subject}: it is cut off, or the chain is halted"
+        );
+        Self { reason: Some("stale".into()), ..Self::new(ErrorCode::Unavailable, message) }
+    }
+
     fn with_reason(code: ErrorCode, error: &(impl Serialize + ToString)) -> Self {
         Self { code, reason: Some(get_variant_name(error)), message: error.to_string() }
     }

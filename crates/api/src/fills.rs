@@ -4,7 +4,7 @@ use bexley_types::{self as types, ReceiptOutcome, encode_value};
 use borsh::BorshSerialize;
 use serde::Serialize;
 
-use super::{FillId, Side, Uint64, json_types};
+use super::{FillId, LedgerTime, Side, Uint64, json_types};
 use crate::error::get_variant_name;
 
 json_types! {
@@ -70,7 +70,9 @@ json_types! {
         pub height: Uint64,
         pub batch_sequence: Uint64,
         pub batch_digest: String,
-        /// On the ledger clock.
+        pub deadline_ledger_us: LedgerTime,
+        /// The same value as `deadline_ledger_us`. It is not a Unix time.
+        #[schema(deprecated)]
         pub deadline_us: Uint64,
         /// The batch whose header `certificate` signs. It is this one or a hash-chain descendant.
         pub certified_batch_digest: String,

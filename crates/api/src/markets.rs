@@ -1,9 +1,6 @@
 //! Assets, markets, books, candles and tickers.
 
-use bexley_types::{
-    self as types,
-    client_protocol::{AssetView, LogPosition, OrderBookView, PriceLevelView},
-};
+use bexley_types::{self as types, client_protocol::AssetView};
 
 use super::{MarketStatus, Uint64, json_types};
 use crate::units::UnitSize;
@@ -78,10 +75,15 @@ json_types! {
         /// The sum of `price_ticks * quantity_lots`.
         pub turnover_tick_lots: String,
         pub fill_count: Uint64,
+        /// A closed candle never changes.
+        pub is_closed: bool,
     }
 
     pub struct Ticker {
         pub market: u16,
+        /// The order log height of the best prices.
+        pub sequence: Uint64,
+        /// The log time at `sequence`.
         pub time_us: Uint64,
         pub best_bid: Option<Level>,
         pub best_ask: Option<Level>,
@@ -136,18 +138,5 @@ impl Market {
 impl Level {
     pub fn new(price_ticks: u64, quantity_lots: u64) -> Self {
         Self([Uint64(price_ticks), Uint64(quantity_lots)])
-    }
-}
-
-impl BookSnapshot {
-    pub fn new(position: &LogPosition, book: &OrderBookView) -> Self {
-        let convert = |level: &PriceLevelView| Level::new(level.price_ticks, level.quantity_lots);
-        Self {
-            market: book.market.0,
-            sequence: Uint64(position.log_height.0),
-            time_us: Uint64(position.log_time.0),
-            bids: book.bids.iter().map(convert).collect(),
-            asks: book.asks.iter().map(convert).collect(),
-        }
     }
 }

@@ -25,6 +25,19 @@ impl FromStr for Uint64 {
     }
 }
 
+super::json_types! {
+    /// Microseconds on the ledger clock, which starts at 0 in the genesis block and pauses while
+    /// the chain is halted. It is not a Unix time.
+    #[derive(Copy)]
+    pub struct LedgerTime(pub Uint64);
+}
+
+impl From<types::LedgerTime> for LedgerTime {
+    fn from(time: types::LedgerTime) -> Self {
+        Self(Uint64(time.0))
+    }
+}
+
 /// `GENERATION-MARKET-SEQUENCE`. It is the same in every stream, query and proof.
 #[derive(Clone, Copy, Debug, SerializeDisplay, DeserializeFromStr, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9]+-[0-9]+-[0-9]+$")]

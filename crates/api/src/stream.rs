@@ -25,6 +25,13 @@ pub enum Topic {
     Blocks,
 }
 
+impl Topic {
+    /// The other topics follow the settlement chain.
+    pub fn is_of_order_log(self) -> bool {
+        matches!(self, Self::Book(_) | Self::Orders(_))
+    }
+}
+
 impl fmt::Display for TopicName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {

@@ -3,10 +3,13 @@
 use std::{fmt, path::PathBuf, time::Duration};
 
 use anyhow::Result;
-use bexley_client::NodeConnection;
+use bexley_client::{NodeConnection, get_wall_time};
 use bexley_node::NodeRole;
 use bexley_terminal::output::format_table;
-use bexley_types::{BlockHeight, Epoch, client_protocol::NodeStatus};
+use bexley_types::{
+    BlockHeight, Epoch,
+    client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
+};
 use futures_util::future::join_all;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -29,7 +32,7 @@ pub struct ClusterStatus {
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Running,
-    /// The node is catching up, or its process is on this machine and does not answer.
+    /// The node is catching up or has no recent block, or its process is on this machine and does not answer.
     Syncing,
     Down,
 }
@@ -93,6 +96,10 @@ fn query_gateway_ready(url: &str) -> Result<bool> {
     Ok(status["is_ready"] == true)
 }
 
+fn has_recent_block(chain: &ChainStatus) -> bool {
+    get_wall_time().get_us_since(chain.timestamp) <= MAX_BLOCK_AGE_US
+}
+
 fn create_node_report(
     cluster: &Cluster,
     node: &NodeEntry,
@@ -109,7 +116,9 @@ fn create_node_report(
         host: node.host.clone(),
         pid,
         state: match (status, pid) {
-            (Some(status), _) if status.is_ready => NodeState::Running,
+            (Some(status), _) if status.is_ready && chain.is_some_and(has_recent_block) => {
+                NodeState::Running
+            }
             (None, None) => NodeState::Down,
             _ => NodeState::Syncing,
         },

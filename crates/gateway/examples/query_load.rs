@@ -102,6 +102,7 @@ fn generate_block(
         },
         fills,
         last_receipt_sequences,
+        transactions: Vec::new(),
     }
 }
 

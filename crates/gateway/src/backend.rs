@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_client::{Client, ClientError, FinalTransaction};
-use bexley_node::NodeHandle;
+use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
     BlockHeight, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier, Transaction,
     client_protocol::{CallError, NodeStatus, Query, Response},
@@ -25,6 +25,8 @@ pub trait Backend: Send + Sync {
     fn get_genesis(&self) -> Arc<GenesisHeader>;
 
     fn get_status(&self) -> NodeStatus;
+
+    fn get_staleness(&self) -> Staleness;
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response>;
 
@@ -83,6 +85,10 @@ impl Backend for NodeBackend {
 
     fn get_status(&self) -> NodeStatus {
         self.node.get_status()
+    }
+
+    fn get_staleness(&self) -> Staleness {
+        self.node.get_staleness()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

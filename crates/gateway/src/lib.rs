@@ -5,6 +5,7 @@
 
 mod api;
 mod backend;
+mod backfill;
 mod error;
 mod feeds;
 pub mod index;

@@ -37,7 +37,8 @@ use crate::{
     Backend, GatewayError,
     api::{ClientAddress, create_router},
     backend::NodeBackend,
-    feeds::{FeedThreads, Feeds},
+    backfill::index_earlier_transactions,
+    feeds::{FeedThreads, Feeds, end_stale_subscriptions},
     index::{Index, IndexError},
     state::{GatewayState, SharedState},
 };
@@ -104,6 +105,8 @@ impl Gateway {
             .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
         let state = create_state(backend, settings, index_directory)?;
         runtime.spawn(clean_rate_limiter(state.clone()));
+        runtime.spawn(end_stale_subscriptions(state.clone()));
+        runtime.spawn(index_earlier_transactions(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(listener, router, settings.max_http_connections));
         let _feed_threads = FeedThreads::spawn(state.clone(), events, on_failure)?;

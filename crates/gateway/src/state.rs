@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// How long a read waits for the follower to reach `min_height` or `min_log_height`.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -112,20 +112,33 @@ impl GatewayState {
         {
             return Ok(MarketId(market));
         }
-        Err(ApiError::for_missing(format!("market {market}")))
+        Err(self.describe_missing(format!("market {market}")))
+    }
+
+    /// Waits until the books include `min_log_height` and every block that the follower has
+    /// executed, so that they are no older than any earlier answer.
+    pub async fn wait_for_books(&self, min_log_height: BlockHeight) -> ApiResult<()> {
+        self.check_log_current()?;
+        let position = self.backend.get_status().log_position;
+        let min_height = min_log_height.max(position.map(|log| log.log_height).unwrap_or_default());
+        let mut heights = self.feeds.book_height.subscribe();
+        let wait = heights.wait_for(|height| *height >= Some(min_height));
+        if timeout(CATCH_UP_TIMEOUT, wait).await.is_ok() {
+            return Ok(());
+        }
+        let height = *heights.borrow();
+        Err(height.map_or(CallError::Syncing, |height| CallError::Behind { height }).into())
     }
 
     pub async fn get_book(
         &self,
-        market: MarketId,
+        market: u16,
         max_level_count: u32,
         min_log_height: BlockHeight,
     ) -> ApiResult<BookSnapshot> {
-        let query = Query::GetOrderBook { market, max_level_count, min_log_height };
-        let book = query_follower!(self, query, Response::OrderBook { position, book } => {
-            book.map(|book| BookSnapshot::new(&position, &book))
-        });
-        book.ok_or_else(|| ApiError::for_missing(format!("market {market}")))
+        let market = self.check_market(market).await?;
+        self.wait_for_books(min_log_height).await?;
+        Ok(self.feeds.books.lock().create_snapshot(market, max_level_count as usize)?)
     }
 
     pub async fn get_trading_account(
@@ -137,6 +150,34 @@ impl GatewayState {
         Ok(query_follower!(self, query, Response::TradingAccount { position, account } => {
             (position, account)
         }))
+    }
+
+    /// Books and orders are current only while the order log advances.
+    pub fn check_log_current(&self) -> ApiResult<()> {
+        match self.backend.get_staleness().is_log_stale {
+            true => Err(ApiError::for_stale("the order log")),
+            false => Ok(()),
+        }
+    }
+
+    /// The ledger and its history are also current while settlement is halted, which an advancing
+    /// order log shows by including no later settlement block.
+    pub fn check_ledger_current(&self) -> ApiResult<()> {
+        let staleness = self.backend.get_staleness();
+        let is_halted = || {
+            let status = self.backend.get_status();
+            let is_reached = |log: LogPosition| log.settlement_height <= status.settlement.height;
+            !staleness.is_log_stale && status.log_position.is_some_and(is_reached)
+        };
+        match !staleness.is_settlement_stale || is_halted() {
+            true => Ok(()),
+            false => Err(ApiError::for_stale("the settlement chain")),
+        }
+    }
+
+    /// Returns `not_found` only if the gateway's data is current.
+    pub fn describe_missing(&self, subject: impl std::fmt::Display) -> ApiError {
+        self.check_ledger_current().err().unwrap_or_else(|| ApiError::for_missing(subject))
     }
 
     pub fn check_index_synced(&self) -> ApiResult<()> {

@@ -19,3 +19,10 @@ pub(crate) struct NodeContext {
     pub status: SharedStatus,
     pub metrics: NodeMetrics,
 }
+
+impl NodeContext {
+    /// A stale node with a peer may be on a halted chain, whose last state is the current one.
+    pub fn is_cut_off(&self) -> bool {
+        self.metrics.peer_connections.get() == 0 && self.status.get_staleness().is_any_stale()
+    }
+}

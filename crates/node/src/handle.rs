@@ -13,7 +13,7 @@ use bexley_types::{
 use tokio::sync::{broadcast, oneshot};
 
 use crate::{
-    NodeError,
+    NodeError, Staleness,
     clients::{Destination, LOCAL_CONNECTION_ID},
     context::NodeContext,
 };
@@ -92,6 +92,10 @@ impl NodeHandle {
     /// Returns the status after the replica thread's latest pass, without waiting for that thread.
     pub fn get_status(&self) -> NodeStatus {
         self.context.status.get_status()
+    }
+
+    pub fn get_staleness(&self) -> Staleness {
+        self.context.status.get_staleness()
     }
 
     pub fn get_addresses(&self) -> ListenAddresses {

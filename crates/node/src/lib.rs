@@ -33,3 +33,4 @@ pub use logging::init_logging;
 pub use options::NodeOptions;
 pub use scheduling::{restore_time_slice, shorten_time_slice};
 pub use start::start_node;
+pub use status::Staleness;

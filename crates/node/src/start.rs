@@ -139,7 +139,7 @@ fn create_context(
         inbox: Inbox::new(move || waker.wake()),
         router: QueryRouter::default(),
         feeds: Feeds::new(runtime.handle().clone(), &setup.store),
-        status: SharedStatus::new(&setup.genesis, config.settlement.is_archive),
+        status: SharedStatus::new(&setup.genesis, &config),
         metrics: NodeMetrics::new(),
         config,
     })

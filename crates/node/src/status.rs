@@ -1,21 +1,66 @@
 //! The replica's latest status, for the other threads.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bexley_types::{
-    BlockHeader, BookGeneration, Epoch, GenesisHeader,
-    client_protocol::{ChainStatus, NodeStatus},
+    BlockHeader, BookGeneration, Epoch, GenesisHeader, Timestamp,
+    client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
 };
 use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::{ChainSettings, NodeConfig};
 
 /// The replica thread reports at least once a second, unless it is blocked or has stopped.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
 
-pub(crate) struct SharedStatus(Mutex<(NodeStatus, Instant)>);
+/// The chains of which the node has no recent block: it is cut off or behind, or they are halted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Staleness {
+    pub is_settlement_stale: bool,
+    /// Always false on a validator.
+    pub is_log_stale: bool,
+}
+
+impl Staleness {
+    pub fn is_any_stale(self) -> bool {
+        self.is_settlement_stale || self.is_log_stale
+    }
+}
+
+/// When a chain's height last changed on this node.
+struct ChainProgress {
+    advanced_at: Instant,
+    max_block_age: Duration,
+}
+
+impl ChainProgress {
+    fn new(settings: &ChainSettings) -> Self {
+        let max_age_us = MAX_BLOCK_AGE_US.saturating_add(settings.idle_block_interval_us);
+        Self { advanced_at: Instant::now(), max_block_age: Duration::from_micros(max_age_us) }
+    }
+
+    /// The block's timestamp detects a node that advances far behind the chain. `advanced_at`
+    /// detects a stall after a block whose timestamp is in the future.
+    fn is_stale(&self, block_time: Timestamp) -> bool {
+        let produced_at = SystemTime::UNIX_EPOCH + Duration::from_micros(block_time.0);
+        let block_age = produced_at.elapsed().unwrap_or_default();
+        block_age.max(self.advanced_at.elapsed()) > self.max_block_age
+    }
+}
+
+struct StatusReport {
+    status: NodeStatus,
+    updated_at: Instant,
+    settlement: ChainProgress,
+    order_log: ChainProgress,
+}
+
+pub(crate) struct SharedStatus(Mutex<StatusReport>);
 
 impl SharedStatus {
     /// Starts as a node that is syncing from the genesis block.
-    pub fn new(genesis: &GenesisHeader, is_archive: bool) -> Self {
+    pub fn new(genesis: &GenesisHeader, config: &NodeConfig) -> Self {
         let header = BlockHeader::from_genesis(genesis);
         let settlement = ChainStatus {
             height: header.height,
@@ -24,7 +69,7 @@ impl SharedStatus {
             view: header.view,
             is_voting: false,
             is_leader: false,
-            is_archive,
+            is_archive: config.settlement.is_archive,
         };
         let status = NodeStatus {
             is_ready: false,
@@ -36,12 +81,25 @@ impl SharedStatus {
             accepts_requests: false,
             unresolved_receipt_count: 0,
         };
-        Self(Mutex::new((status, Instant::now())))
+        Self(Mutex::new(StatusReport {
+            status,
+            updated_at: Instant::now(),
+            settlement: ChainProgress::new(&config.settlement),
+            order_log: ChainProgress::new(&config.order_log),
+        }))
     }
 
     pub fn set_status(&self, status: NodeStatus) {
-        let (previous, _) =
-            std::mem::replace(&mut *self.0.lock(), (status.clone(), Instant::now()));
+        let (now, mut report) = (Instant::now(), self.0.lock());
+        let previous = std::mem::replace(&mut report.status, status.clone());
+        report.updated_at = now;
+        if previous.settlement.height != status.settlement.height {
+            report.settlement.advanced_at = now;
+        }
+        if previous.log_position != status.log_position {
+            report.order_log.advanced_at = now;
+        }
+        drop(report);
         if (previous.is_ready, previous.matcher_epoch) != (status.is_ready, status.matcher_epoch) {
             let (height, matcher_epoch) = (status.settlement.height.0, status.matcher_epoch.0);
             tracing::info!(is_ready = status.is_ready, height, matcher_epoch, "status changed");
@@ -49,13 +107,22 @@ impl SharedStatus {
     }
 
     pub fn mark_stopped(&self) {
-        self.0.lock().0.is_ready = false;
+        self.0.lock().status.is_ready = false;
     }
 
-    /// A node whose status is stale is not ready.
+    /// A node whose replica thread does not report is not ready.
     pub fn get_status(&self) -> NodeStatus {
-        let (mut status, updated_at) = self.0.lock().clone();
-        status.is_ready &= updated_at.elapsed() < MAX_STATUS_AGE;
-        status
+        let report = self.0.lock();
+        let is_ready = report.status.is_ready && report.updated_at.elapsed() < MAX_STATUS_AGE;
+        NodeStatus { is_ready, ..report.status.clone() }
+    }
+
+    pub fn get_staleness(&self) -> Staleness {
+        let report = self.0.lock();
+        let log_time = report.status.log_position.map(|position| position.log_time);
+        Staleness {
+            is_settlement_stale: report.settlement.is_stale(report.status.settlement.timestamp),
+            is_log_stale: log_time.is_some_and(|time| report.order_log.is_stale(time)),
+        }
     }
 }

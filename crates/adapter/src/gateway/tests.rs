@@ -10,6 +10,8 @@ async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
         "matcher_epoch": "0", "book_generation": 0, "height": "9", "indexed_height": "9",
         "first_fill_height": first_fill_height, "log_height": "9", "log_settlement_height": "9",
         "fill_count": "0", "unresolved_receipt_count": "0", "fills_per_s": 0.0,
+        "is_log_stale": false, "is_settlement_stale": false, "log_time_us": "0",
+        "settlement_time_us": "0", "ledger_clock_us": "0", "candles_closed_before_us": "0",
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

@@ -124,3 +124,44 @@ fn rebuilds_its_history_on_an_empty_disk_and_follows_both_kinds_of_rotation() {
     wait_for_json(&test, "fills/1-0-1", |fill| fill["status"] == "settled");
     wait_for_json(&test, "markets/0/book", |book| book["asks"] == json!([["100", "8"]]));
 }
+
+fn get_health_code(test: &TestCluster, node: &str) -> u16 {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let address = test.cluster.find_node(node).unwrap().metrics_address.clone();
+    let url = format!("http://{}/health", json!(address).as_str().unwrap());
+    config.build().new_agent().get(url).call().unwrap().status().as_u16()
+}
+
+#[test]
+fn candles_survive_a_halt_and_a_cut_off_node_serves_nothing_as_current() {
+    let test = TestCluster::start("--gateways 1");
+    let candles_path = "markets/0/candles?interval_s=1&limit=1000";
+    test.place_order(0, "sell", 5);
+    for node in ["validator-2", "validator-3"] {
+        test.call(&format!("cluster stop --kill --node {node}"));
+    }
+    test.place_order(1, "buy", 2);
+    let status = wait_for_json(&test, "status", |status| status["is_settlement_stale"] == true);
+    assert_eq!(get_health_code(&test, "validator-0"), 503);
+    assert_eq!(test.get_node_status("validator-0")["state"], "syncing");
+    wait_for_json(&test, "markets/0/book", |book| book["asks"] == json!([["100", "3"]]));
+    wait_for_json(&test, "accounts/1", |_| true);
+    for node in ["validator-2", "validator-3"] {
+        test.call(&format!("cluster start --node {node}"));
+    }
+    let candles = wait_for_json(&test, candles_path, |candles| candles[0]["is_closed"] == true);
+    let parse_time = |time: &Value| time.as_str().unwrap().parse::<u64>().unwrap();
+    let end_time_us = parse_time(&candles[0]["start_time_us"]) + SECOND_US;
+    assert!(end_time_us > parse_time(&status["candles_closed_before_us"]));
+    wait_until("the gateway is healthy", || get_health_code(&test, "gateway-0") == 200);
+
+    for role in ["matcher", "validator"] {
+        for index in 0..4 {
+            test.call(&format!("cluster stop --kill --node {role}-{index}"));
+        }
+    }
+    for path in ["markets/0/book", "accounts/1"] {
+        wait_until(path, || call_gateway(&test, path, None)["reason"] == "stale");
+    }
+    assert_eq!(get_health_code(&test, "gateway-0"), 503);
+}

@@ -42,6 +42,7 @@ async fn read_account(
     selector: AccountSelector,
     parameters: AccountParameters,
 ) -> JsonResult<Account> {
+    state.check_ledger_current()?;
     let min_height = to_height(parameters.min_height);
     let query = NodeQuery::GetAccount { selector, min_height };
     let (height, view) =
@@ -93,6 +94,7 @@ pub async fn list_open_orders(
     Path(account): Path<u32>,
     Query(OrderParameters { min_log_height }): Query<OrderParameters>,
 ) -> JsonResult<OrderList> {
+    state.check_log_current()?;
     let account = AccountId(account);
     let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
     let view = view.ok_or_else(|| ApiError::for_missing(format!("account {account}")))?;
@@ -110,19 +112,30 @@ pub async fn get_order(
     Path((account, Uint64(id))): Path<(u32, Uint64)>,
     Query(OrderParameters { min_log_height }): Query<OrderParameters>,
 ) -> JsonResult<OrderLookup> {
+    state.check_log_current()?;
     let (account, client_order_id) = (AccountId(account), ClientOrderId(id));
     let min_log_height = to_height(min_log_height);
     let query = NodeQuery::GetOrder { account, client_order_id, min_log_height };
     let (position, view) =
         query_follower!(state, query, Response::Order { position, order } => (position, order));
+    // The history retains a closed order for longer than the follower, which then knows only a
+    // later rejection of the same ID.
     let find_closed_order = || {
-        let view = state.feeds.orders.lock().find_order(account, client_order_id);
-        view.filter(|view| view.status != OrderStatus::Resting)
+        let change = *state.feeds.orders.lock().find_last_change((account, client_order_id))?;
+        let is_closed = change.order.status != OrderStatus::Resting;
+        (is_closed && change.position.log_height <= position.log_height).then_some(change.order)
+    };
+    let order = match view.map(|view| *view) {
+        Some(view) if view.status != OrderStatus::Rejected => Some(view),
+        rejection => {
+            let closed = find_closed_order();
+            closed.filter(|view| view.status != OrderStatus::Rejected).or(rejection).or(closed)
+        }
     };
     Ok(Json(OrderLookup {
         sequence: Uint64(position.log_height.0),
         time_us: Uint64(position.log_time.0),
-        order: view.map(|view| *view).or_else(find_closed_order).map(Into::into),
+        order: order.map(Into::into),
     }))
 }
 

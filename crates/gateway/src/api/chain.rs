@@ -4,9 +4,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{
-    ApiError, Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64,
-};
+use bexley_api::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64};
 use bexley_client::get_wall_time;
 use bexley_types::{BlockHeight, PROTOCOL_VERSION};
 use serde::Deserialize;
@@ -16,18 +14,25 @@ use super::{
     JsonResult,
     paging::{check_limit, select_range},
 };
-use crate::state::SharedState;
+use crate::{index::PageRange, state::SharedState};
 
 /// The chain ID, the server's time, heights and recent throughput
 #[utoipa::path(get, path = "/v1/status", tag = "chain", responses((status = OK, body = Status)))]
 pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
-    let status = state.backend.get_status();
+    let (status, staleness) = (state.backend.get_status(), state.backend.get_staleness());
+    let (settlement_time, ledger_clock) = state.index.get_block_clocks();
     let (fills_per_s, [p50_ms, p99_ms]) = state.feeds.throughput.lock().summarize_window([50, 99]);
     Json(Status {
         chain_id: state.chain_id.to_string(),
         protocol_version: PROTOCOL_VERSION,
         server_time_us: Uint64(get_wall_time().0),
-        is_ready: status.is_ready && state.feeds.fills.is_synced(),
+        is_ready: status.is_ready && state.feeds.fills.is_synced() && !staleness.is_any_stale(),
+        is_log_stale: staleness.is_log_stale,
+        is_settlement_stale: staleness.is_settlement_stale,
+        log_time_us: Uint64(status.log_position.map_or(0, |position| position.log_time.0)),
+        settlement_time_us: Uint64(settlement_time.0),
+        ledger_clock_us: ledger_clock.into(),
+        candles_closed_before_us: Uint64(state.index.get_closed_time().0),
         matcher_epoch: Uint64(status.matcher_epoch.0),
         book_generation: status.book_generation.0,
         height: Uint64(status.settlement.height.0),
@@ -64,6 +69,7 @@ pub async fn list_validators(State(state): State<SharedState>) -> Json<Vec<Membe
     get, path = "/v1/epochs", tag = "chain", responses((status = OK, body = Vec<MatcherEpoch>))
 )]
 pub async fn list_epochs(State(state): State<SharedState>) -> JsonResult<Vec<MatcherEpoch>> {
+    state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let scheduled = ledger.scheduled_set.iter().map(MatcherEpoch::from);
     Ok(Json(ledger.epochs.iter().map(MatcherEpoch::from).chain(scheduled).collect()))
@@ -94,6 +100,15 @@ pub async fn list_blocks(
     let range = select_range(after.map(to_height), before.map(to_height))?;
     let limit = check_limit(limit)?;
     let page = state.read_index(move |index| index.list_blocks(range, limit)).await?;
+    let is_complete = match range {
+        PageRange::After(_) => page.next_cursor.is_some(),
+        PageRange::Before(cursor) => {
+            cursor.is_some_and(|height| height <= state.index.get_height().next())
+        }
+    };
+    if !is_complete {
+        state.check_ledger_current()?;
+    }
     Ok(Json(BlockPage {
         blocks: page.items.iter().map(Into::into).collect(),
         next_cursor: page.next_cursor.map(|height| Uint64(height.0)),
@@ -110,7 +125,7 @@ pub async fn get_block(
     Path(Uint64(height)): Path<Uint64>,
 ) -> JsonResult<Block> {
     let record = state.read_index(move |index| index.find_block(BlockHeight(height))).await?;
-    let record = record.ok_or_else(|| ApiError::for_missing(format!("block {height}")))?;
+    let record = record.ok_or_else(|| state.describe_missing(format!("block {height}")))?;
     let finalized = state.read_block(record.height).await?;
     let header = finalized.block.get_header();
     let content = header.as_settlement().expect("a settlement block has settlement content");

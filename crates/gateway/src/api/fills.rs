@@ -94,6 +94,13 @@ async fn read_page(
         }
     };
     let page = state.read_index(move |index| index.list_fills(scope, range, limit)).await?;
+    let reaches_present = match range {
+        PageRange::After(_) => page.next_cursor.is_none(),
+        PageRange::Before(cursor) => cursor.is_none(),
+    };
+    if reaches_present {
+        state.check_ledger_current()?;
+    }
     let last_position = page.items.last().map_or(0, |record| record.position);
     certified.retain(|record| record.position > last_position);
     Ok(Json(FillPage {
@@ -154,6 +161,9 @@ pub async fn get_fill(
     Path(id): Path<FillId>,
 ) -> JsonResult<Fill> {
     let certified = state.feeds.fills.list_certified(1, |record| record.id == id.0).pop();
-    let record = find_final_fill(&state, id).await?.or(certified);
-    Ok(Json((&record.ok_or_else(|| ApiError::for_missing(format!("fill {id}")))?).into()))
+    if let Some(record) = find_final_fill(&state, id).await? {
+        return Ok(Json((&record).into()));
+    }
+    state.check_ledger_current()?;
+    Ok(Json((&certified.ok_or_else(|| ApiError::for_missing(format!("fill {id}")))?).into()))
 }

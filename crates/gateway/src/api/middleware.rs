@@ -1,6 +1,6 @@
 //! Applies the rate limit and the timeout, and gives every failure the same JSON form.
 
-use std::{net::IpAddr, time::Duration};
+use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -12,6 +12,7 @@ use axum::{
 };
 use bexley_api::{ApiError, ApiResult, ErrorCode};
 use bexley_node::GatewaySettings;
+use serde_json::Value;
 
 use crate::state::SharedState;
 
@@ -26,6 +27,7 @@ pub struct ClientAddress(pub IpAddr);
 fn get_weight(route: &str) -> u32 {
     let is_expensive = route.ends_with("/proof")
         || route.starts_with("/v1/receipts/")
+        || route.starts_with("/v1/transactions/")
         || matches!(route, "/v1/blocks/{height}" | "/v1/tickers" | "/v1/genesis");
     if is_expensive { GatewaySettings::MAX_CALL_WEIGHT } else { 1 }
 }
@@ -46,6 +48,31 @@ pub async fn guard_request(
         return Ok(response);
     }
     Err(convert_rejection(response).await)
+}
+
+/// Returns the routes for which the OpenAPI `document` has no query parameter.
+pub fn list_routes_without_query(document: &Value) -> HashSet<String> {
+    let has_query = |path: &Value| {
+        let mut parameters = path["get"]["parameters"].as_array().into_iter().flatten();
+        parameters.any(|parameter| parameter["in"] == "query")
+    };
+    let paths = document["paths"].as_object().into_iter().flatten();
+    paths.filter(|(_, path)| !has_query(path)).map(|(route, _)| route.clone()).collect()
+}
+
+/// The extractor of every other route refuses the parameters that it does not know.
+pub async fn refuse_unexpected_query(
+    State(routes_without_query): State<Arc<HashSet<String>>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let (route, query) = (route.as_str(), request.uri().query().unwrap_or_default());
+    if !query.is_empty() && routes_without_query.contains(route) {
+        let message = format!("{route} takes no query parameter, but got {query:?}");
+        return Err(ApiError::for_argument(message));
+    }
+    Ok(next.run(request).await)
 }
 
 /// Converts a plain-text refusal of the router or of an extractor.

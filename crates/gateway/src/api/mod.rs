@@ -1,6 +1,7 @@
 //! The REST API. Each handler's annotation and types generate its part of `/openapi.json`.
 
 mod accounts;
+mod candles;
 mod chain;
 mod fills;
 mod markets;
@@ -8,12 +9,14 @@ mod middleware;
 mod paging;
 mod receipts;
 mod relay;
+mod transactions;
+
+use std::sync::Arc;
 
 use axum::{Json, Router, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get};
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
-pub use markets::MAX_BOOK_DEPTH;
 pub use middleware::ClientAddress;
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
@@ -31,7 +34,8 @@ type JsonResult<T> = ApiResult<Json<T>>;
     info(
         title = "Bexley gateway",
         description = "Market data, history, proofs and relay. Integers wider than 32 bits are \
-                       decimal strings. The gateway is untrusted: verify proofs against your own \
+                       decimal strings. A `LedgerTime` is on the ledger clock, and every \
+                       other time is in Unix microseconds. The gateway is untrusted: verify proofs against your own \
                        copy of the genesis header."
     ),
     components(schemas(ApiError, ClientMessage, ServerMessage, FillId, Uint64))
@@ -50,7 +54,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(markets::list_markets))
         .routes(routes!(markets::convert_units))
         .routes(routes!(markets::get_book))
-        .routes(routes!(markets::list_candles))
+        .routes(routes!(candles::list_candles))
         .routes(routes!(markets::get_ticker))
         .routes(routes!(markets::list_tickers))
         .routes(routes!(fills::list_trades))
@@ -66,7 +70,8 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(accounts::get_balance_proof))
         .routes(routes!(accounts::get_demo_key))
         .routes(routes!(relay::submit_request))
-        .routes(routes!(relay::submit_transaction))
+        .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(transactions::get_transaction))
         .routes(routes!(relay::open_stream))
 }
 
@@ -89,7 +94,9 @@ pub fn create_openapi_document() -> Value {
 
 pub fn create_router(state: SharedState) -> Router {
     let document = Json(create_openapi_document());
+    let routes = Arc::new(middleware::list_routes_without_query(&document));
     Router::from(create_api().with_state(state.clone()))
+        .route_layer(from_fn_with_state(routes, middleware::refuse_unexpected_query))
         .route("/openapi.json", get(async move || document))
         .merge(create_web_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

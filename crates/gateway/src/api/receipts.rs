@@ -87,6 +87,7 @@ fn describe_receipt(
         height: Uint64(block.block.get_header().height.0),
         batch_sequence: Uint64(batch.get_header().batch_sequence),
         batch_digest: batch.get_digest().to_string(),
+        deadline_ledger_us: batch.get_header().deadline.into(),
         deadline_us: Uint64(batch.get_header().deadline.0),
         certified_batch_digest: block.payloads[entry.certified_index].get_digest().to_string(),
         certificate: (&entry.run.certificate).into(),
@@ -107,7 +108,10 @@ pub async fn get_receipt(
 ) -> JsonResult<Receipt> {
     let market = MarketId(market);
     let height = state.read_index(move |index| index.find_receipt_height(market, sequence)).await?;
-    let height = height.ok_or_else(|| describe_missing_receipt(market, sequence))?;
+    let Some(height) = height else {
+        state.check_ledger_current()?;
+        return Err(describe_missing_receipt(market, sequence));
+    };
     describe_receipt(&*state.read_block(height).await?, market, sequence).map(Json)
 }
 
@@ -134,7 +138,7 @@ pub async fn get_fill_proof(
     let Some((FillState::Final { height, .. }, sequence)) =
         record.map(|record| (record.state, record.receipt_sequence))
     else {
-        return Err(ApiError::for_missing(format!("final fill {id}")));
+        return Err(state.describe_missing(format!("final fill {id}")));
     };
     let (block, ledger) = (state.read_block(height).await?, state.get_ledger().await?);
     let entry = find_receipt(&block, id.0.market, sequence)?;

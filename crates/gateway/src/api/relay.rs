@@ -5,7 +5,7 @@ use axum::{
     extract::{State, WebSocketUpgrade},
     response::Response,
 };
-use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck, TransactionResult};
+use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
 use bexley_types::decode_value;
 use borsh::BorshDeserialize;
 use serde::Deserialize;
@@ -25,7 +25,7 @@ pub struct SignedBytes {
 }
 
 impl SignedBytes {
-    fn decode_value<T: BorshDeserialize>(&self) -> ApiResult<T> {
+    pub fn decode_value<T: BorshDeserialize>(&self) -> ApiResult<T> {
         let bytes = hex::decode(&self.borsh).map_err(|error| {
             ApiError::for_argument(format!("borsh is not hexadecimal: {error}"))
         })?;
@@ -43,18 +43,6 @@ pub async fn submit_request(
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
     Ok(Json(state.backend.submit_request(body.decode_value()?).await?.into()))
-}
-
-/// Relays a `Transaction` to the validators, and returns once it is final
-#[utoipa::path(
-    post, path = "/v1/transactions", tag = "relay", request_body = SignedBytes,
-    responses((status = OK, body = TransactionResult))
-)]
-pub async fn submit_transaction(
-    State(state): State<SharedState>,
-    Json(body): Json<SignedBytes>,
-) -> JsonResult<TransactionResult> {
-    Ok(Json(state.backend.submit_transaction(body.decode_value()?).await?.into()))
 }
 
 /// A WebSocket that takes `ClientMessage` and sends `ServerMessage`, each as one text frame

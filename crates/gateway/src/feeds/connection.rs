@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    hub::{Delivery, MAX_LAG},
+    hub::{Content, Delivery, MAX_LAG},
     item::Item,
     replay::read_replay_page,
 };
@@ -168,13 +168,23 @@ impl Connection {
 
     async fn send_deliveries(&mut self, deliveries: &mut Vec<Delivery>) -> Result<(), Closure> {
         let (deadline, mut messages) = (deliveries[0].deadline, Vec::new());
-        for Delivery { topic, items, .. } in deliveries.drain(..) {
+        for Delivery { topic, content, .. } in deliveries.drain(..) {
             // A pending replay reads these items from the history.
             let Some(Some(position)) = self.positions.get_mut(&topic) else { continue };
-            let Some(items) = items else {
-                self.positions.insert(topic, None);
-                self.replays.push_back(Replay { topic, after: None, needs_confirmation: false });
-                continue;
+            let items = match content {
+                Content::Items(items) => items,
+                Content::Reset => {
+                    self.positions.insert(topic, None);
+                    let replay = Replay { topic, after: None, needs_confirmation: false };
+                    self.replays.push_back(replay);
+                    continue;
+                }
+                Content::Error(error) => {
+                    self.remove_subscription(topic);
+                    let body = MessageBody::Error(ApiError::clone(&error));
+                    messages.push(Message::Text(Item::for_notice(Some(topic), body).text));
+                    continue;
+                }
             };
             for item in items.iter() {
                 if item.position > *position {

@@ -15,6 +15,7 @@ use tokio::sync::{
 use super::{
     Feeds,
     fills::{encode_generation_start, publish_fills},
+    hub::Content,
     item::Item,
 };
 use crate::{
@@ -68,13 +69,15 @@ impl Publisher<'_> {
         publish_fills(&feeds.hub, &entries.fills);
         publish_fills(&feeds.hub, &void_records);
         if self.book_generation > previous_generation {
-            feeds.hub.publish_to_fill_topics(|topic| {
-                encode_generation_start(topic, self.book_generation)
+            feeds.hub.publish_to_topics(|topic| {
+                let create_item = || encode_generation_start(topic, self.book_generation);
+                matches!(topic, Topic::Trades(_) | Topic::Fills(_))
+                    .then(|| Content::Items([create_item()].into()))
             });
         }
         feeds.hub.publish_items(Topic::Blocks, [encode_block(&entries.block)].into());
         if feeds.fills.is_synced() {
-            feeds.throughput.lock().record_fills(&entries.fills);
+            feeds.throughput.lock().record_block(entries);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use bexley_api::Topic;
+use bexley_api::{ApiError, Topic};
 use parking_lot::RwLock;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
@@ -17,8 +17,16 @@ pub const MAX_LAG: Duration = Duration::from_secs(5);
 pub struct Delivery {
     pub topic: Topic,
     pub deadline: Instant,
-    /// `None` if the feed lost items, so that the subscriber needs a new snapshot.
-    pub items: Option<Arc<[Item]>>,
+    pub content: Content,
+}
+
+#[derive(Clone)]
+pub enum Content {
+    Items(Arc<[Item]>),
+    /// The feed lost items, so the subscriber needs a new snapshot.
+    Reset,
+    /// Ends the subscription.
+    Error(Arc<ApiError>),
 }
 
 #[derive(Default)]
@@ -54,30 +62,22 @@ impl Hub {
 
     pub fn publish_items(&self, topic: Topic, items: Arc<[Item]>) {
         if let Some(queues) = self.subscribers.read().get(&topic) {
-            send_to_queues(queues, topic, Some(items));
+            send_to_queues(queues, topic, Content::Items(items));
         }
     }
 
-    pub fn publish_to_fill_topics(&self, create_item: impl Fn(Topic) -> Item) {
+    /// Calls `create_content` for each topic that has a subscriber.
+    pub fn publish_to_topics(&self, create_content: impl Fn(Topic) -> Option<Content>) {
         for (&topic, queues) in self.subscribers.read().iter() {
-            if matches!(topic, Topic::Trades(_) | Topic::Fills(_)) {
-                send_to_queues(queues, topic, Some([create_item(topic)].into()));
-            }
-        }
-    }
-
-    /// Makes every subscriber of a book or of an account's orders take a new snapshot.
-    pub fn reset_order_log_topics(&self) {
-        for (&topic, queues) in self.subscribers.read().iter() {
-            if matches!(topic, Topic::Book(_) | Topic::Orders(_)) {
-                send_to_queues(queues, topic, None);
+            if let Some(content) = create_content(topic) {
+                send_to_queues(queues, topic, content);
             }
         }
     }
 }
 
-fn send_to_queues(queues: &[UnboundedSender<Delivery>], topic: Topic, items: Option<Arc<[Item]>>) {
-    let delivery = Delivery { topic, deadline: Instant::now() + MAX_LAG, items };
+fn send_to_queues(queues: &[UnboundedSender<Delivery>], topic: Topic, content: Content) {
+    let delivery = Delivery { topic, deadline: Instant::now() + MAX_LAG, content };
     for queue in queues {
         // A closed connection removes its own subscriptions.
         let _ = queue.send(delivery.clone());

@@ -4,6 +4,7 @@
 //! subscribes, then reads the history, and skips each published item that the history covered.
 //! So a subscription has no gap and no duplicate. Publishing never waits for a connection.
 
+mod book_side;
 mod books;
 mod connection;
 mod fill_publisher;
@@ -14,17 +15,23 @@ mod order_log;
 mod orders;
 mod replay;
 mod settlement;
+mod staleness;
 mod threads;
 mod throughput;
 
+use bexley_types::BlockHeight;
 pub use connection::serve_connection;
 use parking_lot::Mutex;
+pub use staleness::end_stale_subscriptions;
 pub use threads::FeedThreads;
+use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct Feeds {
     hub: hub::Hub,
-    books: Mutex<books::BookHistory>,
+    pub books: Mutex<books::Books>,
+    /// The log height of `books`; `None` while they are not readable.
+    pub book_height: watch::Sender<Option<BlockHeight>>,
     pub orders: Mutex<orders::OrderHistory>,
     pub fills: fills::FillFeed,
     pub throughput: Mutex<throughput::Throughput>,

@@ -1,31 +1,35 @@
 //! Turns executed order log blocks into the book and order feeds.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use bexley_api::Topic;
+use bexley_api::{ApiResult, Topic};
 use bexley_matching::BookEvent;
 use bexley_replica::Event;
-use bexley_types::{MarketId, client_protocol::LogPosition};
+use bexley_types::{
+    BlockHeight, MarketId,
+    client_protocol::{LogPosition, Query, Response},
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
     time::interval,
 };
 
 use super::{
-    Feeds,
-    books::{BookChanges, BookHistory},
+    books::Books,
+    hub::Content,
     orders::{OrderChange, OrderHistory, encode_changes},
 };
-use crate::state::SharedState;
+use crate::state::{GatewayState, SharedState, query_follower};
 
 /// Each update costs one socket write per subscriber: 200,000 a second for 10,000 clients.
 const BOOK_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// Each market has one phase of the interval, so that the writes do not come in one burst.
 const PHASE_COUNT: u16 = 10;
+const MAX_CONCURRENT_BOOK_QUERIES: usize = 256;
 
 pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
-    let mut publisher =
-        Publisher { feeds: &state.feeds, position: None, book_changes: BTreeMap::new() };
+    let mut publisher = Publisher { state: &state, log_height: None };
     let (mut timer, mut phase) = (interval(BOOK_UPDATE_INTERVAL / PHASE_COUNT.into()), 0);
     loop {
         tokio::select! {
@@ -35,7 +39,7 @@ pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
             }
             event = events.recv() => match event {
                 Ok(Event::OrderLogExecuted { position, book_events, .. }) => {
-                    publisher.apply_block(position, &book_events);
+                    publisher.apply_block(position, &book_events).await;
                 }
                 // A lost block shows as a gap in the heights.
                 Ok(_) | Err(RecvError::Lagged(_)) => {}
@@ -46,57 +50,75 @@ pub async fn follow_order_log(state: SharedState, mut events: Receiver<Event>) {
 }
 
 struct Publisher<'a> {
-    feeds: &'a Feeds,
-    position: Option<LogPosition>,
-    book_changes: BTreeMap<MarketId, BookChanges>,
+    state: &'a GatewayState,
+    log_height: Option<BlockHeight>,
 }
 
 impl Publisher<'_> {
-    fn apply_block(&mut self, position: LogPosition, events: &[BookEvent]) {
-        let previous = self.position.replace(position);
-        if previous.map(|previous| previous.log_height.next()) != Some(position.log_height) {
+    async fn apply_block(&mut self, position: LogPosition, events: &[BookEvent]) {
+        let feeds = &self.state.feeds;
+        let previous_height = self.log_height.replace(position.log_height);
+        if previous_height.map(BlockHeight::next) != Some(position.log_height) {
             self.restart_feeds(position.log_height.0 - 1);
         }
-        let mut order_changes = Vec::new();
+        self.publish_order_changes(position, events);
+        let is_loaded = feeds.books.lock().is_loaded();
+        // A follower that is syncing refuses the queries, and the next block repeats them.
+        if !is_loaded && let Ok(books) = load_books(self.state, position.log_height).await {
+            *feeds.books.lock() = books;
+        }
+        let book_height = feeds.books.lock().apply_block(position, events);
+        feeds.book_height.send_replace(book_height);
+    }
+
+    fn restart_feeds(&self, start_height: u64) {
+        let feeds = &self.state.feeds;
+        feeds.book_height.send_replace(None);
+        *feeds.books.lock() = Books::default();
+        *feeds.orders.lock() = OrderHistory::new(start_height);
+        feeds.hub.publish_to_topics(|topic| topic.is_of_order_log().then_some(Content::Reset));
+    }
+
+    fn publish_order_changes(&self, position: LogPosition, events: &[BookEvent]) {
+        let feeds = &self.state.feeds;
+        let (mut history, mut entries) = (feeds.orders.lock(), Vec::new());
         for event in events {
-            match *event {
-                BookEvent::LevelChanged { market, side, price_ticks, quantity_lots } => {
-                    (self.book_changes.entry(market))
-                        .or_insert_with(|| BookChanges::new(position.log_time))
-                        .set_level(side, price_ticks, quantity_lots);
-                }
-                BookEvent::OrderChanged { account, order } => {
-                    order_changes.push(OrderChange { account, position, order });
-                }
-                BookEvent::Filled { .. } => {}
+            if let BookEvent::OrderChanged { account, order } = *event {
+                let change = OrderChange { account, position, order };
+                entries.extend(
+                    history.append_change(change).then_some((Topic::Orders(account), change)),
+                );
             }
         }
-        self.publish_order_changes(order_changes);
-    }
-
-    fn restart_feeds(&mut self, start_height: u64) {
-        self.book_changes.clear();
-        *self.feeds.books.lock() = BookHistory::new(start_height);
-        *self.feeds.orders.lock() = OrderHistory::new(start_height);
-        self.feeds.hub.reset_order_log_topics();
-    }
-
-    fn publish_order_changes(&self, changes: Vec<OrderChange>) {
-        let mut history = self.feeds.orders.lock();
-        changes.iter().for_each(|change| history.append_change(*change));
         drop(history);
-        let entries = changes.into_iter().map(|change| (Topic::Orders(change.account), change));
-        for (topic, changes) in self.feeds.hub.group_by_topic(entries) {
-            self.feeds.hub.publish_items(topic, encode_changes(&changes).collect());
+        for (topic, changes) in feeds.hub.group_by_topic(entries.into_iter()) {
+            feeds.hub.publish_items(topic, encode_changes(&changes).collect());
         }
     }
 
-    fn publish_book_updates(&mut self, phase: u16) {
-        let Some(position) = &self.position else { return };
-        let is_due = |market: &MarketId, _: &mut BookChanges| market.0 % PHASE_COUNT == phase;
-        for (market, changes) in self.book_changes.extract_if(.., is_due) {
-            let item = self.feeds.books.lock().append_update(market, position, changes);
-            self.feeds.hub.publish_items(Topic::Book(market), [item].into());
+    fn publish_book_updates(&self, phase: u16) {
+        let feeds = &self.state.feeds;
+        let updates = feeds.books.lock().append_updates(|market| market.0 % PHASE_COUNT == phase);
+        for (market, item) in updates {
+            feeds.hub.publish_items(Topic::Book(market), [item].into());
         }
     }
+}
+
+async fn load_books(state: &GatewayState, min_log_height: BlockHeight) -> ApiResult<Books> {
+    let read_book = |market| async move {
+        let query = Query::GetOrderBook { market, max_level_count: u32::MAX, min_log_height };
+        ApiResult::Ok(query_follower!(state, query, Response::OrderBook { position, book } => {
+            (position.log_height, book.map(|book| *book))
+        }))
+    };
+    let (mut start_height, mut views) = (min_log_height, Vec::new());
+    // Markets are numbered from 0, and the first one that is not listed has no book.
+    let reads = stream::iter((0..=u16::MAX).map(MarketId)).map(read_book);
+    let mut reads = reads.buffered(MAX_CONCURRENT_BOOK_QUERIES);
+    while let Some((height, Some(view))) = reads.try_next().await? {
+        start_height = start_height.max(height);
+        views.push(view);
+    }
+    Ok(Books::from_views(start_height, &views))
 }

@@ -5,12 +5,12 @@ use std::collections::{HashMap, VecDeque};
 use bexley_api::{MessageBody, OrderList, Topic};
 use bexley_types::{
     AccountId, ClientOrderId,
-    client_protocol::{LogPosition, OrderView},
+    client_protocol::{LogPosition, OrderStatus, OrderView},
 };
 
 use super::item::Item;
 
-/// About four seconds at 60,000 fills a second, in 64 MB.
+/// About four seconds at 60,000 fills a second, in 90 MB.
 const RETAINED_CHANGE_COUNT: usize = 1 << 19;
 /// Bounds the time for which one reader holds the history's lock.
 const MAX_READ_COUNT: usize = 10_000;
@@ -22,6 +22,12 @@ pub struct OrderChange {
     pub order: OrderView,
 }
 
+impl OrderChange {
+    fn get_order_key(&self) -> (AccountId, ClientOrderId) {
+        (self.account, self.order.order.client_order_id)
+    }
+}
+
 #[derive(Default)]
 pub struct OrderHistory {
     /// Every change after this log height is retained; `None` before the first block.
@@ -31,6 +37,8 @@ pub struct OrderHistory {
     /// The index of `changes[0]`.
     first_index: u64,
     last_indexes: HashMap<AccountId, u64>,
+    /// The index of each order's last change.
+    order_indexes: HashMap<(AccountId, ClientOrderId), u64>,
 }
 
 impl OrderHistory {
@@ -38,21 +46,33 @@ impl OrderHistory {
         Self { start_height: Some(start_height), ..Self::default() }
     }
 
-    pub fn append_change(&mut self, change: OrderChange) {
+    /// Returns `false`, changing nothing, for a rejection that would hide an executed order with
+    /// the same ID.
+    pub fn append_change(&mut self, change: OrderChange) -> bool {
+        let key = change.get_order_key();
+        let is_rejected = |change: &OrderChange| change.order.status == OrderStatus::Rejected;
+        if is_rejected(&change) && self.find_last_change(key).is_some_and(|it| !is_rejected(it)) {
+            return false;
+        }
         if self.changes.len() == RETAINED_CHANGE_COUNT {
             let (oldest, _) = self.changes.pop_front().expect("the history is full");
             if self.last_indexes[&oldest.account] == self.first_index {
                 self.last_indexes.remove(&oldest.account);
+            }
+            if self.order_indexes[&oldest.get_order_key()] == self.first_index {
+                self.order_indexes.remove(&oldest.get_order_key());
             }
             self.start_height = Some(oldest.position.log_height.0);
             self.first_index += 1;
         }
         let index = self.first_index + self.changes.len() as u64;
         self.changes.push_back((change, self.last_indexes.insert(change.account, index)));
+        self.order_indexes.insert(key, index);
+        true
     }
 
     /// Yields up to `MAX_READ_COUNT` changes, newest first.
-    pub fn iter_changes(&self, account: AccountId) -> impl Iterator<Item = &OrderChange> {
+    fn iter_changes(&self, account: AccountId) -> impl Iterator<Item = &OrderChange> {
         let get_entry =
             |index: Option<u64>| self.changes.get(index?.checked_sub(self.first_index)? as usize);
         let newest = get_entry(self.last_indexes.get(&account).copied());
@@ -60,9 +80,8 @@ impl OrderHistory {
         entries.map(|(change, _)| change).take(MAX_READ_COUNT)
     }
 
-    pub fn find_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
-        let mut orders = self.iter_changes(account).map(|change| change.order);
-        orders.find(|view| view.order.client_order_id == id)
+    pub fn find_last_change(&self, key: (AccountId, ClientOrderId)) -> Option<&OrderChange> {
+        Some(&self.changes[(self.order_indexes.get(&key)? - self.first_index) as usize].0)
     }
 
     /// Returns the changes after `sequence`, oldest first, or `None` if some may be missing.

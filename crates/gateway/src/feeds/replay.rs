@@ -1,7 +1,9 @@
 //! Reads what a subscription must send before it follows published items.
 
 use bexley_api::{ApiError, ApiResult, MessageBody, OrderList, Topic};
-use bexley_types::{AccountId, BlockHeight, BookGeneration, MarketId};
+use bexley_types::{
+    AccountId, BlockHeight, BookGeneration, MarketId, client_protocol::MAX_BOOK_LEVEL_COUNT,
+};
 
 use super::{
     fill_publisher::encode_block,
@@ -10,7 +12,7 @@ use super::{
     orders::encode_changes,
 };
 use crate::{
-    api::{MAX_BOOK_DEPTH, resolve_fill_cursor},
+    api::resolve_fill_cursor,
     index::{FillScope, PageRange},
     state::SharedState,
 };
@@ -31,6 +33,7 @@ pub async fn read_replay_page(
     topic: Topic,
     after: Option<&str>,
 ) -> ApiResult<ReplayPage> {
+    if topic.is_of_order_log() { state.check_log_current() } else { state.check_ledger_current() }?;
     match topic {
         Topic::Book(market) => replay_book(state, market, parse_height(after)?).await,
         Topic::Orders(account) => replay_orders(state, account, parse_height(after)?).await,
@@ -65,12 +68,13 @@ async fn replay_book(
     after: Option<u64>,
 ) -> ApiResult<ReplayPage> {
     state.check_market(market.0).await?;
-    if let Some(start_position) = filter_reached(state, after)
+    if let Some(start_position) = after
         && let Some(items) = state.feeds.books.lock().list_updates(market, start_position)
     {
         return Ok(ReplayPage { start_position, items, next_cursor: None });
     }
-    let book = state.get_book(market, MAX_BOOK_DEPTH, BlockHeight(after.unwrap_or(0))).await?;
+    let book =
+        state.get_book(market.0, MAX_BOOK_LEVEL_COUNT, BlockHeight(after.unwrap_or(0))).await?;
     let sequence = book.sequence.0;
     let item = Item::for_height(Topic::Book(market), sequence, MessageBody::BookSnapshot(book));
     Ok(ReplayPage { items: vec![item], ..ReplayPage::default() })

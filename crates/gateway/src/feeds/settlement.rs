@@ -57,10 +57,17 @@ impl Indexer<'_> {
         self.update_synced().await;
     }
 
-    /// Catches up after a start even if the validators make no block.
+    /// Closes candles without a fill, and catches up after a start even if the validators make no block.
     async fn handle_progress(&self) {
+        let status = self.state.backend.get_status();
+        if let Some(position) = status.log_position
+            && status.is_ready
+            && status.unresolved_receipt_count == 0
+        {
+            self.state.index.record_idle_log(position);
+        }
         if !self.state.feeds.fills.is_synced() {
-            self.catch_up(self.state.backend.get_status().settlement.height.next()).await;
+            self.catch_up(status.settlement.height.next()).await;
             self.update_synced().await;
         }
     }

@@ -1,19 +1,17 @@
 //! The recent rate and latency of final fills.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::collections::VecDeque;
 
 use bexley_client::get_wall_time;
+use bexley_types::{SECOND_US, Timestamp};
 
-use crate::index::FillRecord;
+use crate::index::BlockEntries;
 
-const WINDOW: Duration = Duration::from_secs(10);
+const WINDOW_S: u64 = 10;
 
 /// The fills of one batch.
 struct Sample {
-    recorded_at: Instant,
+    block_time: Timestamp,
     latency_us: u64,
     fill_count: usize,
 }
@@ -22,13 +20,14 @@ struct Sample {
 pub struct Throughput(VecDeque<Sample>);
 
 impl Throughput {
-    pub fn record_fills(&mut self, records: &[FillRecord]) {
-        let (recorded_at, now) = (Instant::now(), get_wall_time());
+    pub fn record_block(&mut self, entries: &BlockEntries) {
+        let (records, now) = (&entries.fills, get_wall_time());
+        let block_time = entries.block.timestamp.min(now);
         self.remove_old_samples();
         self.0.extend(records.chunk_by(|left, right| left.log_time == right.log_time).map(
             |batch| {
                 let latency_us = now.get_us_since(batch[0].log_time);
-                Sample { recorded_at, latency_us, fill_count: batch.len() }
+                Sample { block_time, latency_us, fill_count: batch.len() }
             },
         ));
     }
@@ -50,10 +49,13 @@ impl Throughput {
             });
             sample.map(|sample| sample.latency_us as f64 / 1_000.0)
         });
-        (total_count as f64 / WINDOW.as_secs_f64(), latencies)
+        (total_count as f64 / WINDOW_S as f64, latencies)
     }
 
     fn remove_old_samples(&mut self) {
-        while self.0.pop_front_if(|sample| sample.recorded_at.elapsed() > WINDOW).is_some() {}
+        let now = get_wall_time();
+        let is_old =
+            |sample: &mut Sample| now.get_us_since(sample.block_time) > WINDOW_S * SECOND_US;
+        while self.0.pop_front_if(is_old).is_some() {}
     }
 }

@@ -11,7 +11,7 @@ impl From<&BlockRecord> for BlockSummary {
             height: Uint64(record.height.0),
             digest: hex::encode(record.digest),
             time_us: Uint64(record.timestamp.0),
-            ledger_clock_us: Uint64(record.ledger_clock.0),
+            ledger_clock_us: record.ledger_clock.into(),
             proposer: record.proposer.0,
             signer_bitmap: hex::encode(&record.signer_bitmap),
             matcher_epoch: Uint64(record.matcher_epoch.0),
@@ -66,6 +66,7 @@ impl From<CandleRecord> for Candle {
             volume_lots: record.volume_lots.to_string(),
             turnover_tick_lots: record.turnover_tick_lots.to_string(),
             fill_count: Uint64(record.fill_count),
+            is_closed: false,
         }
     }
 }

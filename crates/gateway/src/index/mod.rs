@@ -6,6 +6,7 @@
 //! ignore the fills above the checkpoint, whose blocks are applied again and write the same values.
 
 mod candles;
+mod closing;
 mod fill_log;
 mod fill_reads;
 mod json;
@@ -14,6 +15,7 @@ mod reads;
 mod records;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod writes;
 
 use std::{
@@ -24,7 +26,9 @@ use std::{
     time::Instant,
 };
 
-use bexley_types::{AccountId, BlockHeight, BookGeneration, FillId, MarketId};
+use bexley_types::{
+    AccountId, BlockHeight, BookGeneration, FillId, LedgerTime, MarketId, Timestamp,
+};
 use candles::OpenCandles;
 pub use candles::{CandleRecord, select_resolution};
 use fill_log::{FillWriter, Segments};
@@ -37,6 +41,8 @@ use parking_lot::Mutex;
 pub use reads::{Page, PageRange};
 pub use records::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::sync::watch;
+pub use transactions::{TransactionRecord, list_transactions};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;
@@ -74,6 +80,8 @@ struct Checkpoint {
 #[derive(Clone)]
 struct IndexState {
     written: Arc<Checkpoint>,
+    /// Of the block at `written.height`.
+    written_clocks: (Timestamp, LedgerTime),
     /// The blocks after `written.height`.
     staged: VecDeque<Arc<BlockEntries>>,
 }
@@ -100,7 +108,11 @@ pub struct Index {
     blocks: Keyspace,
     /// Market, resolution and start time to a closed `CandleRecord`.
     candles: Keyspace,
+    /// Digest, failure flag and height to `TransactionLocation`.
+    transactions: Keyspace,
     metadata: Keyspace,
+    unindexed_transaction_height: AtomicU64,
+    closed_time: watch::Sender<Timestamp>,
     state: Mutex<IndexState>,
     day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
     /// Held for the whole of each write.
@@ -123,16 +135,23 @@ impl Index {
         let open_keyspace = |name| database.keyspace(name, create_keyspace_options);
         let metadata = open_keyspace("metadata")?;
         let written = Arc::new(read_checkpoint(&metadata)?);
+        let blocks = open_keyspace("blocks")?;
+        let last_block: Option<BlockRecord> = read_value(&blocks, written.height.0.to_be_bytes())?;
+        let written_clocks = last_block.unwrap_or_default().get_clocks();
+        let unindexed_height = transactions::load_unindexed_height(&metadata, written.height)?;
         let fill_directory = directory.join("fills");
         Ok(Self {
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
             fill_heights: open_keyspace(FILL_HEIGHTS_KEYSPACE)?,
             receipts: open_keyspace(RECEIPTS_KEYSPACE)?,
-            blocks: open_keyspace("blocks")?,
+            blocks,
             candles: open_keyspace("candles")?,
+            transactions: open_keyspace("transactions")?,
             metadata,
+            unindexed_transaction_height: unindexed_height.0.into(),
+            closed_time: watch::Sender::default(),
             database,
-            state: Mutex::new(IndexState { written, staged: VecDeque::new() }),
+            state: Mutex::new(IndexState { written, written_clocks, staged: VecDeque::new() }),
             day_cache: Mutex::default(),
             writer: Mutex::new(Writer {
                 fills: FillWriter::open(fill_directory.clone())?,
@@ -156,6 +175,12 @@ impl Index {
     /// Every fill of an earlier generation is final or void.
     pub fn get_book_generation(&self) -> BookGeneration {
         self.state.lock().get_book_generation()
+    }
+
+    /// Returns the time and the ledger clock of the last staged block.
+    pub fn get_block_clocks(&self) -> (Timestamp, LedgerTime) {
+        let state = self.state.lock();
+        state.staged.back().map_or(state.written_clocks, |entries| entries.block.get_clocks())
     }
 
     pub fn get_fill_count(&self) -> u64 {

@@ -9,6 +9,8 @@ use bexley_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{TransactionRecord, list_transactions};
+
 /// A fill takes at least 7 of a batch's 256 KiB, so its index in the batch fits these bits.
 const FILL_INDEX_BITS: u32 = 16;
 
@@ -52,6 +54,7 @@ pub struct BlockEntries {
     pub block: BlockRecord,
     pub fills: Vec<FillRecord>,
     pub last_receipt_sequences: BTreeMap<MarketId, u64>,
+    pub transactions: Vec<TransactionRecord>,
 }
 
 impl FillRecord {
@@ -103,11 +106,16 @@ impl BlockEntries {
             block: BlockRecord::new(finalized, fills.len() as u32),
             fills,
             last_receipt_sequences,
+            transactions: list_transactions(finalized),
         }
     }
 }
 
 impl BlockRecord {
+    pub(super) fn get_clocks(&self) -> (Timestamp, LedgerTime) {
+        (self.timestamp, self.ledger_clock)
+    }
+
     fn new(finalized: &SettlementBlock, fill_count: u32) -> Self {
         let header = finalized.block.get_header();
         let content = header.as_settlement().expect("a settlement block has settlement content");

@@ -22,6 +22,7 @@ fn write_block(index: &Index) {
         block: BlockRecord { height, timestamp, ..BlockRecord::default() },
         fills: vec![record],
         last_receipt_sequences: [(market, height.0)].into(),
+        transactions: Vec::new(),
     }));
     index.writer.lock().last_checkpoint_time -= writes::CHECKPOINT_INTERVAL;
     index.write_staged_block().unwrap();

@@ -42,9 +42,12 @@ impl Index {
         } else {
             batch.commit()?;
         }
+        let entries = &state.staged[0];
         let mut state = self.state.lock();
-        state.written = Arc::new(checkpoint);
+        (state.written, state.written_clocks) = (Arc::new(checkpoint), entries.block.get_clocks());
         state.staged.pop_front();
+        drop(state);
+        self.record_written_block(entries);
         Ok(())
     }
 
@@ -67,7 +70,7 @@ impl Index {
         writer: &mut Writer,
         batch: &mut OwnedWriteBatch,
         checkpoint: &mut Checkpoint,
-        BlockEntries { block, fills, last_receipt_sequences }: &BlockEntries,
+        BlockEntries { block, fills, last_receipt_sequences, transactions }: &BlockEntries,
     ) -> Result<(), IndexError> {
         let height = block.height;
         (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
@@ -86,6 +89,7 @@ impl Index {
             let key = create_receipt_key(market, sequence);
             batch.insert(&self.receipts, key, encode_value(&height));
         }
+        self.insert_transactions(batch, transactions);
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
         Ok(())
     }
@@ -130,6 +134,6 @@ impl Index {
     }
 }
 
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
 }

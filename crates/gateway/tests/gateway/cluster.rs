@@ -7,6 +7,7 @@ use bexley_crypto::FakeCrypto;
 use bexley_gateway::Backend;
 use bexley_ledger::fixtures::{TestChain, TestConfig};
 use bexley_matching::MatchingEngine;
+use bexley_node::Staleness;
 use bexley_replica::Event;
 use bexley_types::{client_protocol::*, *};
 use futures_util::{
@@ -27,6 +28,7 @@ pub struct ClusterState {
     pub events: broadcast::Sender<Event>,
     /// While it is false, the gateway misses events.
     pub is_publishing: bool,
+    pub staleness: Staleness,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
     /// The archives supply no block from this height on.
@@ -47,6 +49,7 @@ impl MockCluster {
             chain,
             events: broadcast::Sender::new(1 << 16),
             is_publishing: true,
+            staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
             archive_end_height: BlockHeight(u64::MAX),
             engine,
@@ -205,6 +208,10 @@ impl Backend for MockCluster {
             accepts_requests: false,
             unresolved_receipt_count: state.engine.get_unresolved_receipt_count(),
         }
+    }
+
+    fn get_staleness(&self) -> Staleness {
+        self.lock().staleness
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

@@ -270,3 +270,51 @@ fn a_gateway_that_never_saw_a_certified_fill_reports_that_it_is_void() {
     socket.read_typed("generation_started");
     assert_eq!(socket.read_fills(1), ["1-0-1 settled"]);
 }
+
+#[test]
+fn a_streamed_book_deeper_than_a_snapshot_equals_the_rest_book() {
+    let mut gateway = TestGateway::start();
+    let place_asks = |gateway: &TestGateway, prices: &[u64]| {
+        for prices in prices.chunks(200) {
+            let create_ask =
+                |price: &u64| Action::Place(gateway.create_order(Side::Sell, *price, 1));
+            gateway.execute_actions(SELLER, prices.iter().map(create_ask));
+        }
+    };
+    place_asks(&gateway, &Vec::from_iter(100..5_200));
+    gateway.restart_gateway(false);
+    let (mut socket, mut book) = (gateway.subscribe("book:0", None), Book::new());
+    let mut assert_equal_books = || {
+        let mut expected = Book::new();
+        apply_levels(&mut expected, &gateway.get_json("/v1/markets/0/book?depth=5000"));
+        assert_eq!(expected.len(), 5_000);
+        assert!(*read_book_until(&mut socket, &mut book, &gateway) == expected);
+    };
+    gateway.place_order(BUYER, Side::Buy, 149, 50);
+    assert_equal_books();
+    place_asks(&gateway, &[10, 11, 9_000]);
+    assert_equal_books();
+}
+
+#[test]
+fn a_rejected_retry_does_not_hide_the_executed_order() {
+    let gateway = TestGateway::start();
+    gateway.place_order(SELLER, Side::Sell, 100, 5);
+    let order = gateway.create_order(Side::Buy, 100, 5);
+    gateway.execute_actions(BUYER, [Action::Place(order)]);
+    let cursor = gateway.get_json("/v1/markets/0/book")["sequence"].take();
+    let mut socket = gateway.subscribe("orders:2", cursor.as_str());
+    // The second retry follows the matchers' retention.
+    for elapsed_us in [0, 100 * SECOND_US] {
+        gateway.settle_fills_after(elapsed_us);
+        let mut cluster = gateway.cluster.lock();
+        let retry = Action::Place(NewOrder { quantity_lots: u64::MAX, ..order });
+        let request = cluster.create_request(BUYER, vec![retry]);
+        assert!(cluster.execute_request(request).unwrap().results[0].is_err());
+        drop(cluster);
+        assert_eq!(gateway.get_json("/v1/accounts/2/orders/2")["order"]["status"], "filled");
+    }
+    gateway.place_order(BUYER, Side::Buy, 1, 1);
+    let update = socket.read_typed("orders_update");
+    assert_eq!(list_fields(&update["data"]["orders"], "status"), ["resting"]);
+}

@@ -2,6 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpStream},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -73,6 +74,12 @@ impl TestGateway {
     pub fn restart_gateway(&mut self, deletes_index: bool) {
         self.replace_gateway(deletes_index);
         self.settle_fills();
+    }
+
+    /// Returns the directory of the index.
+    pub fn stop_gateway(&mut self) -> &Path {
+        self.gateway = None;
+        self.directory.path()
     }
 
     /// Does not wait for the index.

@@ -86,8 +86,13 @@ fn the_index_is_the_same_after_a_restart_missed_blocks_and_a_rebuild() {
         gateway.make_trades(round);
         gateway.cluster.lock().commit_block(2 * SECOND_US, &[]);
     }
-    gateway.settle_fills();
+    gateway.settle_fills_after(2 * 3_600 * SECOND_US);
     let read_history = |gateway: &TestGateway| {
+        wait_until("the candles are closed", || {
+            gateway.settle_fills();
+            let status = gateway.get_json("/v1/status");
+            status["candles_closed_before_us"] == status["settlement_time_us"]
+        });
         let paths = "markets/0/trades accounts/2/fills blocks?before=8 receipts/0/1 \
                      markets/0/candles?interval_s=1&limit=1000 markets/0/candles?interval_s=3600";
         let mut bodies: Vec<_> =

@@ -48,7 +48,15 @@ fn stage_fills(index: &Index, fills: &[FillRecord]) {
     let block = BlockRecord { height, timestamp, ..BlockRecord::default() };
     let last_receipt_sequences =
         fills.iter().map(|fill| (fill.id.market, fill.receipt_sequence)).collect();
-    index.stage_block(BlockEntries { block, fills: fills.into(), last_receipt_sequences }.into());
+    index.stage_block(
+        BlockEntries {
+            block,
+            fills: fills.into(),
+            last_receipt_sequences,
+            transactions: Vec::new(),
+        }
+        .into(),
+    );
 }
 
 fn append_fills(index: &Index, fills: &[FillRecord]) {

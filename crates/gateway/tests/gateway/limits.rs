@@ -17,7 +17,8 @@ fn bad_calls_get_stable_codes() {
             "markets/x/book markets/70000/book markets/0/book?depth=0 markets/0/book?dept=1 \
           markets/0/trades?limit=1001 markets/0/trades?after=1 markets/0/trades?after=0-1-1 \
           markets/0/trades?after=start&before=0-0-1 markets/0/candles markets/0/candles?interval_s=0 \
-          markets/0/candles?interval_s=17 fills/0-0 owners/zz blocks/-1 blocks/18446744073709551616 stream",
+          markets/0/candles?interval_s=17 fills/0-0 owners/zz blocks/-1 blocks/18446744073709551616 stream \
+          accounts/1/proof?height=2005",
         ),
         (400, "unknown_cursor", "markets/0/trades?after=0-0-1 accounts/1/fills?before=0-0-1"),
         (

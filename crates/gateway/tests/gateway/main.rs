@@ -3,8 +3,10 @@
 mod cluster;
 mod encoding;
 mod feeds;
+mod freshness;
 mod harness;
 mod history;
 mod index;
 mod limits;
 mod schema;
+mod transactions;

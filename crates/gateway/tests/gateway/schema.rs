@@ -42,7 +42,7 @@ pub fn check_response(method: &str, path: &str, status: u16, body: &Value) -> Re
 }
 
 #[test]
-fn every_documented_route_answers_by_its_schema() {
+fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter() {
     let gateway = TestGateway::start();
     gateway.make_trades(2);
     gateway.settle_fills();
@@ -57,11 +57,18 @@ fn every_documented_route_answers_by_its_schema() {
     let mut untested: BTreeSet<_> = DOCUMENT["paths"].as_object().unwrap().keys().collect();
     for path in paths.split_whitespace().map(|path| format!("/v1/{path}")) {
         gateway.get_json(&path);
+        let separator = if path.contains('?') { '&' } else { '?' };
+        gateway.call(&format!("{path}{separator}height=1"), None, 400);
         untested.remove(find_route(&path).unwrap());
     }
     // A balance proof needs a real node's snapshot. Other tests call the rest.
-    let expected =
-        ["/v1/accounts/{account}/proof", "/v1/requests", "/v1/stream", "/v1/transactions"];
+    let expected = [
+        "/v1/accounts/{account}/proof",
+        "/v1/requests",
+        "/v1/stream",
+        "/v1/transactions",
+        "/v1/transactions/{digest}",
+    ];
     assert_eq!(Vec::from_iter(untested), expected);
     assert_eq!(gateway.send_call("/openapi.json", None), (200, DOCUMENT.clone()));
 }

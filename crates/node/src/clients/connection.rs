@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bexley_network::{FrameReader, FrameWriter, NetworkError};
 use bexley_types::{
-    client_protocol::{Call, CallError, ClientFrame, Query, Response},
+    client_protocol::{Call, CallError, ClientFrame, MAX_BOOK_LEVEL_COUNT, Query, Response},
     decode_value,
 };
 use prometheus::IntCounter;
@@ -105,7 +105,10 @@ impl CallHandler<'_> {
             }
         };
         match call {
-            Call::Query(query) => {
+            Call::Query(mut query) => {
+                if let Query::GetOrderBook { max_level_count, .. } = &mut query {
+                    *max_level_count = MAX_BOOK_LEVEL_COUNT.min(*max_level_count);
+                }
                 let outbox = Arc::clone(self.outbox);
                 self.queries.push((query, Destination::Connection { outbox, call_id }));
             }

@@ -59,11 +59,12 @@ impl QueryRouter {
     ) {
         let mut inputs = Vec::with_capacity(queries.len());
         let mut refusals = Vec::new();
+        let is_cut_off = connection_id != LOCAL_CONNECTION_ID && context.is_cut_off();
         let mut pending = self.0.lock();
         let is_disk_low = pending.disk_space.is_space_low(&context.config);
         for (query, destination) in queries {
             let cost = estimate_cost(&query);
-            if !pending.is_open {
+            if !pending.is_open || is_cut_off && reads_current_state(&query) {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal));
@@ -142,6 +143,18 @@ impl PendingQueries {
         }
         Some(destination)
     }
+}
+
+/// A proof names its own block, and so stays true.
+fn reads_current_state(query: &Query) -> bool {
+    matches!(
+        query,
+        Query::GetLedger { .. }
+            | Query::GetAccount { .. }
+            | Query::GetTradingAccount { .. }
+            | Query::GetOrder { .. }
+            | Query::GetOrderBook { .. }
+    )
 }
 
 fn is_new_order(query: &Query) -> bool {

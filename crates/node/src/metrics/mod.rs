@@ -19,7 +19,7 @@ pub(crate) struct NodeMetrics {
     registry: MetricRegistry,
     peer_received_bytes: IntCounter,
     peer_sent_bytes: IntCounter,
-    peer_connections: IntGauge,
+    pub peer_connections: IntGauge,
     pub client_received_bytes: IntCounter,
     pub client_sent_bytes: IntCounter,
     pub client_connections: IntGauge,

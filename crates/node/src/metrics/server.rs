@@ -17,8 +17,10 @@ use axum::{
     routing::get,
 };
 use bexley_crypto::SecretSeed;
+use bexley_types::client_protocol::NodeStatus;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use serde::Serialize;
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
@@ -26,7 +28,7 @@ use tokio::{
 };
 
 use super::sampled::sample_metrics;
-use crate::context::NodeContext;
+use crate::{Staleness, context::NodeContext};
 
 const MAX_CONNECTION_COUNT: usize = 64;
 /// A connection serves one request.
@@ -83,7 +85,17 @@ async fn get_metrics(State(context): State<Arc<NodeContext>>) -> impl IntoRespon
         .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
 }
 
+#[derive(Serialize)]
+struct Health {
+    #[serde(flatten)]
+    status: NodeStatus,
+    #[serde(flatten)]
+    staleness: Staleness,
+}
+
 async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
-    let status = context.status.get_status();
-    (if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))
+    let (mut status, staleness) = (context.status.get_status(), context.status.get_staleness());
+    status.is_ready &= !staleness.is_any_stale();
+    let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, Json(Health { status, staleness }))
 }

@@ -2,20 +2,14 @@
 
 use std::sync::Arc;
 
+use bexley_crypto::NativeCrypto;
+use bexley_ledger::fixtures::{TestConfig, TestGenesis};
 use bexley_replica::{Event, Output};
 use bexley_types::{client_protocol::Query, *};
 
 pub fn create_genesis(state_root: Digest) -> GenesisHeader {
-    GenesisHeader {
-        protocol_version: PROTOCOL_VERSION,
-        chain_name: "node-tests".into(),
-        timestamp: Timestamp(1),
-        parameters: ChainParameters::default(),
-        governance: GovernanceKeys { keys: Vec::new(), threshold: 0 },
-        validators: Vec::new(),
-        matchers: MatcherSet { epoch: Epoch(0), members: Vec::new() },
-        state_root,
-    }
+    let genesis = TestGenesis::new(NativeCrypto::new_shared(), TestConfig::default());
+    GenesisHeader { state_root, ..GenesisHeader::clone(&genesis.header) }
 }
 
 fn create_certificate() -> AggregateCertificate {

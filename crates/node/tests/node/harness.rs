@@ -1,6 +1,11 @@
 //! A node whose replica passes its inputs to the test, and emits the outputs that the test queues.
 
-use std::{fs, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fs,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bexley_crypto::NativeCrypto;
 use bexley_network::{FrameReader, FrameWriter, connect_to_node};
@@ -89,7 +94,7 @@ pub fn create_ready_status() -> NodeStatus {
         settlement: ChainStatus {
             height: BlockHeight(42),
             block_digest: Digest::ZERO,
-            timestamp: Timestamp(0),
+            timestamp: Timestamp(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64),
             view: View(0),
             is_voting: true,
             is_leader: false,
@@ -115,6 +120,8 @@ impl NodeFiles {
         let address = SocketAddr::from(([127, 0, 0, 1], 0));
         let mut config = NodeConfig::new("test-0", role, address, address);
         config.metrics_address = Some(address);
+        // The scripted replica makes no block, and must not become stale during a test.
+        config.settlement.idle_block_interval_us = 3_600 * SECOND_US;
         config.resolve_paths(directory.path());
         let manifest =
             write_snapshot_file(&config.genesis_snapshot_file, &mut [vec![1]].into_iter());

@@ -1,7 +1,7 @@
 use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, sync::mpsc};
 
 use bexley_node::{NodeError, NodeRole, keys::KeyDirectory};
-use bexley_replica::{Now, Output, create_replica};
+use bexley_replica::Output;
 use bexley_storage::register_epoch_key;
 use bexley_types::{client_protocol::*, *};
 use rustix::process::{Signal, getpid, kill_process};
@@ -67,6 +67,19 @@ async fn answers_syncing_during_the_replay() {
 }
 
 #[tokio::test]
+async fn a_node_without_blocks_or_peers_is_unhealthy_and_refuses_reads() {
+    let mut files = NodeFiles::create(NodeRole::Validator);
+    files.config.settlement.idle_block_interval_us = 200 * MILLISECOND_US;
+    let node = files.start().await;
+    wait_until(async || node.fetch_page("/health").await.starts_with("HTTP/1.0 503")).await;
+    assert!(node.fetch_page("/health").await.contains(r#""is_settlement_stale":true"#));
+    node.wait_for_metric("bexley_ready 0").await;
+    let mut client = node.connect().await;
+    client.send_call(1, Call::Query(Query::GetLedger { min_height: BlockHeight(0) })).await;
+    assert_eq!(client.receive_response(1).await, Response::Error(CallError::Syncing));
+}
+
+#[tokio::test]
 async fn reports_a_replica_that_fails() {
     let files = NodeFiles::create(NodeRole::Validator);
     let failed_node = files.try_start(false, |_| Err("bad snapshot".into())).unwrap();
@@ -103,11 +116,10 @@ async fn loads_an_epoch_key_that_appears_later() {
 
 #[test]
 fn refuses_an_invalid_genesis_matcher_set() {
-    let now = Now { wall: Timestamp(1), monotonic: MonotonicTime(0) };
-    let load_state = move |setup| {
-        create_replica(setup, now, &mut Vec::new()).map(drop).map_err(|error| error.to_string())
-    };
     let files = NodeFiles::create(NodeRole::Validator);
-    let error = files.try_start(false, load_state).unwrap().handle.wait().unwrap_err().to_string();
+    let mut genesis = create_genesis(Digest::ZERO);
+    genesis.matchers.members.clear();
+    fs::write(&files.config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    let error = get_start_error(&files).to_string();
     assert!(error.contains(&format!("outside 4..={MAX_MATCHER_COUNT}")), "{error}");
 }

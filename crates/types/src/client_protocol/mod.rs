@@ -17,6 +17,8 @@ use crate::{
 pub const MAX_CLIENT_FRAME_BYTES: usize = 320 << 10;
 /// Fits an order log block at its limits.
 pub const MAX_SERVER_FRAME_BYTES: usize = 32 << 20;
+/// The most price levels per side that a client gets.
+pub const MAX_BOOK_LEVEL_COUNT: u32 = 5_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClientFrame {

@@ -2,9 +2,13 @@
 
 use crate::{
     AccountId, Amount, Asset, AssetId, BlockHeight, BookGeneration, Digest, Ed25519PublicKey,
-    Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder, Timestamp, TradingKey,
-    View, wire_types,
+    Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder, SECOND_US, Timestamp,
+    TradingKey, View, wire_types,
 };
+
+/// Even an idle chain makes several blocks a second. A node whose last block is older than this is
+/// cut off or behind, or the chain is halted.
+pub const MAX_BLOCK_AGE_US: u64 = 5 * SECOND_US;
 
 wire_types! {
     pub struct NodeStatus {
@@ -24,6 +28,7 @@ wire_types! {
     pub struct ChainStatus {
         pub height: BlockHeight,
         pub block_digest: Digest,
+        /// Of the last final block.
         pub timestamp: Timestamp,
         pub view: View,
         pub is_voting: bool,

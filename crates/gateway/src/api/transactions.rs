@@ -1,0 +1,134 @@
+//! Relays ledger transactions, and looks them up by digest.
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use bexley_api::{
+    ApiError, ApiResult, ErrorCode, TransactionLookup, TransactionResult, Uint64, get_variant_name,
+};
+use bexley_client::{ClientError, FinalTransaction};
+use bexley_types::{
+    BlockHeight, Digest, SettlementBlock, Transaction, TransactionEffect, TransactionError,
+    TransactionOutcome,
+    client_protocol::{AccountSelector, Query, Response},
+    encode_value,
+};
+use std::sync::Arc;
+
+use super::{JsonResult, relay::SignedBytes};
+use crate::state::{SharedState, query_follower};
+
+/// Returns the block that executed the transaction, and its outcome.
+async fn find_execution(
+    state: &SharedState,
+    digest: Digest,
+) -> ApiResult<Option<(Arc<SettlementBlock>, TransactionOutcome)>> {
+    // It precedes the read, so that a miss is definite.
+    let unindexed_height = state.index.get_unindexed_transaction_height();
+    let Some(location) = state.read_index(move |index| index.find_transaction(digest)).await?
+    else {
+        if unindexed_height.0 > 0 {
+            let message = format!("transactions up to height {unindexed_height} are not indexed");
+            return Err(ApiError::new(ErrorCode::Syncing, message));
+        }
+        return Ok(None);
+    };
+    let block = state.read_block(location.height).await?;
+    let executed = block.block.get_transactions().get(location.index as usize);
+    let outcome = executed.map(|executed| executed.outcome.clone());
+    Ok(outcome.map(|outcome| (block, outcome)))
+}
+
+/// The outcome of a transaction, with a proof that verifies from the genesis header alone
+#[utoipa::path(
+    get, path = "/v1/transactions/{digest}", tag = "proofs",
+    params(("digest" = String, Path, description = "Hexadecimal")),
+    responses((status = OK, body = TransactionLookup))
+)]
+pub async fn get_transaction(
+    State(state): State<SharedState>,
+    Path(digest): Path<Digest>,
+) -> JsonResult<TransactionLookup> {
+    let execution = find_execution(&state, digest).await?;
+    let (block, outcome) =
+        execution.ok_or_else(|| state.describe_missing(format!("final transaction {digest}")))?;
+    let header = block.block.get_header();
+    let effect = outcome.clone().unwrap_or(TransactionEffect::Applied);
+    Ok(Json(TransactionLookup {
+        digest: digest.to_string(),
+        result: FinalTransaction { height: header.height, effect }.into(),
+        time_us: Uint64(header.timestamp.0),
+        failure_reason: outcome.as_ref().err().map(get_variant_name),
+        proof: hex::encode(encode_value(&(&block.block, &block.proof))),
+    }))
+}
+
+/// Returns the error that `transaction` gets in every block after the returned height, if the
+/// follower's ledger determines one.
+async fn find_permanent_error(
+    state: &SharedState,
+    transaction: &Transaction,
+) -> ApiResult<Option<(BlockHeight, TransactionError)>> {
+    let (height, check) = match transaction {
+        Transaction::Owner { command, owner_key, .. } => {
+            let selector = AccountSelector::Id(command.account);
+            let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
+            query_follower!(state, query, Response::Account { height, account } => {
+                (height, account.map(|it| (it.owner_key == *owner_key, command.nonce, it.next_nonce)))
+            })
+        }
+        Transaction::Deposit { deposit, issuer_key, .. } => {
+            let ledger = state.get_ledger().await?;
+            let check = ledger.assets.get(usize::from(deposit.asset.0)).map(|view| {
+                let is_authorized = view.asset.issuer_key == *issuer_key;
+                (is_authorized, deposit.deposit_sequence, view.next_deposit_sequence)
+            });
+            (ledger.height, check)
+        }
+        _ => return Ok(None),
+    };
+    let error = check.and_then(|(is_authorized, sequence, expected)| match is_authorized {
+        true => (sequence < expected).then_some(TransactionError::SequenceUsed { expected }),
+        false => Some(TransactionError::Unauthorized),
+    });
+    Ok(error.map(|error| (height, error)))
+}
+
+/// Returns the outcome of `transaction` if the gateway's own verified blocks determine it.
+async fn find_known_outcome(
+    state: &SharedState,
+    transaction: &Transaction,
+) -> Option<Result<FinalTransaction, ClientError>> {
+    let (ledger_height, error) = find_permanent_error(state, transaction).await.ok()??;
+    let is_indexed = state.index.get_staged_height() >= ledger_height;
+    match find_execution(state, transaction.compute_digest()).await.ok()? {
+        Some((block, outcome)) => {
+            let height = block.block.get_header().height;
+            let describe_failure =
+                |error| ClientError::TransactionFailed { height: Some(height), error };
+            Some(
+                outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure),
+            )
+        }
+        None => (is_indexed || error == TransactionError::Unauthorized)
+            .then_some(Err(ClientError::TransactionFailed { height: None, error })),
+    }
+}
+
+/// Relays a `Transaction` to the validators, and returns once it is final. It is idempotent
+#[utoipa::path(
+    post, path = "/v1/transactions", tag = "relay", request_body = SignedBytes,
+    responses((status = OK, body = TransactionResult))
+)]
+pub async fn submit_transaction(
+    State(state): State<SharedState>,
+    Json(body): Json<SignedBytes>,
+) -> JsonResult<TransactionResult> {
+    let transaction = body.decode_value()?;
+    let result = match find_known_outcome(&state, &transaction).await {
+        Some(result) => result,
+        None => state.backend.submit_transaction(transaction).await,
+    };
+    Ok(Json(result?.into()))
+}

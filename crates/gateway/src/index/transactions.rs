@@ -1,0 +1,102 @@
+//! Finds the block that executed a transaction.
+
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use bexley_types::{BlockHeight, Digest, SettlementBlock, TransactionError};
+use fjall::{Keyspace, OwnedWriteBatch};
+use serde::{Deserialize, Serialize};
+
+use super::{Index, IndexError, read_value, reads::find_first_value, writes::encode_value};
+
+const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height";
+
+/// Of the copies of one transaction, the least is the one to report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionLocation {
+    has_failed: bool,
+    pub height: BlockHeight,
+    /// In the block's transactions.
+    pub index: u32,
+}
+
+pub type TransactionRecord = (Digest, TransactionLocation);
+
+/// Omits the outcomes that say nothing about another copy of the same transaction.
+pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
+    use TransactionError::{SequenceAhead, SequenceUsed, Unauthorized};
+    let height = block.block.get_header().height;
+    (block.block.get_transactions().iter().zip(0..))
+        .filter(|(executed, _)| {
+            !matches!(
+                executed.outcome,
+                Err(SequenceUsed { .. } | SequenceAhead { .. } | Unauthorized)
+            )
+        })
+        .map(|(executed, index)| {
+            let has_failed = executed.outcome.is_err();
+            (
+                executed.transaction.compute_digest(),
+                TransactionLocation { has_failed, height, index },
+            )
+        })
+        .collect()
+}
+
+/// An index from release 0.1.0 has no entry, and no transaction of a block up to `written_height`.
+pub(super) fn load_unindexed_height(
+    metadata: &Keyspace,
+    written_height: BlockHeight,
+) -> Result<BlockHeight, IndexError> {
+    let height = read_value(metadata, UNINDEXED_HEIGHT_KEY)?.unwrap_or(written_height);
+    metadata.insert(UNINDEXED_HEIGHT_KEY, encode_value(&height))?;
+    Ok(height)
+}
+
+fn create_transaction_key(digest: Digest, has_failed: bool, height: BlockHeight) -> Vec<u8> {
+    [&digest.0[..], &[has_failed.into()], &height.0.to_be_bytes()].concat()
+}
+
+impl Index {
+    /// Prefers the copy that succeeded, and then the first.
+    pub fn find_transaction(
+        &self,
+        digest: Digest,
+    ) -> Result<Option<TransactionLocation>, IndexError> {
+        let state = self.get_state();
+        let records = state.staged.iter().flat_map(|entries| &entries.transactions);
+        let staged = records.filter(|record| record.0 == digest).map(|record| record.1);
+        let keys = create_transaction_key(digest, false, BlockHeight(0))
+            ..=create_transaction_key(digest, true, BlockHeight(u64::MAX));
+        Ok(staged.chain(find_first_value(&self.transactions, keys)?).min())
+    }
+
+    /// `find_transaction` misses the blocks from 1 to the returned height.
+    pub fn get_unindexed_transaction_height(&self) -> BlockHeight {
+        BlockHeight(self.unindexed_transaction_height.load(Acquire))
+    }
+
+    /// Adds `records`, which must complete the transactions of every block above `unindexed_height`.
+    pub fn backfill_transactions(
+        &self,
+        records: &[TransactionRecord],
+        unindexed_height: BlockHeight,
+    ) -> Result<(), IndexError> {
+        let mut batch = self.database.batch();
+        self.insert_transactions(&mut batch, records);
+        batch.insert(&self.metadata, UNINDEXED_HEIGHT_KEY, encode_value(&unindexed_height));
+        batch.commit()?;
+        self.unindexed_transaction_height.store(unindexed_height.0, Release);
+        Ok(())
+    }
+
+    pub(super) fn insert_transactions(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        records: &[TransactionRecord],
+    ) {
+        for (digest, location) in records {
+            let key = create_transaction_key(*digest, location.has_failed, location.height);
+            batch.insert(&self.transactions, key, encode_value(location));
+        }
+    }
+}

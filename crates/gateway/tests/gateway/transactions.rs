@@ -1,0 +1,66 @@
+//! The relay of transactions, and their lookup by digest.
+
+use bexley_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn create_transfer(gateway: &TestGateway, nonce: u64, atoms: u64) -> Transaction {
+    let (recipient, asset, amount) = (AccountId(BUYER), AssetId(0), Amount(atoms));
+    let operation = OwnerOperation::Transfer { recipient, asset, amount };
+    let command = OwnerCommand { account: AccountId(SELLER), nonce, operation };
+    gateway.cluster.lock().chain.genesis.sign_command(command)
+}
+
+fn look_up(gateway: &TestGateway, transaction: &Transaction, status: u16) -> Value {
+    gateway.call(&format!("/v1/transactions/{}", transaction.compute_digest()), None, status)
+}
+
+#[test]
+fn a_lookup_reports_the_copy_that_executed_with_its_block() {
+    let gateway = TestGateway::start();
+    let [first, second, overdraft] = [(0, 1), (1, 1), (2, u64::MAX)]
+        .map(|(nonce, atoms)| create_transfer(&gateway, nonce, atoms));
+    gateway.cluster.lock().commit_block(0, std::slice::from_ref(&second));
+    gateway.settle_fills();
+    look_up(&gateway, &second, 404);
+    let block = gateway.cluster.lock().commit_block(0, &[first, second.clone(), overdraft.clone()]);
+    gateway.cluster.lock().commit_block(0, std::slice::from_ref(&second));
+    gateway.settle_fills();
+    let lookup = look_up(&gateway, &second, 200);
+    assert_eq!(json!([lookup["height"], lookup["failure_reason"]]), json!(["4", null]));
+    let bytes = hex::decode(lookup["proof"].as_str().unwrap()).unwrap();
+    assert_eq!(decode_value::<(Block, FinalityProof)>(&bytes).unwrap().0, block);
+    assert_eq!(look_up(&gateway, &overdraft, 200)["failure_reason"], "insufficient_funds");
+}
+
+#[test]
+fn a_repeated_transaction_gets_its_first_outcome() {
+    let gateway = TestGateway::start();
+    let [transfer, conflict] = [1, 2].map(|atoms| create_transfer(&gateway, 0, atoms));
+    let result = gateway.relay_value("/v1/transactions", &transfer, 200);
+    gateway.settle_fills();
+    assert_eq!(gateway.relay_value("/v1/transactions", &transfer, 200), result);
+    assert_eq!(gateway.relay_value("/v1/transactions", &conflict, 422)["reason"], "sequence_used");
+}
+
+#[test]
+fn an_index_without_transactions_gets_them_from_the_archives() {
+    let mut gateway = TestGateway::start();
+    let transfer = create_transfer(&gateway, 0, 1);
+    gateway.cluster.lock().commit_block(0, std::slice::from_ref(&transfer));
+    // The index writes a checkpoint with the first block of each second.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    gateway.settle_fills();
+    let expected = look_up(&gateway, &transfer, 200);
+    let database = fjall::Database::builder(gateway.stop_gateway().join("keys")).open().unwrap();
+    let open_keyspace = |name| database.keyspace(name, Default::default).unwrap();
+    database.delete_keyspace(open_keyspace("transactions")).unwrap();
+    open_keyspace("metadata").remove("unindexed_transaction_height").unwrap();
+    drop(database);
+    gateway.cluster.lock().first_local_height = BlockHeight(3);
+    gateway.restart_gateway(false);
+    let path = format!("/v1/transactions/{}", transfer.compute_digest());
+    wait_until("the transaction is indexed", || gateway.send_call(&path, None).0 != 503);
+    assert_eq!(gateway.get_json(&path), expected);
+}
