@@ -73,7 +73,7 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         genesis.sign_command(OwnerCommand { account: AccountId(1), nonce, operation })
     });
     let proposals = (governance_operations.into_iter().zip(0..))
-        .map(|(operation, nonce)| genesis.sign_proposal(GovernanceProposal { nonce, operation }));
+        .map(|(operation, nonce)| genesis.sign_proposal(GovernanceProposal::new(nonce, operation)));
     let deposit = Deposit { asset, deposit_sequence: 0, owner_key: public_key, amount };
     commands.chain(proposals).chain([genesis.sign_deposit(deposit)]).collect()
 }

@@ -246,7 +246,7 @@ impl Scenario {
         let transactions = match tick {
             3 => list_transactions(&self.genesis),
             ROTATION_TICK => {
-                vec![self.genesis.sign_proposal(GovernanceProposal { nonce: 4, operation })]
+                vec![self.genesis.sign_proposal(GovernanceProposal::new(4, operation))]
             }
             _ => Vec::new(),
         };

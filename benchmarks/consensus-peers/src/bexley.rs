@@ -103,7 +103,7 @@ fn create_config(
 
 fn create_genesis(validators: Vec<Member>) -> GenesisHeader {
     GenesisHeader {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: GENESIS_FORMAT_VERSION,
         chain_name: "consensus-peers".to_owned(),
         state_root: Digest::ZERO,
         matchers: MatcherSet { epoch: Epoch(0), members: Vec::new() },

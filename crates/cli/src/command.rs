@@ -53,7 +53,7 @@ enum Command {
     /// Generate, start, inspect and stop a test cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
-    /// Set up nodes and genesis, and rotate matchers
+    /// Set up nodes and genesis, rotate committees, and upgrade the rules
     #[command(subcommand)]
     Admin(AdminCommand),
     /// Propose, sign and submit governance operations

@@ -73,6 +73,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
     let draft = GenesisDraft {
         chain_name: chain_name.clone(),
         parameters: select_parameters(options, &ledger, intervals),
+        rules_version: options.parameters.get_rules_version(),
         governance,
         validators: list_members(NodeRole::Validator),
         matchers: list_members(NodeRole::Matcher),

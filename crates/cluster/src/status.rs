@@ -7,8 +7,8 @@ use bexley_client::{NodeConnection, get_wall_time};
 use bexley_node::NodeRole;
 use bexley_terminal::output::format_table;
 use bexley_types::{
-    BlockHeight, Epoch,
-    client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
+    BlockHeight, Epoch, RulesVersion,
+    client_protocol::{ChainStatus, LedgerView, MAX_BLOCK_AGE_US, NodeStatus, Query, Response},
 };
 use futures_util::future::join_all;
 use rayon::prelude::*;
@@ -25,6 +25,8 @@ const MAX_CONCURRENT_QUERIES: usize = 256;
 pub struct ClusterStatus {
     /// The highest that any node reports, or `None` if no node answers.
     pub matcher_epoch: Option<Epoch>,
+    /// As of the highest settlement block of a running node, or `None` if there is no such node.
+    pub rules_version: Option<RulesVersion>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -64,10 +66,34 @@ pub async fn get_cluster_status(cluster: &Cluster) -> Result<ClusterStatus> {
     let statuses = query_statuses(cluster, &nodes.iter().collect::<Vec<_>>()).await;
     let create_report =
         |(node, status): (_, &Option<_>)| create_node_report(cluster, node, status.as_ref());
+    let ledger = query_newest_ledger(cluster, &statuses).await;
     Ok(ClusterStatus {
+        rules_version: ledger.map(|ledger| ledger.rules_version),
         matcher_epoch: statuses.iter().flatten().map(|status| status.matcher_epoch).max(),
         nodes: nodes.par_iter().zip(&statuses).map(create_report).collect::<Result<_>>()?,
     })
+}
+
+/// `statuses` has one entry for each node of the cluster.
+async fn query_newest_ledger(
+    cluster: &Cluster,
+    statuses: &[Option<NodeStatus>],
+) -> Option<Box<LedgerView>> {
+    let mut candidates: Vec<_> = (cluster.manifest.nodes.iter().zip(statuses))
+        .filter_map(|(node, status)| Some((node, status.as_ref().filter(|it| it.is_ready)?)))
+        .collect();
+    candidates.sort_by_key(|(_, status)| std::cmp::Reverse(status.settlement.height));
+    for (node, _) in candidates {
+        let connection =
+            NodeConnection::open(node.get_endpoint(), cluster.genesis.compute_chain_id());
+        let query = connection.query(Query::GetLedger { min_height: BlockHeight(0) });
+        if let Ok(Response::Ledger(ledger)) =
+            connection.run_with_timeout(STATUS_TIMEOUT, query).await
+        {
+            return Some(ledger);
+        }
+    }
+    None
 }
 
 /// Returns each node's answer in order, or `None` if it gives none in time.
@@ -160,6 +186,7 @@ impl fmt::Display for ClusterStatus {
         let running_count =
             self.nodes.iter().filter(|node| node.state == NodeState::Running).count();
         write!(formatter, "{running_count} of {} nodes are running", self.nodes.len())?;
-        self.matcher_epoch.map_or(Ok(()), |epoch| write!(formatter, "; matcher epoch {epoch}"))
+        self.matcher_epoch.map_or(Ok(()), |epoch| write!(formatter, "; matcher epoch {epoch}"))?;
+        self.rules_version.map_or(Ok(()), |version| write!(formatter, "; rules version {version}"))
     }
 }

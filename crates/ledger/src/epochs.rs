@@ -8,18 +8,19 @@
 //!   generation has at most one `EpochStart::EmptyBooks` epoch: its first.
 
 use bexley_types::{
-    BatchHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochSeal, EpochStatus, LedgerTime,
-    MatcherSet, TransactionError,
-    client_protocol::{EpochStart, EpochView},
-    hash_matcher_sets,
+    BatchHeader, BlockHeight, BookGeneration, Digest, Epoch, EpochRecord, EpochSeal, EpochStart,
+    EpochStatus, ErrorCode, LedgerTime, MatcherSet, hash_matcher_sets,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchError, ReplayPosition, error::require_argument};
+use crate::{
+    BatchError, ReplayPosition,
+    error::{Failure, require_argument},
+};
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EpochRegistry {
-    pub epochs: Vec<EpochView>,
+    pub epochs: Vec<EpochRecord>,
     /// `hash_matcher_sets` of `epochs`.
     pub matcher_sets_digest: Digest,
     pub scheduled_set: Option<MatcherSet>,
@@ -40,8 +41,12 @@ struct Closure {
     was_sealed: bool,
 }
 
-fn require_state(is_valid: bool, reason: impl FnOnce() -> String) -> Result<(), TransactionError> {
-    if is_valid { Ok(()) } else { Err(TransactionError::EpochConflict { reason: reason() }) }
+fn require_state(
+    is_valid: bool,
+    code: ErrorCode,
+    reason: impl FnOnce() -> String,
+) -> Result<(), Failure> {
+    if is_valid { Ok(()) } else { Err(Failure::for_epoch_conflict(code, reason())) }
 }
 
 impl EpochRegistry {
@@ -50,7 +55,7 @@ impl EpochRegistry {
         let start = EpochStart::EmptyBooks { settlement_height: BlockHeight(0), book_generation };
         Self {
             matcher_sets_digest: hash_matcher_sets([&matcher_set]),
-            epochs: vec![EpochView { matcher_set, status: EpochStatus::Active, start }],
+            epochs: vec![EpochRecord { matcher_set, status: EpochStatus::Active, start }],
             scheduled_set: None,
             book_generation,
             generation_first_epoch: Epoch(0),
@@ -71,11 +76,11 @@ impl EpochRegistry {
         Epoch(self.epochs.len() as u64)
     }
 
-    pub fn get_last_epoch(&self) -> &EpochView {
+    pub fn get_last_epoch(&self) -> &EpochRecord {
         self.epochs.last().expect("epoch 0 exists")
     }
 
-    pub fn get_epoch(&self, epoch: Epoch) -> Option<&EpochView> {
+    pub fn get_epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.epochs.get(usize::try_from(epoch.0).ok()?)
     }
 
@@ -111,15 +116,15 @@ impl EpochRegistry {
         Ok(&view.matcher_set)
     }
 
-    pub fn schedule_set(&mut self, set: &MatcherSet) -> Result<(), TransactionError> {
+    pub fn schedule_set(&mut self, set: &MatcherSet) -> Result<(), Failure> {
         let next_epoch = self.get_next_epoch();
-        require_state(set.epoch == next_epoch, || {
+        require_state(set.epoch == next_epoch, ErrorCode::UnexpectedEpoch, || {
             format!("epoch {} is not next_epoch {next_epoch}", set.epoch)
         })?;
         for earlier_set in self.epochs.iter().map(|view| &view.matcher_set) {
             let is_fresh = (earlier_set.members.iter())
                 .all(|earlier| set.members.iter().all(|member| member.bls_key != earlier.bls_key));
-            require_argument(is_fresh, || {
+            require_argument(is_fresh, ErrorCode::ReusedBlsKey, || {
                 format!("a bls_key was already used in epoch {}", earlier_set.epoch)
             })?;
         }
@@ -132,19 +137,21 @@ impl EpochRegistry {
         &self,
         seal: &'a EpochSeal,
         position: ReplayPosition,
-    ) -> Result<&'a [Digest], TransactionError> {
+    ) -> Result<&'a [Digest], Failure> {
         let status = self.get_epoch(seal.epoch).map(|view| view.status);
-        require_state(status == Some(EpochStatus::Active), || {
+        require_state(status == Some(EpochStatus::Active), ErrorCode::EpochNotActive, || {
             format!("epoch {} is not active", seal.epoch)
         })?;
         let schedule_digest = self.scheduled_set.as_ref().map(MatcherSet::compute_digest);
-        require_state(schedule_digest == Some(seal.schedule_digest), || {
-            format!("schedule_digest {} is not that of the scheduled set", seal.schedule_digest)
-        })?;
+        require_state(
+            schedule_digest == Some(seal.schedule_digest),
+            ErrorCode::ScheduleMismatch,
+            || format!("schedule_digest {} is not that of the scheduled set", seal.schedule_digest),
+        )?;
         find_new_digests(seal, position, self.get_backlog(position)).ok_or_else(|| {
             let sequence = position.next_batch_sequence;
             let reason = format!("the seal does not extend the chain at batch_sequence {sequence}");
-            TransactionError::EpochConflict { reason }
+            Failure::for_epoch_conflict(ErrorCode::SealMismatch, reason)
         })
     }
 
@@ -152,7 +159,7 @@ impl EpochRegistry {
         &mut self,
         seal: &EpochSeal,
         position: ReplayPosition,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         let new_batches =
             self.check_seal(seal, position)?.iter().map(|digest| (seal.epoch, *digest));
         self.sealed_batches =
@@ -166,7 +173,7 @@ impl EpochRegistry {
 
     fn activate_scheduled_set(&mut self, start: EpochStart) {
         if let Some(matcher_set) = self.scheduled_set.take() {
-            self.epochs.push(EpochView { matcher_set, status: EpochStatus::Active, start });
+            self.epochs.push(EpochRecord { matcher_set, status: EpochStatus::Active, start });
             self.matcher_sets_digest =
                 hash_matcher_sets(self.epochs.iter().map(|view| &view.matcher_set));
         }
@@ -178,18 +185,23 @@ impl EpochRegistry {
         expected_status: EpochStatus,
         clock: LedgerTime,
         drain_period_us: u64,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         let was_sealed = expected_status == EpochStatus::Sealed;
-        require_argument(was_sealed || expected_status == EpochStatus::Active, || {
-            "expected_status is neither active nor sealed".to_owned()
-        })?;
+        require_argument(
+            was_sealed || expected_status == EpochStatus::Active,
+            ErrorCode::InvalidExpectedStatus,
+            || "expected_status is neither active nor sealed".to_owned(),
+        )?;
         let status = self.get_epoch(epoch).map(|view| view.status);
-        require_state(status == Some(expected_status), || {
+        let code = if was_sealed { ErrorCode::EpochNotSealed } else { ErrorCode::EpochNotActive };
+        require_state(status == Some(expected_status), code, || {
             format!("epoch {epoch} is not {}", if was_sealed { "sealed" } else { "active" })
         })?;
-        require_state(epoch >= self.generation_first_epoch, || {
-            format!("epoch {epoch} precedes book_generation {}", self.book_generation)
-        })?;
+        require_state(
+            epoch >= self.generation_first_epoch,
+            ErrorCode::EpochOfEarlierGeneration,
+            || format!("epoch {epoch} precedes book_generation {}", self.book_generation),
+        )?;
         self.scheduled_set = None;
         self.epochs[epoch.0 as usize].status = EpochStatus::Draining;
         self.void_epochs_from(if drain_period_us == 0 { epoch } else { epoch.next() });

@@ -1,7 +1,8 @@
 //! The reasons for which a batch, a block or a snapshot is refused.
 
 use bexley_types::{
-    BlockHeight, BookGeneration, ChainId, DecodeError, Digest, Epoch, Timestamp, TransactionError,
+    BlockHeight, BookGeneration, ChainId, DecodeError, Digest, Epoch, ErrorCode, RulesVersion,
+    Timestamp, TransactionError,
 };
 
 /// The reason that a receipt batch cannot settle in the current state.
@@ -45,6 +46,19 @@ pub enum BlockError {
     UnexpectedHeight { actual: BlockHeight, expected: BlockHeight },
     #[error("the result of executing block {height} differs from its header")]
     ResultMismatch { height: BlockHeight },
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "block {height} executes under rules version {version}, but this build has only versions up \
+     to {}; install a newer release, which continues from the same data",
+    RulesVersion::NEWEST
+)]
+pub struct UnsupportedRules {
+    pub version: RulesVersion,
+    pub height: BlockHeight,
 }
 
 /// The reason that a sequence of chunks is not a ledger state.
@@ -58,12 +72,42 @@ pub enum SnapshotError {
     Incomplete { chunk_count: u32 },
     #[error("the ledger state is invalid: {reason}")]
     InvalidState { reason: String },
+    #[error(transparent)]
+    UnsupportedRules(#[from] UnsupportedRules),
 }
 
-/// Returns `InvalidArgument` unless `is_valid`. Block headers commit to the text of `reason`.
+/// A failed check, before the rules version selects how a block records it.
+pub(crate) struct Failure {
+    /// Replaces `error` from rules version 2 on.
+    code: Option<ErrorCode>,
+    /// It names the values. Blocks of rules version 1 commit to its text, which must not change.
+    pub error: TransactionError,
+}
+
+impl Failure {
+    pub fn into_error(self, version: RulesVersion) -> TransactionError {
+        self.code.filter(|_| version >= RulesVersion::V2).map_or(self.error, Into::into)
+    }
+
+    pub fn for_epoch_conflict(code: ErrorCode, reason: String) -> Self {
+        Self { code: Some(code), error: TransactionError::EpochConflict { reason } }
+    }
+}
+
+impl<E: Into<TransactionError>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self { code: None, error: error.into() }
+    }
+}
+
+/// For the checks that rules version 1 has. A newer check returns only an `ErrorCode`.
 pub(crate) fn require_argument(
     is_valid: bool,
+    code: ErrorCode,
     reason: impl FnOnce() -> String,
-) -> Result<(), TransactionError> {
-    if is_valid { Ok(()) } else { Err(TransactionError::InvalidArgument { reason: reason() }) }
+) -> Result<(), Failure> {
+    if is_valid {
+        return Ok(());
+    }
+    Err(Failure { code: Some(code), error: TransactionError::InvalidArgument { reason: reason() } })
 }

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, Ed25519PublicKey, LedgerTime, Market, MarketId,
-    RulesVersion,
-    client_protocol::{AssetView, BalanceView},
+    RulesVersion, client_protocol::BalanceView, encode_value,
 };
 
 use crate::{
@@ -17,7 +16,7 @@ use crate::{
     account_record::{AccountRecord, Credentials},
     account_table::AssetAmount,
     extended_state::ExtendedState,
-    listings::Listings,
+    listings::{AssetRecord, Listings},
     snapshot::Chunk,
 };
 
@@ -104,14 +103,18 @@ impl GenesisLedgerBuilder {
         self.flush_records();
         let supplies = self.supplies.into_iter().chain(std::iter::repeat(0)).map(Amount);
         let assets = (self.assets.into_iter().zip(supplies))
-            .map(|(asset, supply)| AssetView { asset, supply, next_deposit_sequence: 0 })
+            .map(|(asset, supply)| AssetRecord { asset, supply, next_deposit_sequence: 0 })
             .collect();
         let listings = Listings { assets: Arc::new(assets), markets: Arc::new(self.markets) };
         let (account_count, extended) = (self.account_count, self.extended);
         let globals = if extended.is_default() {
             Chunk::Genesis { listings, account_count }
         } else {
-            Chunk::ExtendedGenesis { listings, account_count, extended }
+            Chunk::ExtendedGenesis {
+                listings,
+                account_count,
+                extended_bytes: encode_value(&extended),
+            }
         };
         std::iter::once(globals.encode()).chain(self.account_chunks)
     }

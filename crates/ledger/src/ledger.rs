@@ -10,12 +10,12 @@ use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
     Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet,
     RulesVersion, Timestamp, TradingKey,
-    client_protocol::{AccountSelector, AccountView, EpochView, LedgerView},
+    client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchError, LockStatus, ReplayPosition, ReplayRecord,
+    BatchError, LockStatus, ReplayPosition, ReplayRecord, UnsupportedRules,
     account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
@@ -87,13 +87,19 @@ impl Ledger {
     pub fn get_view(&self) -> LedgerView {
         let globals = self.get_finalized_globals();
         let registry = &globals.epoch_registry;
+        let assets = (globals.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
+            asset: record.asset.clone(),
+            supply: record.supply,
+            next_deposit_sequence: record.next_deposit_sequence,
+            terms: globals.extended.asset_terms.get(&AssetId(index)).copied(),
+        });
         LedgerView {
             height: globals.height,
             timestamp: globals.timestamp,
             ledger_clock: globals.clock,
             state_digest: globals.state_digest,
             account_count: globals.account_count,
-            assets: globals.listings.assets.to_vec(),
+            assets: assets.collect(),
             markets: globals.listings.markets.to_vec(),
             epochs: registry.epochs.clone(),
             scheduled_set: registry.scheduled_set.clone(),
@@ -101,7 +107,15 @@ impl Ledger {
             book_generation: registry.book_generation,
             next_batch_sequence: globals.replay_record.get_position().next_batch_sequence,
             next_governance_nonce: globals.next_governance_nonce,
+            rules_version: globals.extended.rules.version,
+            scheduled_rules: globals.extended.rules.scheduled,
         }
+    }
+
+    /// Fails if this build lacks the rules of the next block, which it may be unable to decode.
+    pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {
+        let globals = self.get_finalized_globals();
+        globals.extended.rules.advance_to_height(globals.height.next()).map(drop)
     }
 
     /// Takes time linear in the writes of the speculative blocks.

@@ -21,6 +21,7 @@ mod listings;
 mod lock_row;
 mod owner_index;
 mod replay_record;
+mod rules;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,7 @@ mod verifier;
 mod write_set;
 
 pub use account_record::LockStatus;
-pub use error::{BatchError, BlockError, SnapshotError};
+pub use error::{BatchError, BlockError, SnapshotError, UnsupportedRules};
 pub use execution::{BlockInput, BlockResult};
 pub use genesis::GenesisLedgerBuilder;
 pub use ledger::{KeyRole, Ledger};

@@ -3,30 +3,37 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Amount, Asset, AssetId, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId, TransactionError,
-    client_protocol::AssetView,
+    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId,
+    TransactionError,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::error::require_argument;
+use crate::error::{Failure, require_argument};
 
 /// A chunk of 256 accounts, at 20 bytes per asset, then fits `MAX_SNAPSHOT_CHUNK_BYTES`.
 pub const MAX_ASSET_COUNT: usize = 768;
 /// Bounds the replay record at about 32 KiB.
 pub const MAX_MARKET_COUNT: usize = 4_096;
 
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AssetRecord {
+    pub asset: Asset,
+    pub supply: Amount,
+    pub next_deposit_sequence: u64,
+}
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
-    pub assets: Arc<Vec<AssetView>>,
+    pub assets: Arc<Vec<AssetRecord>>,
     pub markets: Arc<Vec<Market>>,
 }
 
 impl Listings {
-    pub fn get_asset(&self, asset: AssetId) -> Result<&AssetView, TransactionError> {
+    pub fn get_asset(&self, asset: AssetId) -> Result<&AssetRecord, TransactionError> {
         self.assets.get(usize::from(asset.0)).ok_or(TransactionError::UnknownAsset { asset })
     }
 
-    pub fn get_asset_mut(&mut self, asset: AssetId) -> Result<&mut AssetView, TransactionError> {
+    pub fn get_asset_mut(&mut self, asset: AssetId) -> Result<&mut AssetRecord, TransactionError> {
         (Arc::make_mut(&mut self.assets).get_mut(usize::from(asset.0)))
             .ok_or(TransactionError::UnknownAsset { asset })
     }
@@ -36,19 +43,21 @@ impl Listings {
             .ok_or(TransactionError::UnknownMarket { market })
     }
 
-    pub fn add_asset(&mut self, asset: Asset) -> Result<AssetId, TransactionError> {
+    pub fn add_asset(&mut self, asset: Asset) -> Result<AssetId, Failure> {
         let (asset_count, symbol) = (self.assets.len(), &asset.symbol);
-        require_argument(asset_count < MAX_ASSET_COUNT, || {
+        require_argument(asset_count < MAX_ASSET_COUNT, ErrorCode::AssetLimitReached, || {
             format!("{MAX_ASSET_COUNT} assets are already listed")
         })?;
         let is_well_formed = (1..=MAX_SYMBOL_BYTES).contains(&symbol.len())
             && symbol.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-        require_argument(is_well_formed, || {
+        require_argument(is_well_formed, ErrorCode::InvalidSymbol, || {
             format!("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")
         })?;
         let is_unique = self.assets.iter().all(|listed| listed.asset.symbol != *symbol);
-        require_argument(is_unique, || format!("symbol {symbol} is already listed"))?;
-        let listed = AssetView { asset, supply: Amount::ZERO, next_deposit_sequence: 0 };
+        require_argument(is_unique, ErrorCode::DuplicateSymbol, || {
+            format!("symbol {symbol} is already listed")
+        })?;
+        let listed = AssetRecord { asset, supply: Amount::ZERO, next_deposit_sequence: 0 };
         Arc::make_mut(&mut self.assets).push(listed);
         Ok(AssetId(asset_count as u16))
     }
@@ -57,23 +66,25 @@ impl Listings {
         &mut self,
         market: Market,
         max_fee_rate_ppm: u32,
-    ) -> Result<MarketId, TransactionError> {
+    ) -> Result<MarketId, Failure> {
         let market_count = self.markets.len();
-        require_argument(market_count < MAX_MARKET_COUNT, || {
+        require_argument(market_count < MAX_MARKET_COUNT, ErrorCode::MarketLimitReached, || {
             format!("{MAX_MARKET_COUNT} markets are already listed")
         })?;
         self.get_asset(market.base_asset)?;
         self.get_asset(market.quote_asset)?;
-        require_argument(market.base_asset != market.quote_asset, || {
-            format!("base_asset and quote_asset are both {}", market.base_asset)
-        })?;
+        require_argument(
+            market.base_asset != market.quote_asset,
+            ErrorCode::IdenticalAssets,
+            || format!("base_asset and quote_asset are both {}", market.base_asset),
+        )?;
         for (name, value) in [
             ("base_atoms_per_lot", market.base_atoms_per_lot),
             ("quote_atoms_per_tick_lot", market.quote_atoms_per_tick_lot),
             ("max_price_ticks", market.max_price_ticks),
             ("max_quantity_lots", market.max_quantity_lots),
         ] {
-            require_argument(value > 0, || format!("{name} is 0"))?;
+            require_argument(value > 0, ErrorCode::ZeroMarketParameter, || format!("{name} is 0"))?;
         }
         check_fee_rates(market.fee_rates, max_fee_rate_ppm)?;
         Arc::make_mut(&mut self.markets).push(market);
@@ -81,7 +92,7 @@ impl Listings {
     }
 
     /// Applies the listing rules to decoded listings.
-    pub fn check_rules(&self, max_fee_rate_ppm: u32) -> Result<(), TransactionError> {
+    pub fn check_rules(&self, max_fee_rate_ppm: u32) -> Result<(), Failure> {
         let mut listings = Self::default();
         for listed in self.assets.iter() {
             listings.add_asset(listed.asset.clone())?;
@@ -95,7 +106,7 @@ impl Listings {
     /// Returns the first asset whose supply differs from the sum of its balances.
     pub fn find_supply_mismatch(&self, asset_totals: &[u128]) -> Option<AssetId> {
         let is_mismatch =
-            |(listed, total): (&AssetView, &u128)| u128::from(listed.supply.0) != *total;
+            |(listed, total): (&AssetRecord, &u128)| u128::from(listed.supply.0) != *total;
         self.assets
             .iter()
             .zip(asset_totals)
@@ -104,12 +115,9 @@ impl Listings {
     }
 }
 
-pub(crate) fn check_fee_rates(
-    fee_rates: FeeRates,
-    max_fee_rate_ppm: u32,
-) -> Result<(), TransactionError> {
+pub(crate) fn check_fee_rates(fee_rates: FeeRates, max_fee_rate_ppm: u32) -> Result<(), Failure> {
     let rate_ppm = fee_rates.maker_ppm.max(fee_rates.taker_ppm);
-    require_argument(rate_ppm <= max_fee_rate_ppm, || {
+    require_argument(rate_ppm <= max_fee_rate_ppm, ErrorCode::FeeRateTooHigh, || {
         format!("fee rate {rate_ppm} exceeds max_fee_rate_ppm {max_fee_rate_ppm}")
     })
 }

@@ -8,21 +8,20 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::{SharedCrypto, has_small_order};
 use bexley_types::{
-    AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, LedgerTime,
-    client_protocol::{AccountView, AssetView},
-    decode_value, encode_value, prefetch_address,
+    AccountId, BlockHeight, ChainId, DecodeError, GenesisHeader, LedgerTime, RulesVersion,
+    client_protocol::AccountView, decode_value, encode_value, prefetch_address,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Ledger, MAX_ASSET_COUNT, ReplayRecord, SnapshotError,
+    Ledger, MAX_ASSET_COUNT, ReplayRecord, SnapshotError, UnsupportedRules,
     account_record::{AccountRecord, BorrowedRecord},
     account_store::AccountStore,
     account_table::AssetAmount,
     epochs::EpochRegistry,
     extended_state::ExtendedState,
     ledger::{ChainContext, Globals},
-    listings::Listings,
+    listings::{AssetRecord, Listings},
 };
 
 /// About 30 KiB at three assets per account, small enough for a balance proof.
@@ -54,7 +53,7 @@ pub(crate) enum Chunk {
     ExtendedGenesis {
         listings: Listings,
         account_count: u32,
-        extended: ExtendedState,
+        extended_bytes: Vec<u8>,
     },
 }
 
@@ -138,9 +137,21 @@ fn decode_large_globals(mut bytes: &[u8], globals: &mut Globals) -> Result<(), S
     globals.epoch_registry =
         BorshDeserialize::deserialize(&mut bytes).map_err(DecodeError::new::<EpochRegistry>)?;
     if !bytes.is_empty() {
-        globals.extended = decode_value(bytes)?;
+        globals.extended = decode_extended_state(bytes, globals.height)?;
     }
     Ok(())
+}
+
+/// Newer rules may change everything after the version, so it is checked first.
+fn decode_extended_state(
+    bytes: &[u8],
+    height: BlockHeight,
+) -> Result<ExtendedState, SnapshotError> {
+    let version: RulesVersion = decode_value(bytes.get(..2).unwrap_or(bytes))?;
+    if !version.is_supported() {
+        return Err(UnsupportedRules { version, height }.into());
+    }
+    Ok(decode_value(bytes)?)
 }
 
 /// Returns the index, among the ledger's own chunks, of the one that holds `account`.
@@ -213,7 +224,8 @@ impl LedgerRestorer {
                     account_count,
                 ))?;
             }
-            (Chunk::ExtendedGenesis { listings, account_count, extended }, None) => {
+            (Chunk::ExtendedGenesis { listings, account_count, extended_bytes }, None) => {
+                let extended = decode_extended_state(&extended_bytes, BlockHeight(0))?;
                 let globals = create_genesis_globals(&self.chain.genesis, listings, account_count);
                 self.set_globals(Globals { extended, ..globals })?;
             }
@@ -250,8 +262,8 @@ impl LedgerRestorer {
     fn set_globals(&mut self, globals: Globals) -> Result<(), SnapshotError> {
         let parameters = &self.chain.genesis.parameters;
         (globals.listings.check_rules(parameters.max_fee_rate_ppm))
-            .map_err(|error| SnapshotError::InvalidState { reason: error.to_string() })?;
-        for AssetView { asset, .. } in globals.listings.assets.iter() {
+            .map_err(|failure| SnapshotError::InvalidState { reason: failure.error.to_string() })?;
+        for AssetRecord { asset, .. } in globals.listings.assets.iter() {
             require_state(!has_small_order(&asset.issuer_key), || {
                 format!("the issuer_key of {} has small order", asset.symbol)
             })?;

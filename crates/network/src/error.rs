@@ -16,8 +16,10 @@ pub enum NetworkError {
     Tls(rustls::Error),
     #[error("the remote node key is {actual}, expected {expected}")]
     NodeKeyMismatch { expected: NodeKey, actual: NodeKey },
-    #[error("the remote protocol version is {remote}, expected {local}")]
-    VersionMismatch { local: u16, remote: u16 },
+    #[error(
+        "the remote wire versions {remote:?} share none with this build's {local:?}; upgrade the older side"
+    )]
+    VersionMismatch { local: std::ops::RangeInclusive<u16>, remote: std::ops::RangeInclusive<u16> },
     #[error("the remote chain ID is {remote}, expected {local}")]
     ChainMismatch { local: ChainId, remote: ChainId },
     #[error("the remote port serves another protocol; check for swapped peer and client addresses")]

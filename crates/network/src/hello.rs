@@ -1,14 +1,18 @@
 //! The first frame in each direction.
 //!
 //! The listener answers even a mismatched hello, so that both sides can name the mismatch.
+//! Each side names the wire versions that it speaks, and the link uses the newest common one.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
-use bexley_types::{ChainId, PROTOCOL_VERSION, decode_value, encode_value};
+use bexley_types::{ChainId, DecodeError, decode_value, encode_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::NetworkError;
 
+/// The formats of peer and client frames that this build speaks. A release that changes one keeps
+/// the previous version in this range, so that nodes can be upgraded one at a time.
+pub(crate) const WIRE_VERSIONS: RangeInclusive<u16> = 2..=2;
 pub(crate) const MAX_HELLO_BYTES: usize = 256;
 /// Includes the TCP connection, TLS and the hello frames. A node answers late while it starts.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +48,9 @@ impl HelloId {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
     /// The first field in every version.
-    version: u16,
+    max_version: u16,
+    /// Version 1 lacks it.
+    min_version: u16,
     chain_id: ChainId,
     pub id: HelloId,
     pub refusal: Option<Refusal>,
@@ -52,7 +58,8 @@ pub(crate) struct Hello {
 
 impl Hello {
     pub fn new(chain_id: ChainId, id: HelloId) -> Self {
-        Self { version: PROTOCOL_VERSION, chain_id, id, refusal: None }
+        let (min_version, max_version) = WIRE_VERSIONS.into_inner();
+        Self { max_version, min_version, chain_id, id, refusal: None }
     }
 
     pub fn encode_frame(&self) -> Vec<u8> {
@@ -63,11 +70,17 @@ impl Hello {
 
     /// Returns the remote side's `HelloId` if `frame` is compatible with `self` and no refusal.
     pub fn check_remote_hello(&self, frame: &[u8]) -> Result<HelloId, NetworkError> {
-        let version: u16 = decode_value(frame.get(..2).unwrap_or(frame))?;
-        if version != self.version {
-            return Err(NetworkError::VersionMismatch { local: self.version, remote: version });
+        let local = self.min_version..=self.max_version;
+        let max_version: u16 = decode_value(frame.get(..2).unwrap_or(frame))?;
+        let min_version = match max_version {
+            1 => 1,
+            _ => decode_value(frame.get(2..4).unwrap_or_default())?,
+        };
+        if min_version.max(self.min_version) > max_version.min(self.max_version) {
+            return Err(NetworkError::VersionMismatch { local, remote: min_version..=max_version });
         }
-        let remote: Self = decode_value(frame)?;
+        // A newer version may append fields.
+        let remote = Self::deserialize(&mut &*frame).map_err(DecodeError::new::<Self>)?;
         if remote.chain_id != self.chain_id {
             let (local, remote) = (self.chain_id, remote.chain_id);
             return Err(NetworkError::ChainMismatch { local, remote });

@@ -1,13 +1,13 @@
 //! What the public API cannot produce: other protocol versions, and a key without its secret.
 
 use bexley_crypto::SecretSeed;
-use bexley_types::{ChainId, PROTOCOL_VERSION};
+use bexley_types::{ChainId, encode_value};
 
 use crate::{
     NetworkError,
     frame::{FrameDecoder, append_frame},
     frame_budget::FrameBudget,
-    hello::{Hello, HelloId},
+    hello::{Hello, HelloId, WIRE_VERSIONS},
     session::Session,
     tls::{Identity, Service, TlsAcceptor, start_outbound_session},
 };
@@ -15,12 +15,22 @@ use crate::{
 #[test]
 fn names_another_version_whatever_its_hello_holds() {
     let hello = Hello::new(ChainId::ZERO, HelloId::default());
-    let result = hello.check_remote_hello(&[9, 0, 0xff]);
-    assert!(matches!(
-        result,
-        Err(NetworkError::VersionMismatch { local: PROTOCOL_VERSION, remote: 9 })
-    ));
+    for (frame, expected) in [(&[9, 0, 8, 0, 0xff][..], 8..=9), (&[1, 0, 0xff], 1..=1)] {
+        assert!(matches!(
+            hello.check_remote_hello(frame),
+            Err(NetworkError::VersionMismatch { local, remote })
+                if local == WIRE_VERSIONS && remote == expected
+        ));
+    }
     assert!(matches!(hello.check_remote_hello(&[1]), Err(NetworkError::MalformedHello(_))));
+}
+
+#[test]
+fn accepts_a_newer_peer_that_shares_a_version() {
+    let hello = Hello::new(ChainId::ZERO, HelloId::default());
+    let mut frame = [encode_value(&hello), b"a new field".to_vec()].concat();
+    frame[0] += 1;
+    assert!(hello.check_remote_hello(&frame).is_ok());
 }
 
 #[test]

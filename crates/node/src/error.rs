@@ -8,7 +8,7 @@ use std::{
 
 use bexley_network::NetworkError;
 use bexley_storage::StorageError;
-use bexley_types::{Digest, PROTOCOL_VERSION};
+use bexley_types::{Digest, GENESIS_FORMAT_VERSION};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +21,7 @@ pub enum NodeError {
     InvalidConfig { reason: String },
     #[error("key file {path} has mode {mode:04o}, which allows group or world access; use 0600")]
     KeyPermissions { path: PathBuf, mode: u32 },
-    #[error("{path} has protocol_version {version}, but this build has {PROTOCOL_VERSION}")]
+    #[error("{path} has protocol_version {version}, but this build has {GENESIS_FORMAT_VERSION}")]
     ProtocolVersion { path: PathBuf, version: u16 },
     #[error("{path} has root {root}, but the genesis header has state_root {state_root}")]
     GenesisRoot { path: PathBuf, root: Digest, state_root: Digest },

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use bexley_genesis::verify_genesis_cached;
 use bexley_storage::SnapshotFile;
-use bexley_types::{GenesisHeader, PROTOCOL_VERSION, merkle::MerkleTree};
+use bexley_types::{GENESIS_FORMAT_VERSION, GenesisHeader, merkle::MerkleTree};
 use serde::Deserialize;
 
 use crate::NodeError;
@@ -21,7 +21,7 @@ pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> 
     let bytes = fs::read(path).map_err(NodeError::for_file("read", path))?;
     let convert_error = |error| NodeError::for_content(path, error);
     let Versioned { protocol_version } = serde_json::from_slice(&bytes).map_err(convert_error)?;
-    if protocol_version != PROTOCOL_VERSION {
+    if protocol_version != GENESIS_FORMAT_VERSION {
         return Err(NodeError::ProtocolVersion { path: path.into(), version: protocol_version });
     }
     let genesis = serde_json::from_slice(&bytes).map_err(convert_error)?;

@@ -5,7 +5,7 @@
 
 use bexley_ledger::fixtures::TestConfig;
 use bexley_replica::{ChainConfig, ReplicaConfig, Role};
-use bexley_types::{Amount, ChainParameters, MILLISECOND_US};
+use bexley_types::{Amount, ChainParameters, MILLISECOND_US, RulesVersion};
 
 use crate::{byzantine::Behavior, faults::Fault, random::Random};
 
@@ -57,6 +57,9 @@ pub(crate) struct Scenario {
     pub rotation_count: u64,
     /// Whether matchers get the keys of later epochs in advance.
     pub has_prepared_keys: bool,
+    pub first_rules_version: RulesVersion,
+    /// When the operator proposes the newest rules.
+    pub upgrade_at_us: Option<u64>,
 }
 
 impl Scenario {
@@ -76,7 +79,15 @@ impl Scenario {
             behaviors: random.choose_subset(&Behavior::ALL),
             rotation_count: random.choose_weighted(&[(45, 0), (35, 1), (15, 2), (5, 3)]),
             has_prepared_keys: random.draw_bool(30),
+            first_rules_version: RulesVersion::NEWEST,
+            upgrade_at_us: None,
         };
+        // Of seven seeds, one stays at version 1 and two upgrade from it.
+        if options.seed % 7 < 3 {
+            scenario.first_rules_version = RulesVersion::V1;
+            scenario.upgrade_at_us = (!options.seed.is_multiple_of(7))
+                .then(|| random.draw_integer(0..scenario.healing_at_us * 3 / 4));
+        }
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
         if options.seed % 5 == 4 {
             // These snapshots are small, and only short slices make their scans span several jobs.
@@ -92,6 +103,7 @@ impl Scenario {
     pub fn create_genesis_config(&self) -> TestConfig {
         TestConfig {
             parameters: self.parameters,
+            rules_version: self.first_rules_version,
             validator_count: self.validator_count,
             matcher_count: self.matcher_count,
             account_count: crate::workload::GENESIS_ACCOUNT_COUNT,

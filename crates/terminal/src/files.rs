@@ -8,10 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bexley_types::PROTOCOL_VERSION;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
+/// The format of member records, proposals and approvals.
+const FILE_FORMAT_VERSION: u16 = 1;
 const VERSION_FIELD: &str = "protocol_version";
 const PUBLIC_MODE: u32 = 0o644;
 const PRIVATE_MODE: u32 = 0o600;
@@ -33,8 +34,8 @@ pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let mut fields: Map<String, Value> = read_json(path)?;
     let version = fields.remove(VERSION_FIELD).unwrap_or_default();
     ensure!(
-        version == PROTOCOL_VERSION,
-        "{} has {VERSION_FIELD} {version}, but this build has {PROTOCOL_VERSION}",
+        version == FILE_FORMAT_VERSION,
+        "{} has {VERSION_FIELD} {version}, but this build has {FILE_FORMAT_VERSION}",
         path.display()
     );
     serde_json::from_value(fields.into())
@@ -76,10 +77,10 @@ pub fn create_private_json_file(path: &Path, value: &impl Serialize) -> Result<(
     create_file_with_mode(path, &encode_json(value)?, PRIVATE_MODE)
 }
 
-/// Returns the struct `value` as a JSON object, with the protocol version as a further field.
+/// Returns the struct `value` as a JSON object, with the format version as a further field.
 pub fn add_version(value: &impl Serialize) -> Result<Value> {
     let mut object = serde_json::to_value(value)?;
-    object[VERSION_FIELD] = PROTOCOL_VERSION.into();
+    object[VERSION_FIELD] = FILE_FORMAT_VERSION.into();
     Ok(object)
 }
 

@@ -3,6 +3,8 @@
 use crate::{Amount, AssetId, Ed25519PublicKey, wire_types};
 
 pub const MAX_SYMBOL_BYTES: usize = 16;
+/// With 9 decimals, 2^64 - 1 atoms are 18 billion units. With 18, they are 18 units.
+pub const MAX_DECIMALS_WITHOUT_TERMS: u8 = 9;
 
 wire_types! {
     pub struct Asset {
@@ -12,6 +14,15 @@ wire_types! {
         pub decimals: u8,
         /// Signs deposits.
         pub issuer_key: Ed25519PublicKey,
+    }
+
+    /// What a listing states about an asset, from rules version 2 on.
+    #[derive(Copy)]
+    pub struct AssetTerms {
+        /// A deposit that would raise the supply above this fails.
+        pub max_supply: Amount,
+        /// The asset's decimals outside the ledger, at least `Asset::decimals`. The issuer converts.
+        pub external_decimals: u8,
     }
 
     #[derive(Copy)]
@@ -44,6 +55,12 @@ wire_types! {
 }
 
 impl Market {
+    /// A halted market can be replaced, for example by one with another tick size.
+    pub fn duplicates(&self, listed: &Self) -> bool {
+        (self.base_asset, self.quote_asset) == (listed.base_asset, listed.quote_asset)
+            && listed.status != MarketStatus::Halted
+    }
+
     /// Returns `None` on overflow.
     pub fn compute_base_amount(&self, quantity_lots: u64) -> Option<Amount> {
         quantity_lots.checked_mul(self.base_atoms_per_lot).map(Amount)

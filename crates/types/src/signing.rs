@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 
-use crate::{ChainId, PROTOCOL_VERSION};
+use crate::{ChainId, SIGNING_VERSION};
 
 /// Separates the kinds of signed message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub struct SigningMessage(Vec<u8>);
 impl SigningMessage {
     pub fn new(domain: SigningDomain, chain_id: &ChainId, payload: &impl BorshSerialize) -> Self {
         let mut bytes = Vec::with_capacity(160);
-        (b"\0bexley", PROTOCOL_VERSION, domain as u8, chain_id, payload)
+        (b"\0bexley", SIGNING_VERSION, domain as u8, chain_id, payload)
             .serialize(&mut bytes)
             .expect("writing to a Vec cannot fail");
         Self(bytes)

@@ -1,13 +1,16 @@
 //! Ledger transactions. Each executes at most once, by a counter in the ledger.
 
 use crate::{
-    AccountId, AggregateCertificate, Amount, Asset, AssetId, ChainId, Digest, Ed25519PublicKey,
-    Ed25519Signature, Epoch, EpochSeal, FeeRates, HashDomain, LedgerTime, Market, MarketId,
-    MarketStatus, MatcherSet, SigningDomain, SigningMessage, Timestamp, hash_value, wire_types,
+    AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
+    Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HashDomain, LedgerTime, MarketId,
+    RulesVersion, SECOND_US, SigningDomain, SigningMessage, Timestamp, hash_value, wire_types,
 };
 
 pub const MAX_TRADING_KEYS_PER_ACCOUNT: usize = 16;
 pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
+/// Well below the 57 years that a Unix time means on the ledger clock.
+pub const MAX_LOCK_DURATION_YEARS: u64 = 20;
+pub const MAX_LOCK_DURATION_US: u64 = MAX_LOCK_DURATION_YEARS * 365 * 86_400 * SECOND_US;
 
 pub type TransactionOutcome = Result<TransactionEffect, TransactionError>;
 
@@ -56,40 +59,6 @@ wire_types! {
         pub expires_at: Option<Timestamp>,
     }
 
-    pub struct GovernanceProposal {
-        /// Must equal the ledger's `next_governance_nonce`.
-        pub nonce: u64,
-        pub operation: GovernanceOperation,
-    }
-
-    #[derive(Copy)]
-    pub struct Approval {
-        pub public_key: Ed25519PublicKey,
-        pub signature: Ed25519Signature,
-    }
-
-    pub enum GovernanceOperation {
-        ListAsset(Asset),
-        ListMarket(Market),
-        SetFeeRates { market: MarketId, fee_rates: FeeRates },
-        SetMarketStatus { market: MarketId, status: MarketStatus },
-        /// Sets or replaces the next matcher set. Its epoch must be the ledger's `next_epoch`.
-        ScheduleMatchers(MatcherSet),
-        /// Closes `epoch` by force, and voids every later epoch and the schedule.
-        CloseEpoch { epoch: Epoch, expected_status: EpochStatus, drain_period_us: u64 },
-    }
-
-    #[derive(Copy)]
-    pub enum EpochStatus {
-        Active,
-        /// Only the batches that its seal lists can still settle.
-        Sealed,
-        /// Closed by force; its batches settle until the drain period ends.
-        Draining,
-        /// Closed by force, or voided; none of its batches can settle.
-        Closed,
-    }
-
     #[derive(Copy)]
     pub enum TransactionEffect {
         Applied,
@@ -119,10 +88,13 @@ wire_types! {
         InsufficientFunds { required: Amount, available: Amount },
         #[error("the asset's supply would exceed 2^64 - 1 atoms")]
         SupplyOverflow,
+        /// Only blocks of rules version 1 hold this variant and the next.
         #[error("invalid argument: {reason}")]
         InvalidArgument { reason: String },
         #[error("the matcher epochs are not in the expected state: {reason}")]
         EpochConflict { reason: String },
+        #[error("{code}")]
+        Rejected { code: ErrorCode },
     }
 
     pub struct ExecutedTransaction {
@@ -134,6 +106,20 @@ wire_types! {
 impl Transaction {
     pub fn compute_digest(&self) -> Digest {
         hash_value(HashDomain::Transaction, self)
+    }
+
+    /// A block under older rules than these is invalid if it holds the transaction.
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Governance { proposal, .. } => proposal.get_required_rules_version(),
+            Self::Deposit { .. } | Self::Owner { .. } | Self::Seal { .. } => RulesVersion::V1,
+        }
+    }
+}
+
+impl From<ErrorCode> for TransactionError {
+    fn from(code: ErrorCode) -> Self {
+        Self::Rejected { code }
     }
 }
 
@@ -149,9 +135,28 @@ impl OwnerCommand {
     }
 }
 
-impl GovernanceProposal {
-    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
-        SigningMessage::new(SigningDomain::Governance, chain_id, self)
+impl OwnerOperation {
+    /// Applies the rules of version 2 that need no state but the ledger's `clock`.
+    pub fn check_arguments(&self, clock: LedgerTime) -> Result<(), ErrorCode> {
+        match self {
+            Self::Withdraw { destination, .. }
+                if destination.len() > MAX_WITHDRAWAL_DESTINATION_BYTES =>
+            {
+                Err(ErrorCode::DestinationTooLong)
+            }
+            Self::Withdraw { destination, .. } if destination.trim_ascii().is_empty() => {
+                Err(ErrorCode::EmptyDestination)
+            }
+            Self::Withdraw { amount: Amount(0), .. } | Self::Transfer { amount: Amount(0), .. } => {
+                Err(ErrorCode::ZeroAmount)
+            }
+            Self::Lock { lock_deadline, .. } | Self::SetLockDeadline { lock_deadline }
+                if *lock_deadline > clock.add_us(MAX_LOCK_DURATION_US) =>
+            {
+                Err(ErrorCode::LockDeadlineTooLate)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -2,6 +2,14 @@
 
 use crate::{BlockHeight, identifiers::integer_types, wire_types};
 
+/// In every signed message. It never changes, because stored signatures cover it; a new kind of
+/// message gets a new `SigningDomain`.
+pub const SIGNING_VERSION: u16 = 1;
+/// The `protocol_version` of a genesis header.
+pub const GENESIS_FORMAT_VERSION: u16 = 1;
+/// The `protocol_version` of a fill proof or a balance proof.
+pub const PROOF_FORMAT_VERSION: u16 = 1;
+
 integer_types! {
     /// Selects the rules by which blocks execute. A value above `NEWEST` names rules that this
     /// build lacks.

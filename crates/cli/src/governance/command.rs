@@ -3,16 +3,21 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use bexley_client::get_wall_time;
 use bexley_cluster::{connect_client, keys::load_signer, operator::ProposalFile};
 use bexley_terminal::{
     files::{create_versioned_file, read_versioned_files},
     output::Output,
 };
-use clap::{Args, Subcommand};
+use bexley_types::{GovernanceProposal, SECOND_US};
+use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 
 use super::operation::OperationOptions;
 use crate::{chain::ChainOptions, trader::format_transaction};
+
+const HOUR_US: u64 = 3_600 * SECOND_US;
+const DEFAULT_VALID_HOURS: u32 = 7 * 24;
 
 #[derive(Args)]
 pub struct GovernanceCommand {
@@ -34,6 +39,13 @@ enum GovernanceAction {
         /// Set it to work offline, or to queue proposals [default: the ledger's next]
         #[arg(long, global = true)]
         nonce: Option<u64>,
+        /// How long the proposal can be submitted [default: 168, or without limit on a chain that
+        /// has rules version 1]
+        #[arg(long, global = true, value_name = "HOURS", value_parser = value_parser!(u32).range(1..=87_600))]
+        valid_hours: Option<u32>,
+        /// Never expire. Set it to work offline for a chain that has rules version 1
+        #[arg(long, global = true, conflicts_with = "valid_hours")]
+        no_expiry: bool,
     },
     /// Offline: check a proposal, and print its content and digest
     Show {
@@ -65,16 +77,32 @@ impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
         let file = match self.action {
-            GovernanceAction::Propose { operation, output: path, nonce } => {
+            GovernanceAction::Propose {
+                operation,
+                output: path,
+                nonce,
+                valid_hours,
+                no_expiry,
+            } => {
                 let (path, operation) =
                     (path.context("set --output")?, operation.into_operation()?);
-                let nonce = match nonce {
-                    Some(nonce) => nonce,
+                let (nonce, ledger) = match nonce {
+                    Some(nonce) => (nonce, None),
                     None => {
-                        self.chain.connect_client().await?.get_ledger().await?.next_governance_nonce
+                        let ledger = self.chain.connect_client().await?.get_ledger().await?;
+                        (ledger.next_governance_nonce, Some(ledger))
                     }
                 };
-                let file = ProposalFile::new(&genesis, nonce, operation)?;
+                let mut proposal = GovernanceProposal::new(nonce, operation);
+                let hours = valid_hours.unwrap_or(DEFAULT_VALID_HOURS);
+                proposal.expires_at = Some(get_wall_time().add_us(u64::from(hours) * HOUR_US));
+                let lacks_expiry = (ledger.as_ref())
+                    .is_some_and(|it| it.rules_version < proposal.get_required_rules_version());
+                if no_expiry || (lacks_expiry && valid_hours.is_none()) {
+                    proposal.expires_at = None;
+                }
+                let file = ProposalFile::new(&genesis, proposal)?;
+                ledger.map_or(Ok(()), |ledger| file.check_against_ledger(&ledger))?;
                 create_versioned_file(&path, &file)?;
                 file
             }
@@ -91,7 +119,9 @@ impl GovernanceCommand {
                 let file = ProposalFile::read(&proposal, &genesis)?;
                 let transaction =
                     file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
-                let result = connect_client(genesis).await?.submit_transaction(transaction).await?;
+                let client = connect_client(genesis).await?;
+                file.check_against_ledger(&client.get_ledger().await?)?;
+                let result = client.submit_transaction(transaction).await?;
                 return output.print_result(&result, format_transaction(&result));
             }
         };

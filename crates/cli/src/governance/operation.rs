@@ -2,29 +2,20 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use bexley_cluster::keys::parse_public_key;
 use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
-    Asset, AssetId, Ed25519PublicKey, Epoch, EpochStatus, FeeRates, GovernanceOperation,
-    MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
+    Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch, EpochStatus,
+    FeeRates, GovernanceOperation, MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId,
+    MarketStatus, MatcherSet, RulesActivation, RulesVersion,
 };
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand, ValueEnum, value_parser};
 
 #[derive(Subcommand)]
 pub enum OperationOptions {
     /// List an asset
-    ListAsset {
-        /// 1 to 16 ASCII capitals and digits
-        #[arg(long)]
-        symbol: String,
-        /// One unit is 10^decimals atoms
-        #[arg(long)]
-        decimals: u8,
-        /// The public key that signs deposits
-        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
-        issuer_key: Ed25519PublicKey,
-    },
+    ListAsset(AssetOptions),
     /// List a market. Only its fees and status can change later
     ListMarket(MarketOptions),
     /// Change a market's fees
@@ -65,6 +56,62 @@ pub enum OperationOptions {
         #[arg(long)]
         drain_period_ms: u32,
     },
+    /// Schedule a newer rules version. Every node must run a release that has it
+    ActivateRules {
+        /// The version in force cancels the schedule [default: this binary's newest]
+        #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(RulesVersion::NEWEST.0)))]
+        rules_version: Option<u16>,
+        /// The first block under the new rules [default: the one after the proposal's]
+        #[arg(long)]
+        height: Option<BlockHeight>,
+    },
+}
+
+#[derive(Args)]
+pub struct AssetOptions {
+    /// 1 to 16 ASCII capitals and digits
+    #[arg(long)]
+    symbol: String,
+    /// One unit is 10^decimals atoms
+    #[arg(long)]
+    decimals: u8,
+    /// The public key that signs deposits
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    issuer_key: Ed25519PublicKey,
+    /// The most whole units that the ledger may hold; required above 9 decimals [default: 2^64 - 1
+    /// atoms]
+    #[arg(long, value_name = "UNITS", value_parser = value_parser!(u64).range(1..))]
+    max_supply: Option<u64>,
+    /// The asset's decimals outside the ledger, for the issuer's conversions [default: --decimals]
+    #[arg(long, requires = "max_supply")]
+    external_decimals: Option<u8>,
+}
+
+impl AssetOptions {
+    fn into_operation(self) -> Result<GovernanceOperation> {
+        let Self { symbol, decimals, issuer_key, max_supply, external_decimals } = self;
+        let asset = Asset { symbol, decimals, issuer_key };
+        let Some(units) = max_supply else {
+            ensure!(
+                decimals <= MAX_DECIMALS_WITHOUT_TERMS,
+                "with --decimals {decimals}, the supply stops at {} units; state --max-supply, \
+                 or list fewer --decimals and set --external-decimals {decimals}",
+                10u64.checked_pow(decimals.into()).map_or(0, |atoms| u64::MAX / atoms)
+            );
+            return Ok(GovernanceOperation::ListAsset(asset));
+        };
+        let atoms = 10u64.checked_pow(decimals.into()).and_then(|atoms| atoms.checked_mul(units));
+        let max_supply = atoms.map(Amount).with_context(|| {
+            format!(
+                "--max-supply {units} with --decimals {decimals} exceeds 2^64 - 1 atoms; list at \
+                 most --decimals {} and set --external-decimals {decimals}",
+                (u64::MAX / units).ilog10()
+            )
+        })?;
+        let external_decimals = external_decimals.unwrap_or(decimals);
+        let terms = AssetTerms { max_supply, external_decimals };
+        Ok(GovernanceOperation::ListAssetWithTerms { asset, terms })
+    }
 }
 
 #[derive(Args)]
@@ -112,8 +159,12 @@ pub enum StatusOption {
 impl OperationOptions {
     pub fn into_operation(self) -> Result<GovernanceOperation> {
         Ok(match self {
-            Self::ListAsset { symbol, decimals, issuer_key } => {
-                GovernanceOperation::ListAsset(Asset { symbol, decimals, issuer_key })
+            Self::ListAsset(options) => options.into_operation()?,
+            Self::ActivateRules { rules_version, height } => {
+                GovernanceOperation::ActivateRules(RulesActivation {
+                    version: rules_version.map_or(RulesVersion::NEWEST, RulesVersion),
+                    height: height.unwrap_or_default(),
+                })
             }
             Self::ListMarket(options) => GovernanceOperation::ListMarket(options.into()),
             Self::SetFeeRates { market, fees } => {

@@ -22,8 +22,8 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
 
 use bexley_cluster::operator::{
-    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, get_tier, rotate_matchers,
-    verify_genesis_files,
+    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions, get_tier,
+    rotate_matchers, upgrade_rules, verify_genesis_files,
 };
 
 #[derive(Subcommand)]
@@ -44,6 +44,13 @@ pub enum AdminCommand {
         directory: ClusterDirectory,
         #[command(flatten)]
         options: RotationOptions,
+    },
+    /// On a generated cluster: activate this binary's newest rules. Return when they are in force
+    Upgrade {
+        #[command(flatten)]
+        directory: ClusterDirectory,
+        #[command(flatten)]
+        options: UpgradeOptions,
     },
 }
 
@@ -140,6 +147,9 @@ impl AdminCommand {
             Self::VerifyGenesis(command) => command.run_command(output),
             Self::RotateMatchers { directory, options } => output
                 .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
+            Self::Upgrade { directory, options } => {
+                output.print_report(&block_on(upgrade_rules(&directory.open_cluster()?, &options))?)
+            }
         }
     }
 }
@@ -193,6 +203,7 @@ impl AssembleGenesis {
             parameters: self
                 .parameters
                 .apply_to(ChainParameters { fee_account, ..Default::default() }),
+            rules_version: self.parameters.get_rules_version(),
             governance: GovernanceKeys {
                 keys: self.governance_keys,
                 threshold: self.governance_threshold,

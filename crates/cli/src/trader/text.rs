@@ -84,8 +84,12 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         book_generation,
         next_epoch,
         next_governance_nonce,
+        rules_version,
         ..
     } = ledger;
+    let scheduled_rules = (ledger.scheduled_rules)
+        .map(|rules| format!(" ({} from height {})", rules.version, rules.height))
+        .unwrap_or_default();
     let assets = (ledger.assets.iter().enumerate()).map(|(index, view)| {
         list_cells![index, view.asset.symbol.escape_default(), view.asset.decimals, view.supply]
     });
@@ -107,7 +111,8 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
     [
         format!(
             "height {height}, account_count {account_count}, book_generation {book_generation}, \
-             next_epoch {next_epoch}, next_governance_nonce {next_governance_nonce}"
+             next_epoch {next_epoch}, next_governance_nonce {next_governance_nonce}, \
+             rules_version {rules_version}{scheduled_rules}"
         ),
         format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY"], assets),
         format_table(

@@ -1,6 +1,6 @@
 //! Builds a fill's proof from a market's verified extracts.
 
-use bexley_types::{BlockExtract, BlockHeight, FillId, FillProof, PROTOCOL_VERSION};
+use bexley_types::{BlockExtract, BlockHeight, FillId, FillProof, PROOF_FORMAT_VERSION};
 
 use super::{FillCursor, fill_tracker::FillTracker, fills::MarketReader};
 use crate::{Client, ClientError, verification::iter_final_receipts};
@@ -61,6 +61,6 @@ impl Client {
         block.batches.iter_mut().for_each(|batch| batch.receipts.clear());
         block.batches[found.batch_index].receipts.push(receipt);
         let matcher_set = self.find_matcher_set(found.batch.epoch)?;
-        Some(FillProof { protocol_version: PROTOCOL_VERSION, fill_id, block, matcher_set })
+        Some(FillProof { protocol_version: PROOF_FORMAT_VERSION, fill_id, block, matcher_set })
     }
 }

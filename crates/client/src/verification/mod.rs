@@ -13,7 +13,7 @@ use bexley_genesis::{GenesisError, verify_genesis, verify_genesis_cached};
 use bexley_types::{
     AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, BlockHeight,
     CertifiedExtract, Digest, Epoch, FillId, FinalHeader, FinalityProof, GenesisHeader, MatcherSet,
-    PROTOCOL_VERSION, SettlementBlock, SettlementContent,
+    PROOF_FORMAT_VERSION, SettlementBlock, SettlementContent,
 };
 use parking_lot::Mutex;
 pub(crate) use proofs::{FinalReceipt, iter_final_receipts};
@@ -23,7 +23,7 @@ const MAX_CACHED_COMMITTEE_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerificationError {
-    #[error("protocol_version {0} is not supported, expected {PROTOCOL_VERSION}")]
+    #[error("protocol_version {0} is not supported, expected {PROOF_FORMAT_VERSION}")]
     UnsupportedVersion(u16),
     #[error("invalid genesis: {0}")]
     InvalidGenesis(#[from] GenesisError),
@@ -238,7 +238,7 @@ struct LinkedRun<'a> {
 }
 
 fn check_version(version: u16) -> Result<(), VerificationError> {
-    (version == PROTOCOL_VERSION)
+    (version == PROOF_FORMAT_VERSION)
         .then_some(())
         .ok_or(VerificationError::UnsupportedVersion(version))
 }

@@ -143,7 +143,7 @@ fn create_fill_proof(chain: &TestChain, block: &SettlementBlock, receipt_index: 
     let (book_generation, fill_sequence) = (BookGeneration(0), u64::from(receipt_index) + 1);
     let (header, proof) = (block.block.get_header().clone(), block.proof.clone());
     FillProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         fill_id: FillId { book_generation, market: MARKET, fill_sequence },
         block: BlockExtract { header, proof, batches },
         matcher_set: chain.genesis.header.matchers.clone(),
@@ -178,7 +178,7 @@ pub fn create_balance_proof(chain: &mut TestChain) -> BalanceProof {
     let block = chain.commit_block(SECOND_US, &[], &[]).unwrap();
     let chunk_index = bexley_ledger::get_account_chunk_index(ACCOUNT) + 1;
     BalanceProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         account: ACCOUNT,
         header: block.block.get_header().clone(),
         proof: block.proof,

@@ -10,7 +10,7 @@ use bexley_ledger::{
 };
 use bexley_types::{
     AccountId, Amount, BalanceProof, BatchRun, BlockHeight, BookGeneration, CertifiedExtract,
-    Epoch, FillId, FillProof, LedgerTime, MarketId, OwnerOperation, PROTOCOL_VERSION, Payload,
+    Epoch, FillId, FillProof, LedgerTime, MarketId, OwnerOperation, PROOF_FORMAT_VERSION, Payload,
     ReceiptBatch, ReceiptOutcome, SettlementBlock, create_batch_message,
     merkle::{MerkleTree, hash_leaf},
 };
@@ -52,7 +52,7 @@ fn create_proof(
     sequence: u64,
 ) -> FillProof {
     FillProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         fill_id: FillId {
             book_generation: BookGeneration(0),
             market: MARKET,
@@ -177,7 +177,7 @@ fn verifies_a_balance_under_the_published_checkpoint() {
     let (chunks, chunk_index) = (&chain.genesis.chunks, get_account_chunk_index(account));
     let tree = MerkleTree::new(chunks.iter().map(|chunk| hash_leaf(chunk)).collect());
     let mut proof = BalanceProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         account,
         header: block.block.get_header().clone(),
         proof: block.proof,

@@ -12,7 +12,8 @@ use bexley_node::{read_genesis, verify_genesis_snapshot};
 use bexley_storage::{SnapshotFile, write_snapshot_file};
 use bexley_terminal::{files::create_json_file, progress::create_spinner};
 use bexley_types::{
-    ChainParameters, Epoch, GenesisHeader, GovernanceKeys, MatcherSet, Member, PROTOCOL_VERSION,
+    ChainParameters, Epoch, GENESIS_FORMAT_VERSION, GenesisHeader, GovernanceKeys, MatcherSet,
+    Member, RulesVersion, Tier, compute_genesis_registration_id,
     merkle::{MerkleTree, hash_leaf},
 };
 use rayon::prelude::*;
@@ -23,6 +24,7 @@ use crate::manifest::{GENESIS_FILE, GENESIS_SNAPSHOT_FILE};
 pub struct GenesisDraft {
     pub chain_name: String,
     pub parameters: ChainParameters,
+    pub rules_version: RulesVersion,
     pub governance: GovernanceKeys,
     pub validators: Vec<Member>,
     pub matchers: Vec<Member>,
@@ -31,16 +33,17 @@ pub struct GenesisDraft {
 
 impl GenesisDraft {
     /// Creates `genesis.json` and `genesis.snapshot` in `directory`.
-    pub fn write_genesis(self, directory: &Path) -> Result<Arc<GenesisHeader>> {
+    pub fn write_genesis(mut self, directory: &Path) -> Result<Arc<GenesisHeader>> {
         let _spinner = create_spinner("Checking and writing genesis");
         let paths = [GENESIS_FILE, GENESIS_SNAPSHOT_FILE].map(|name| directory.join(name));
         for path in &paths {
             ensure!(!path.exists(), "{} exists", path.display());
         }
+        self.ledger.set_rules_version(self.rules_version);
         let chunks: Vec<_> = self.ledger.build().collect();
         let leaf_digests = chunks.par_iter().map(|chunk| hash_leaf(chunk)).collect();
         let header = Arc::new(GenesisHeader {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: GENESIS_FORMAT_VERSION,
             chain_name: self.chain_name,
             timestamp: get_wall_time(),
             parameters: self.parameters,

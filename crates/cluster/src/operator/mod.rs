@@ -1,10 +1,12 @@
-//! What an operator does to a network: genesis, node keys, governance proposals and rotations.
+//! What an operator does to a network: genesis, node keys, governance proposals, rotations and
+//! upgrades.
 
 mod genesis;
 mod node_keys;
 mod parameters;
 mod proposal;
 mod rotation;
+mod upgrade;
 
 pub use genesis::{GenesisDraft, verify_genesis_files};
 pub use node_keys::{NodeKeys, get_tier};
@@ -14,3 +16,6 @@ pub use rotation::{
     RotationOptions, RotationReport, create_matcher_set, execute_governance, rotate_matchers,
     wait_for_epoch,
 };
+pub use upgrade::{UpgradeOptions, UpgradeReport, upgrade_rules};
+
+const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);

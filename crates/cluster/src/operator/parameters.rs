@@ -1,7 +1,7 @@
-//! The flags for `ChainParameters`.
+//! The flags for `ChainParameters` and the first rules version.
 
 use anyhow::{Result, ensure};
-use bexley_types::{ChainParameters, FEE_RATE_DENOMINATOR, MILLISECOND_US};
+use bexley_types::{ChainParameters, FEE_RATE_DENOMINATOR, MILLISECOND_US, RulesVersion};
 use clap::{Args, value_parser};
 
 /// Keeps every conversion to microseconds, and every sum with a clock, far from overflow.
@@ -12,6 +12,9 @@ const MIN_CLOCK_STEPS_PER_RECEIPT_TTL: u64 = 10;
 #[derive(Clone, Debug, Default, Args)]
 #[command(next_help_heading = "Chain parameters")]
 pub struct ParameterOptions {
+    /// The rules at height 0 [default: the newest]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(RulesVersion::NEWEST.0)))]
+    pub rules_version: Option<u16>,
     /// How long a certified receipt can settle, and the shortest lock [default: 600000]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_DURATION_MS))]
     pub receipt_ttl_ms: Option<u64>,
@@ -43,6 +46,10 @@ pub struct ParameterOptions {
 }
 
 impl ParameterOptions {
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.rules_version.map_or(RulesVersion::NEWEST, RulesVersion)
+    }
+
     pub fn apply_to(&self, defaults: ChainParameters) -> ChainParameters {
         let select_us = |value_ms: Option<u64>, default_us| {
             value_ms.map_or(default_us, |ms| ms * MILLISECOND_US)

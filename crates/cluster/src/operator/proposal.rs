@@ -8,7 +8,7 @@ use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, v
 use bexley_terminal::files::read_versioned_file;
 use bexley_types::{
     Approval, ChainId, Digest, Ed25519PublicKey, GenesisHeader, GovernanceOperation,
-    GovernanceProposal, MatcherSet, Tier, Transaction,
+    GovernanceProposal, MatcherSet, SECOND_US, Tier, Transaction, client_protocol::LedgerView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +20,7 @@ pub struct ProposalFile {
 }
 
 impl ProposalFile {
-    pub fn new(
-        genesis: &GenesisHeader,
-        nonce: u64,
-        operation: GovernanceOperation,
-    ) -> Result<Self> {
-        let proposal = GovernanceProposal { nonce, operation };
+    pub fn new(genesis: &GenesisHeader, proposal: GovernanceProposal) -> Result<Self> {
         let file = Self { chain_id: genesis.compute_chain_id(), proposal };
         file.check_content(genesis)?;
         Ok(file)
@@ -44,10 +39,34 @@ impl ProposalFile {
             actual == expected,
             "the proposal is for chain {actual}, but genesis is {expected}"
         );
+        self.proposal.operation.check_arguments(&[])?;
         if let GovernanceOperation::ScheduleMatchers(set) = &self.proposal.operation {
             check_matcher_set(&self.chain_id, set)?;
         }
         Ok(())
+    }
+
+    /// Makes the checks for which a validator with the state `ledger` would refuse the proposal.
+    pub fn check_against_ledger(&self, ledger: &LedgerView) -> Result<()> {
+        let proposal = &self.proposal;
+        if proposal.nonce < ledger.next_governance_nonce {
+            // It may have executed, which submitting it shows.
+            return Ok(());
+        }
+        let (required, actual) = (proposal.get_required_rules_version(), ledger.rules_version);
+        ensure!(
+            required <= actual,
+            "the proposal needs rules version {required}, but the chain has {actual}; run \
+             `governance propose activate-rules` first"
+        );
+        if let Some(expires_at) = proposal.expires_at {
+            ensure!(
+                ledger.timestamp <= expires_at,
+                "the proposal expired {} s ago; propose and sign it again",
+                ledger.timestamp.get_us_since(expires_at) / SECOND_US
+            );
+        }
+        Ok(proposal.operation.check_arguments(&ledger.markets)?)
     }
 
     /// Returns the digest of the transaction without approvals, which governors compare over a

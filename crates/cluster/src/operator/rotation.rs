@@ -13,13 +13,13 @@ use bexley_client::{Client, FinalTransaction};
 use bexley_node::NodeRole;
 use bexley_terminal::progress::create_spinner;
 use bexley_types::{
-    BookGeneration, Epoch, EpochStatus, GovernanceOperation, MILLISECOND_US, MatcherSet, Member,
-    Tier, compute_quorum_size,
+    BookGeneration, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, MILLISECOND_US,
+    MatcherSet, Member, Tier, compute_quorum_size,
 };
 use clap::Parser;
 use serde::Serialize;
 
-use super::NodeKeys;
+use super::{NodeKeys, POLL_INTERVAL};
 use crate::{
     Cluster, NodeEntry, connect_client,
     hosts::is_local_host,
@@ -29,8 +29,6 @@ use crate::{
     operator::{ProposalFile, check_matcher_set},
     query_statuses,
 };
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Parser)]
 pub struct RotationOptions {
@@ -152,8 +150,8 @@ pub async fn execute_governance(
     operation: GovernanceOperation,
 ) -> Result<FinalTransaction> {
     let genesis = &cluster.genesis;
-    let file =
-        ProposalFile::new(genesis, client.get_ledger().await?.next_governance_nonce, operation)?;
+    let nonce = client.get_ledger().await?.next_governance_nonce;
+    let file = ProposalFile::new(genesis, GovernanceProposal::new(nonce, operation))?;
     let create_approval = |index| {
         file.create_approval(
             genesis,

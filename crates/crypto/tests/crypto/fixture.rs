@@ -60,7 +60,7 @@ impl Fixture {
 
     pub fn create_genesis(&self) -> GenesisHeader {
         GenesisHeader {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: GENESIS_FORMAT_VERSION,
             chain_name: "test".into(),
             timestamp: Timestamp(0),
             parameters: ChainParameters::default(),

@@ -6,7 +6,7 @@ use axum::{
 };
 use bexley_api::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64};
 use bexley_client::get_wall_time;
-use bexley_types::{BlockHeight, PROTOCOL_VERSION};
+use bexley_types::{BlockHeight, GENESIS_FORMAT_VERSION};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -24,7 +24,7 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
     let (fills_per_s, [p50_ms, p99_ms]) = state.feeds.throughput.lock().summarize_window([50, 99]);
     Json(Status {
         chain_id: state.chain_id.to_string(),
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: GENESIS_FORMAT_VERSION,
         server_time_us: Uint64(get_wall_time().0),
         is_ready: status.is_ready && state.feeds.fills.is_synced() && !staleness.is_any_stale(),
         is_log_stale: staleness.is_log_stale,

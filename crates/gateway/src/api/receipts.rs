@@ -6,7 +6,7 @@ use axum::{
 };
 use bexley_api::{ApiError, ApiResult, Encoded, Fill, FillId, FillStatus, Receipt, Uint64, Unlock};
 use bexley_types::{
-    self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROTOCOL_VERSION,
+    self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROOF_FORMAT_VERSION,
     Payload, ProvenReceipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
 };
 
@@ -145,7 +145,7 @@ pub async fn get_fill_proof(
     let epoch = entry.run.epoch;
     let view = ledger.epochs.into_iter().find(|view| view.matcher_set.epoch == epoch);
     Ok(Json(Encoded::new(&FillProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         fill_id: id.0,
         block: extract_receipt(&block, &entry),
         matcher_set: view

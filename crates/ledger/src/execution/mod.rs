@@ -1,9 +1,10 @@
-//! Block execution: the clock, then transactions, then batches, then epoch transitions.
+//! Block execution: the clock and the rules version, then transactions, then batches, then epoch transitions.
 //!
 //! Validators and followers run the same code. A follower passes no verifier, which can only turn
 //! an invalid block into a valid one, never change a valid block's result.
 
 mod batches;
+mod governance;
 mod receipts;
 mod transactions;
 
@@ -151,6 +152,8 @@ impl Ledger {
         log: &mut WriteLog,
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
+        let rules = &mut self.globals.extended.rules;
+        *rules = rules.advance_to_height(self.globals.height)?;
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);

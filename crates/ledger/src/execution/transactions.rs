@@ -7,10 +7,10 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use bexley_types::{
-    AccountId, Amount, Approval, AssetId, Deposit, Ed25519PublicKey, GovernanceKeys,
+    AccountId, Amount, Approval, AssetId, Deposit, Ed25519PublicKey, ErrorCode, GovernanceKeys,
     GovernanceOperation, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT,
-    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, TradingKey, Transaction, TransactionEffect,
-    TransactionError, TransactionOutcome,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, RulesVersion, TradingKey, Transaction,
+    TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 use crate::{
@@ -20,9 +20,8 @@ use crate::{
         BalanceKind::{Available, Locked},
         Write,
     },
-    error::require_argument,
+    error::{Failure, require_argument},
     ledger::{ChainContext, Globals},
-    listings::check_fee_rates,
     write_set::{WriteLog, WriteSet},
 };
 
@@ -30,6 +29,7 @@ impl Ledger {
     /// Checks authorization and sequence, or that a seal can apply, against the newest state. It
     /// checks no signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        self.check_required_rules(transaction)?;
         match transaction {
             Transaction::Deposit { deposit, issuer_key, .. } => {
                 let listed = self.globals.listings.get_asset(deposit.asset)?;
@@ -44,12 +44,42 @@ impl Ledger {
             }
             Transaction::Governance { proposal, approvals } => {
                 self.check_approvals(approvals)?;
-                check_sequence(proposal.nonce, self.globals.next_governance_nonce)
+                check_sequence(proposal.nonce, self.globals.next_governance_nonce)?;
+                match proposal.expires_at {
+                    Some(expires_at) if expires_at < self.globals.timestamp => {
+                        Err(ErrorCode::ProposalExpired.into())
+                    }
+                    _ => Ok(()),
+                }
             }
-            Transaction::Seal { seal, .. } => {
-                self.globals.epoch_registry.check_seal(seal, self.get_replay_position()).map(drop)
-            }
+            Transaction::Seal { seal, .. } => self
+                .globals
+                .epoch_registry
+                .check_seal(seal, self.get_replay_position())
+                .map(drop)
+                .map_err(|failure| failure.into_error(self.get_rules_version())),
         }
+    }
+
+    /// Applies the argument rules of the newest version, whichever is in force, and refuses to
+    /// activate rules that this build lacks. A node calls it before it pools a transaction.
+    pub fn check_admission(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        if let Err(TransactionError::SequenceUsed { .. }) = self.check_transaction(transaction) {
+            // It may have executed, so its own effect must not be the reason for a refusal.
+            return Ok(());
+        }
+        if let Transaction::Governance { proposal, .. } = transaction
+            && let GovernanceOperation::ActivateRules(activation) = proposal.operation
+            && !activation.version.is_supported()
+        {
+            return Err(ErrorCode::UnsupportedRules.into());
+        }
+        Ok(check_arguments(&self.globals, transaction)?)
+    }
+
+    fn check_required_rules(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        let is_active = transaction.get_required_rules_version() <= self.get_rules_version();
+        is_active.then_some(()).ok_or(ErrorCode::RulesNotActive.into())
     }
 
     /// Requires at least `threshold` approvals, each from a different governance key.
@@ -73,8 +103,11 @@ impl Ledger {
         if let Some(verifier) = verifier.as_deref_mut() {
             verifier.verify_signatures(self, transactions).map_err(to_block_error)?;
         }
+        let version = self.get_rules_version();
         let mut outcomes = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
+            self.check_required_rules(transaction)
+                .map_err(|error| to_block_error((index, error)))?;
             let admission = self.check_transaction(transaction);
             // An earlier transaction may activate the set that certifies a seal.
             if let (Ok(()), Some(verifier)) = (&admission, verifier.as_deref_mut()) {
@@ -84,9 +117,22 @@ impl Ledger {
             }
             let writes = WriteSet::new(&mut self.accounts, log);
             let mut executor = Executor { chain: &self.chain, globals: &mut self.globals, writes };
-            outcomes.push(admission.and_then(|()| executor.run_transaction(transaction)));
+            outcomes.push(admission.and_then(|()| {
+                executor.run_transaction(transaction).map_err(|failure| failure.into_error(version))
+            }));
         }
         Ok(outcomes)
+    }
+}
+
+/// The argument rules that version 2 added.
+fn check_arguments(globals: &Globals, transaction: &Transaction) -> Result<(), ErrorCode> {
+    match transaction {
+        Transaction::Owner { command, .. } => command.operation.check_arguments(globals.clock),
+        Transaction::Governance { proposal, .. } => {
+            proposal.operation.check_arguments(&globals.listings.markets)
+        }
+        Transaction::Deposit { .. } | Transaction::Seal { .. } => Ok(()),
     }
 }
 
@@ -102,24 +148,26 @@ fn check_sequence(actual: u64, expected: u64) -> Result<(), TransactionError> {
     }
 }
 
-struct Executor<'a> {
-    chain: &'a ChainContext,
-    globals: &'a mut Globals,
-    writes: WriteSet<'a>,
+pub(super) struct Executor<'a> {
+    pub chain: &'a ChainContext,
+    pub globals: &'a mut Globals,
+    pub writes: WriteSet<'a>,
 }
 
 impl Executor<'_> {
-    fn run_transaction(&mut self, transaction: &Transaction) -> TransactionOutcome {
+    fn run_transaction(&mut self, transaction: &Transaction) -> Result<TransactionEffect, Failure> {
         match transaction {
             Transaction::Deposit { deposit, .. } => self.run_deposit(deposit),
             Transaction::Owner { command, .. } => {
                 self.update_credentials(command.account, |credentials| credentials.next_nonce += 1);
                 self.complete_refund(command.account)?;
+                self.check_arguments(transaction)?;
                 self.run_owner_operation(command.account, &command.operation)?;
                 Ok(TransactionEffect::Applied)
             }
             Transaction::Governance { proposal, .. } => {
                 self.globals.next_governance_nonce += 1;
+                self.check_arguments(transaction)?;
                 self.run_governance_operation(&proposal.operation)
             }
             Transaction::Seal { seal, .. } => {
@@ -130,11 +178,22 @@ impl Executor<'_> {
         }
     }
 
-    fn run_deposit(&mut self, deposit: &Deposit) -> TransactionOutcome {
+    fn check_arguments(&self, transaction: &Transaction) -> Result<(), ErrorCode> {
+        if self.globals.extended.rules.version < RulesVersion::V2 {
+            return Ok(());
+        }
+        check_arguments(self.globals, transaction)
+    }
+
+    fn run_deposit(&mut self, deposit: &Deposit) -> Result<TransactionEffect, Failure> {
         let listed = self.globals.listings.get_asset_mut(deposit.asset)?;
         listed.next_deposit_sequence += 1;
         let supply =
             listed.supply.checked_add(deposit.amount).ok_or(TransactionError::SupplyOverflow)?;
+        let terms = self.globals.extended.asset_terms.get(&deposit.asset);
+        if terms.is_some_and(|terms| supply > terms.max_supply) {
+            return Err(ErrorCode::MaxSupplyExceeded.into());
+        }
         let account = match self.writes.get_accounts().find_account(&deposit.owner_key) {
             Some(account) => account,
             None => self.open_account(&deposit.owner_key)?,
@@ -145,34 +204,41 @@ impl Executor<'_> {
         Ok(TransactionEffect::Deposited { account })
     }
 
-    fn open_account(
-        &mut self,
-        owner_key: &Ed25519PublicKey,
-    ) -> Result<AccountId, TransactionError> {
+    fn open_account(&mut self, owner_key: &Ed25519PublicKey) -> Result<AccountId, Failure> {
         self.check_public_key("owner_key", owner_key)?;
         let account = AccountId(self.writes.get_accounts().get_count());
-        require_argument(account.0 < u32::MAX, || format!("{account} accounts are already open"))?;
+        require_argument(account.0 < u32::MAX, ErrorCode::AccountLimitReached, || {
+            format!("{account} accounts are already open")
+        })?;
         self.writes.apply_write(Write::OpenAccount { owner_key: Box::new(*owner_key) });
         Ok(account)
     }
 
     /// Under ZIP-215, anyone can sign for a key of small order.
-    fn check_public_key(&self, name: &str, key: &Ed25519PublicKey) -> Result<(), TransactionError> {
-        require_argument(self.chain.crypto.is_valid_ed25519_key(key), || {
-            format!("{name} {key} is not on the curve or has small order")
-        })
+    pub(super) fn check_public_key(
+        &self,
+        name: &str,
+        key: &Ed25519PublicKey,
+    ) -> Result<(), Failure> {
+        require_argument(
+            self.chain.crypto.is_valid_ed25519_key(key),
+            ErrorCode::InvalidPublicKey,
+            || format!("{name} {key} is not on the curve or has small order"),
+        )
     }
 
     fn run_owner_operation(
         &mut self,
         account: AccountId,
         operation: &OwnerOperation,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         match *operation {
             OwnerOperation::Withdraw { asset, amount, ref destination } => {
-                require_argument(destination.len() <= MAX_WITHDRAWAL_DESTINATION_BYTES, || {
-                    format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes")
-                })?;
+                require_argument(
+                    destination.len() <= MAX_WITHDRAWAL_DESTINATION_BYTES,
+                    ErrorCode::DestinationTooLong,
+                    || format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes"),
+                )?;
                 self.debit_available(account, asset, amount)?;
                 self.globals.listings.get_asset_mut(asset)?.supply.0 -= amount.0;
             }
@@ -222,7 +288,7 @@ impl Executor<'_> {
     }
 
     /// Moves an expired account's locked funds, in all assets, to `available`.
-    fn complete_refund(&mut self, account: AccountId) -> Result<(), TransactionError> {
+    fn complete_refund(&mut self, account: AccountId) -> Result<(), Failure> {
         if self.get_lock(account)?.is_expired(self.globals.clock) {
             while let Some(&entry) = self.writes.get_accounts().get_locked_amounts(account).last() {
                 let (asset, amount) = (entry.asset, entry.amount);
@@ -240,7 +306,7 @@ impl Executor<'_> {
         &mut self,
         account: AccountId,
         deadline: LedgerTime,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         let clock = self.globals.clock;
         let deadline = deadline.max(clock.add_us(self.chain.genesis.parameters.receipt_ttl_us));
         let generation = self.get_lock(account)?.apply_expiry(clock).generation;
@@ -254,11 +320,11 @@ impl Executor<'_> {
         account: AccountId,
         asset: AssetId,
         amount: Amount,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         self.globals.listings.get_asset(asset)?;
         self.writes.debit_balance(Available, account, asset, amount).ok_or_else(|| {
             let available = self.writes.get_accounts().get_balance(Available, account, asset);
-            TransactionError::InsufficientFunds { required: amount, available }
+            TransactionError::InsufficientFunds { required: amount, available }.into()
         })
     }
 
@@ -267,60 +333,23 @@ impl Executor<'_> {
         account: AccountId,
         public_key: &Ed25519PublicKey,
         replacement: Option<TradingKey>,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<(), Failure> {
         let old_keys = self.get_credentials(account).trading_keys.as_slice();
         let other_keys = old_keys.iter().copied().filter(|key| key.public_key != *public_key);
         let keys: Vec<_> = other_keys.chain(replacement).collect();
-        require_argument(replacement.is_some() || keys.len() < old_keys.len(), || {
-            format!("public_key {public_key} is not a trading key of account {account}")
-        })?;
-        require_argument(keys.len() <= MAX_TRADING_KEYS_PER_ACCOUNT, || {
-            format!("account {account} already has {MAX_TRADING_KEYS_PER_ACCOUNT} trading keys")
-        })?;
+        require_argument(
+            replacement.is_some() || keys.len() < old_keys.len(),
+            ErrorCode::UnknownTradingKey,
+            || format!("public_key {public_key} is not a trading key of account {account}"),
+        )?;
+        require_argument(
+            keys.len() <= MAX_TRADING_KEYS_PER_ACCOUNT,
+            ErrorCode::TradingKeyLimitReached,
+            || format!("account {account} already has {MAX_TRADING_KEYS_PER_ACCOUNT} trading keys"),
+        )?;
         self.update_credentials(account, |credentials| {
             credentials.trading_keys = TradingKeys::new(keys)
         });
         Ok(())
-    }
-
-    fn run_governance_operation(&mut self, operation: &GovernanceOperation) -> TransactionOutcome {
-        let parameters = &self.chain.genesis.parameters;
-        match *operation {
-            GovernanceOperation::ListAsset(ref asset) => {
-                self.check_public_key("issuer_key", &asset.issuer_key)?;
-                let asset = self.globals.listings.add_asset(asset.clone())?;
-                return Ok(TransactionEffect::AssetListed { asset });
-            }
-            GovernanceOperation::ListMarket(market) => {
-                let market =
-                    self.globals.listings.add_market(market, parameters.max_fee_rate_ppm)?;
-                self.globals.replay_record.add_market();
-                return Ok(TransactionEffect::MarketListed { market });
-            }
-            GovernanceOperation::SetFeeRates { market, fee_rates } => {
-                check_fee_rates(fee_rates, parameters.max_fee_rate_ppm)?;
-                self.globals.listings.get_market_mut(market)?.fee_rates = fee_rates;
-            }
-            GovernanceOperation::SetMarketStatus { market, status } => {
-                self.globals.listings.get_market_mut(market)?.status = status;
-            }
-            GovernanceOperation::ScheduleMatchers(ref set) => {
-                Arc::make_mut(&mut self.globals.epoch_registry).schedule_set(set)?;
-            }
-            GovernanceOperation::CloseEpoch { epoch, expected_status, drain_period_us } => {
-                let limit = parameters.receipt_ttl_us;
-                require_argument(drain_period_us <= limit, || {
-                    format!("drain_period_us {drain_period_us} exceeds receipt_ttl_us {limit}")
-                })?;
-                let registry = Arc::make_mut(&mut self.globals.epoch_registry);
-                registry.close_epoch(
-                    epoch,
-                    expected_status,
-                    self.globals.clock,
-                    drain_period_us,
-                )?;
-            }
-        }
-        Ok(TransactionEffect::Applied)
     }
 }

@@ -78,7 +78,7 @@ fn drain_settles_batches_and_accepts_no_seal_until_its_last_block() {
     let batches = create_trade_batches(&mut chain, 3);
     close_epoch(&mut chain, 0, Active, 2 * STEP_US);
     schedule_matchers(&mut chain, 4..8);
-    assert_reason(chain.commit_transaction(chain.create_seal(3)), "epoch 0 is not active");
+    assert_reason(chain.commit_transaction(chain.create_seal(3)), "epoch is not active");
     chain.advance_clock(2 * STEP_US - 1);
     assert_batches_settle(&mut chain, &batches[..1]);
     assert_state(&chain, &[Draining], 0);
@@ -93,7 +93,7 @@ fn closure_checks_its_arguments() {
     let mut chain = create_chain();
     rotate_matchers(&mut chain, 0);
     for (epoch, status, drain_period_us, expected_text) in [
-        (0, Active, 0, "epoch 0 is not active"),
+        (0, Active, 0, "epoch is not active"),
         (1, Sealed, 0, "epoch 1 is not sealed"),
         (u64::MAX, Active, 0, "is not active"),
         (1, Draining, 0, "neither active nor sealed"),

@@ -16,10 +16,14 @@ fn create_asset(symbol: &str) -> Asset {
     Asset { symbol: symbol.to_owned(), decimals: 2, issuer_key: Ed25519PublicKey([1; 32]) }
 }
 
+fn create_unlisted_market(chain: &TestChain) -> Market {
+    Market { base_asset: AssetId(2), quote_asset: BASE, ..chain.ledger.get_markets()[0] }
+}
+
 #[test]
 fn requires_the_threshold_of_distinct_governors() {
     let mut chain = create_chain();
-    let proposal = GovernanceProposal { nonce: 0, operation: ListAsset(create_asset("NEW")) };
+    let proposal = GovernanceProposal::new(0, ListAsset(create_asset("NEW")));
     let message = proposal.create_signing_message(&chain.genesis.chain_id);
     let signers = [chain.genesis.governors.clone(), vec![chain.genesis.issuer.clone()]].concat();
     let sign_proposal = |indexes: &[usize]| {
@@ -49,7 +53,7 @@ fn requires_the_threshold_of_distinct_governors() {
 #[test]
 fn refuses_invalid_listings() {
     let mut chain = create_chain();
-    let market = chain.ledger.get_markets()[0];
+    let market = create_unlisted_market(&chain);
     let fee_rates = FeeRates { maker_ppm: 0, taker_ppm: 10_001 };
     let before = chain.ledger.get_view();
     for (operation, expected_text) in [
@@ -61,13 +65,10 @@ fn refuses_invalid_listings() {
             ListAsset(Asset { issuer_key: Ed25519PublicKey::ZERO, ..create_asset("NEW") }),
             "small order",
         ),
-        (ListMarket(Market { base_asset: QUOTE, ..market }), "are both 0"),
-        (ListMarket(Market { base_atoms_per_lot: 0, ..market }), "base_atoms_per_lot is 0"),
-        (
-            ListMarket(Market { quote_atoms_per_tick_lot: 0, ..market }),
-            "quote_atoms_per_tick_lot is 0",
-        ),
-        (ListMarket(Market { max_price_ticks: 0, ..market }), "max_price_ticks is 0"),
+        (ListMarket(Market { base_asset: BASE, ..market }), "equals quote_asset"),
+        (ListMarket(Market { base_atoms_per_lot: 0, ..market }), "base_atoms_per_lot"),
+        (ListMarket(Market { quote_atoms_per_tick_lot: 0, ..market }), "quote_atoms_per_tick_lot"),
+        (ListMarket(Market { max_price_ticks: 0, ..market }), "max_price_ticks"),
         (ListMarket(Market { fee_rates, ..market }), "exceeds max_fee_rate_ppm"),
         (SetFeeRates { market: MarketId(0), fee_rates }, "exceeds max_fee_rate_ppm"),
     ] {
@@ -98,6 +99,8 @@ fn refuses_an_asset_above_the_limit() {
 fn settles_in_a_new_market_at_the_receipts_rates_whatever_its_status() {
     let (mut chain, market) = (create_chain(), MarketId(2));
     let operation = ListMarket(chain.ledger.get_markets()[0]);
+    let halt = SetMarketStatus { market: MarketId(0), status: MarketStatus::Halted };
+    assert_eq!(run_proposal(&mut chain, halt), APPLIED);
     assert_eq!(run_proposal(&mut chain, operation), Ok(TransactionEffect::MarketListed { market }));
     let (status, fee_rates) = (MarketStatus::Halted, FeeRates::default());
     assert_eq!(run_proposal(&mut chain, SetMarketStatus { market, status }), APPLIED);

@@ -9,6 +9,7 @@ mod properties;
 mod races;
 mod receipts;
 mod rotation;
+mod rules;
 mod snapshots;
 mod support;
 mod transactions;

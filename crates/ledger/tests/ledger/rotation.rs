@@ -65,7 +65,7 @@ fn replaced_schedule_needs_a_new_seal() {
         chain.ledger.get_epochs()[1].matcher_set,
         chain.genesis.create_matchers(Epoch(1), 8..12).set
     );
-    assert_reason(chain.commit_transaction(seal), "epoch 0 is not active");
+    assert_reason(chain.commit_transaction(seal), "epoch is not active");
 }
 
 #[test]

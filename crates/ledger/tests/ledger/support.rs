@@ -142,14 +142,11 @@ pub fn encode_state(ledger: &Ledger) -> Vec<Vec<u8>> {
     ledger.clone().into_chunks().collect()
 }
 
-/// Asserts an `InvalidArgument` or an `EpochConflict` whose reason contains `expected_text`.
+/// Asserts a failure with a code whose message contains `expected_text`.
 #[track_caller]
 pub fn assert_reason(outcome: TransactionOutcome, expected_text: &str) {
-    let Err(
-        TransactionError::InvalidArgument { reason } | TransactionError::EpochConflict { reason },
-    ) = &outcome
-    else {
+    let Err(TransactionError::Rejected { code }) = &outcome else {
         panic!("expected an error about {expected_text:?}, got {outcome:?}");
     };
-    assert!(reason.contains(expected_text), "{reason:?} lacks {expected_text:?}");
+    assert!(code.to_string().contains(expected_text), "{code:?} lacks {expected_text:?}");
 }

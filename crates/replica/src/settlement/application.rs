@@ -97,7 +97,10 @@ impl SettlementApplication {
     }
 
     /// Takes what other components need from `ledger`, whose finalized state is that of `header`.
-    fn observe_ledger(&mut self, ledger: &Ledger, header: &BlockHeader) {
+    fn observe_ledger(&mut self, context: &mut Context<'_>, ledger: &Ledger, header: &BlockHeader) {
+        if let Err(error) = ledger.check_next_rules() {
+            context.outputs.push(Output::Stop { reason: error.to_string() });
+        }
         if self.epochs != ledger.get_epochs()
             || self.scheduled_set.as_ref() != ledger.get_scheduled_set()
         {
@@ -125,7 +128,7 @@ impl SettlementApplication {
         fill_count: u64,
     ) {
         let header = block.get_header();
-        self.observe_ledger(&executor.ledger, header);
+        self.observe_ledger(context, &executor.ledger, header);
         let is_state_final = !executor.has_speculative_transactions();
         self.transactions.resolve_transactions(context, block, &executor.ledger, is_state_final);
         let pairing_count = executor.verifier.get_pairing_count();
@@ -263,8 +266,9 @@ impl Application for SettlementApplication {
         let mut executor = self.executor.take().expect("the chain waits for the execution job");
         if source == CommitSource::Replay {
             let result = executor.commit_block(finalized);
-            let result =
-                result.map(|_| self.observe_ledger(&executor.ledger, finalized.block.get_header()));
+            let result = result.map(|_| {
+                self.observe_ledger(context, &executor.ledger, finalized.block.get_header())
+            });
             self.executor = Some(executor);
             return result.map_err(|error| error.to_string());
         }
@@ -302,13 +306,14 @@ impl Application for SettlementApplication {
     ) -> Option<Ledger> {
         let mut restorer = LedgerRestorer::new(genesis, crypto);
         for chunk in chunks {
-            restorer.add_chunk(&chunk?).ok()?;
+            let result = restorer.add_chunk(&chunk?);
+            result.inspect_err(|error| tracing::warn!(%error, "cannot restore a ledger")).ok()?;
         }
         restorer.finish().ok()
     }
 
     fn install_state(&mut self, context: &mut Context<'_>, header: &BlockHeader, ledger: Ledger) {
-        self.observe_ledger(&ledger, header);
+        self.observe_ledger(context, &ledger, header);
         let environment = &context.environment;
         let verifier = SignatureVerifier::new(environment.crypto.clone(), environment.chain_id);
         self.executor = Some(Box::new(Executor::new(ledger, verifier)));

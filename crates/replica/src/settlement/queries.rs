@@ -2,8 +2,8 @@
 
 use bexley_ledger::get_account_chunk_index;
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, CheckpointHeader, PROTOCOL_VERSION, SnapshotId, Store,
-    Tier,
+    AccountId, BalanceProof, BlockHeight, CheckpointHeader, PROOF_FORMAT_VERSION, SnapshotId,
+    Store, Tier,
     client_protocol::{CallError, Query, Response},
     decode_value,
     merkle::MerkleTree,
@@ -80,7 +80,7 @@ fn read_balance_proof(
         Some(CheckpointHeader { header, path: tree.create_path(0) })
     };
     Some(BalanceProof {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROOF_FORMAT_VERSION,
         account,
         header,
         proof: tip.proof,

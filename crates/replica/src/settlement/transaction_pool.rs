@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     Block, BlockHeight, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
-    MAX_WITHDRAWAL_DESTINATION_BYTES, MonotonicTime, NodeKey, OwnerOperation, SECOND_US,
-    Transaction, TransactionError, TransactionOutcome,
+    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError, TransactionOutcome,
     client_protocol::{CallError, Response},
 };
 
@@ -45,18 +44,6 @@ fn create_key(transaction: &Transaction) -> EntryKey {
         Transaction::Owner { command, .. } => (Counter::Account(command.account), command.nonce),
     };
     (counter, sequence, transaction.compute_digest())
-}
-
-/// The ledger would fail such a withdrawal too, but only after it took space in the pool and a block.
-fn check_destination(transaction: &Transaction) -> Result<(), TransactionError> {
-    if let Transaction::Owner { command, .. } = transaction
-        && let OwnerOperation::Withdraw { destination, .. } = &command.operation
-        && destination.len() > MAX_WITHDRAWAL_DESTINATION_BYTES
-    {
-        let reason = format!("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes");
-        return Err(TransactionError::InvalidArgument { reason });
-    }
-    Ok(())
 }
 
 /// Returns whether `transaction`, whose counter value is `sequence`, can execute next.
@@ -120,7 +107,7 @@ impl TransactionPool {
         should_forward: bool,
     ) -> Result<(), Response> {
         let refuse = |error| Response::Transaction { height: None, outcome: Err(error) };
-        check_destination(&transaction).map_err(refuse)?;
+        ledger.check_admission(&transaction).map_err(refuse)?;
         let key = create_key(&transaction);
         if let Some(entry) = self.entries.get_mut(&key) {
             if caller.is_some() && entry.callers.len() == MAX_CALLERS_PER_ENTRY {

@@ -1,10 +1,11 @@
 //! Read-only views of finalized state. They are one node's claim, not proofs.
 
 use crate::{
-    AccountId, Amount, Asset, AssetId, BlockHeight, BookGeneration, Digest, Ed25519PublicKey,
-    Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder, SECOND_US, Timestamp,
-    TradingKey, View, wire_types,
+    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration, Digest,
+    Ed25519PublicKey, Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder,
+    RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
 };
+pub use crate::{EpochRecord as EpochView, EpochStart};
 
 /// Even an idle chain makes several blocks a second. A node whose last block is older than this is
 /// cut off or behind, or the chain is halted.
@@ -64,27 +65,15 @@ wire_types! {
         pub book_generation: BookGeneration,
         pub next_batch_sequence: u64,
         pub next_governance_nonce: u64,
+        pub rules_version: RulesVersion,
+        pub scheduled_rules: Option<RulesActivation>,
     }
 
     pub struct AssetView {
         pub asset: Asset,
         pub supply: Amount,
         pub next_deposit_sequence: u64,
-    }
-
-    pub struct EpochView {
-        pub matcher_set: MatcherSet,
-        pub status: EpochStatus,
-        pub start: EpochStart,
-    }
-
-    /// The state from which an epoch's order log starts.
-    #[derive(Copy)]
-    pub enum EpochStart {
-        /// Empty books on the ledger state after `settlement_height`.
-        EmptyBooks { settlement_height: BlockHeight, book_generation: BookGeneration },
-        /// The state after the last block of the previous epoch.
-        Handover { final_log_height: BlockHeight, final_log_digest: Digest },
+        pub terms: Option<AssetTerms>,
     }
 
     /// An account as of a block. If `lock_deadline` has passed, it shows the refund.

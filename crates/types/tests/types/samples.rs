@@ -87,7 +87,7 @@ pub fn create_genesis() -> GenesisHeader {
         client_address: "node.example:2".into(),
     };
     GenesisHeader {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: GENESIS_FORMAT_VERSION,
         chain_name: "sample".into(),
         timestamp: Timestamp(1),
         parameters: ChainParameters::default(),

@@ -1,5 +1,5 @@
 //! Compares signed messages and stored formats with committed bytes. A difference breaks existing
-//! signatures or data, so it needs a new `PROTOCOL_VERSION`. Regenerate the fixture with:
+//! signatures or data, so an existing line never changes. After adding one, run:
 //!
 //! `BEXLEY_REGENERATE_FIXTURES=1 cargo test -p bexley-types wire_fixtures`
 
@@ -83,7 +83,7 @@ fn list_signed_messages() -> Vec<(&'static str, SigningMessage)> {
         (name, command.create_signing_message(&CHAIN_ID))
     }));
     messages.extend(list_governance_operations().map(|(name, operation)| {
-        (name, GovernanceProposal { nonce: 1, operation }.create_signing_message(&CHAIN_ID))
+        (name, GovernanceProposal::new(1, operation).create_signing_message(&CHAIN_ID))
     }));
     messages
 }

@@ -133,7 +133,7 @@ impl TestCommittee {
 
 fn create_genesis(members: Vec<Member>) -> GenesisHeader {
     GenesisHeader {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: GENESIS_FORMAT_VERSION,
         chain_name: "consensus-test".to_owned(),
         timestamp: Timestamp(0),
         parameters: ChainParameters::default(),

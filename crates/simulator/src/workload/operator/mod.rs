@@ -1,4 +1,5 @@
-//! The operator: rotates the matcher set, closes epochs by force, and starts and stops nodes.
+//! The operator: rotates the matcher set, closes epochs by force, activates rules, and starts and
+//! stops nodes.
 
 mod proposals;
 
@@ -7,8 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 use bexley_ledger::fixtures::TestCommittee;
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, Payload, SECOND_US,
-    Tier, compute_fault_limit,
+    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, Payload,
+    RulesVersion, SECOND_US, Tier, compute_fault_limit,
 };
 
 use crate::{cluster::NodeId, random::Random, scenario::Scenario, simulation::Simulation};
@@ -34,6 +35,9 @@ enum Step {
     WaitForActivation,
     /// Stops the nodes that are in no current set, or leaves them running as standbys.
     RetireNodes,
+    /// Schedules the newest rules a few blocks ahead, so that they can start during later steps.
+    ScheduleRules,
+    WaitForRules,
 }
 
 pub(crate) struct Operator {
@@ -52,7 +56,16 @@ impl Operator {
     pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
         use Step::*;
         let mut steps = VecDeque::new();
-        for _ in 0..scenario.rotation_count {
+        let upgrade = scenario.upgrade_at_us.map(|time_us| {
+            (random.draw_integer(0..scenario.rotation_count + 1), WaitUntil { time_us })
+        });
+        for index in 0..=scenario.rotation_count {
+            if let Some((_, wait)) = upgrade.filter(|(upgrade_index, _)| *upgrade_index == index) {
+                steps.extend([wait, ScheduleRules, WaitForProposal]);
+            }
+            if index == scenario.rotation_count {
+                break;
+            }
             // A time that has passed makes two rotations back to back.
             steps.push_back(WaitUntil {
                 time_us: random.draw_integer(0..scenario.healing_at_us * 3 / 4),
@@ -72,6 +85,7 @@ impl Operator {
                 RetireNodes,
             ]);
         }
+        steps.extend(upgrade.map(|_| WaitForRules));
         let (proposed_sets, destroyed_nodes, archive_followers) = Default::default();
         Self {
             progress_at_us: 0,
@@ -201,6 +215,13 @@ impl Simulation {
                 return self.checkers.ledger.get_scheduled_set().is_none()
                     && self.checkers.get_last_epoch().status == EpochStatus::Active;
             }
+            Step::ScheduleRules => self.propose_rules(),
+            Step::WaitForRules
+                if self.checkers.ledger.get_rules_version() < RulesVersion::NEWEST =>
+            {
+                return false;
+            }
+            Step::WaitForRules => self.coverage.record_path("rules.activated"),
             Step::RetireNodes if self.random.draw_bool(30) => {}
             Step::RetireNodes => self.retire_inactive_nodes(),
         }

@@ -2,8 +2,8 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, client_protocol::Query,
-    compute_fault_limit,
+    BlockHeight, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, RulesActivation,
+    RulesVersion, client_protocol::Query, compute_fault_limit,
 };
 
 use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
@@ -11,7 +11,7 @@ use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
 impl Simulation {
     pub fn set_proposal(&mut self, operation: GovernanceOperation) {
         let nonce = self.checkers.ledger.get_view().next_governance_nonce;
-        self.operator.proposal = Some(GovernanceProposal { nonce, operation });
+        self.operator.proposal = Some(GovernanceProposal::new(nonce, operation));
     }
 
     /// Returns whether the proposal has executed.
@@ -21,6 +21,13 @@ impl Simulation {
         let Some(proposal) = self.operator.proposal.clone() else { return true };
         self.send_query(Query::SubmitTransaction(Box::new(self.genesis.sign_proposal(proposal))));
         false
+    }
+
+    pub(super) fn propose_rules(&mut self) {
+        let height =
+            BlockHeight(self.checkers.ledger.get_height().0 + self.random.draw_integer(0..40));
+        let activation = RulesActivation { version: RulesVersion::NEWEST, height };
+        self.set_proposal(GovernanceOperation::ActivateRules(activation));
     }
 
     /// Closes the active epoch, or else the sealed one before it, which voids the active one.

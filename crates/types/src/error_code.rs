@@ -1,0 +1,87 @@
+//! The reasons for which a transaction fails, as blocks record them from rules version 2 on.
+//!
+//! A block commits to the variant's index, which is one byte, and not to its text.
+
+use crate::{
+    MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_SYMBOL_BYTES,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
+};
+
+wire_types! {
+    #[derive(Copy, thiserror::Error)]
+    pub enum ErrorCode {
+        #[error("a public key is not on the curve or has small order")]
+        InvalidPublicKey,
+        #[error("2^32 - 1 accounts are already open")]
+        AccountLimitReached,
+        #[error("destination exceeds {MAX_WITHDRAWAL_DESTINATION_BYTES} bytes")]
+        DestinationTooLong,
+        #[error("public_key is not a trading key of the account")]
+        UnknownTradingKey,
+        #[error("the account already has {MAX_TRADING_KEYS_PER_ACCOUNT} trading keys")]
+        TradingKeyLimitReached,
+        #[error("drain_period_us exceeds receipt_ttl_us")]
+        DrainPeriodTooLong,
+        #[error("768 assets are already listed")]
+        AssetLimitReached,
+        #[error("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")]
+        InvalidSymbol,
+        #[error("symbol is already listed")]
+        DuplicateSymbol,
+        #[error("4096 markets are already listed")]
+        MarketLimitReached,
+        #[error("base_asset equals quote_asset")]
+        IdenticalAssets,
+        #[error(
+            "base_atoms_per_lot, quote_atoms_per_tick_lot, max_price_ticks or max_quantity_lots \
+             is 0"
+        )]
+        ZeroMarketParameter,
+        #[error("a fee rate exceeds max_fee_rate_ppm")]
+        FeeRateTooHigh,
+        #[error("epoch is not the next epoch")]
+        UnexpectedEpoch,
+        #[error("a bls_key was already used in an earlier epoch")]
+        ReusedBlsKey,
+        #[error("the epoch is not active")]
+        EpochNotActive,
+        #[error("the epoch is not sealed")]
+        EpochNotSealed,
+        #[error("schedule_digest is not that of the scheduled set")]
+        ScheduleMismatch,
+        #[error("the seal does not extend the chain of receipt batches")]
+        SealMismatch,
+        #[error("expected_status is neither active nor sealed")]
+        InvalidExpectedStatus,
+        #[error("the epoch precedes the current book_generation")]
+        EpochOfEarlierGeneration,
+        #[error("the transaction needs a newer rules version than the chain has activated")]
+        RulesNotActive,
+        #[error("version is below the rules version in force")]
+        RulesDowngrade,
+        #[error("this node's software lacks that rules version; upgrade every node first")]
+        UnsupportedRules,
+        #[error("the proposal's expires_at has passed")]
+        ProposalExpired,
+        #[error("destination is empty, so the issuer could not pay the withdrawal")]
+        EmptyDestination,
+        #[error("amount is 0")]
+        ZeroAmount,
+        #[error(
+            "lock_deadline is more than {MAX_LOCK_DURATION_YEARS} years after the ledger clock, \
+             which counts microseconds from genesis and not from 1970"
+        )]
+        LockDeadlineTooLate,
+        #[error("a market of base_asset and quote_asset is already listed, and is not halted")]
+        DuplicateMarket,
+        #[error(
+            "an asset with more than {MAX_DECIMALS_WITHOUT_TERMS} decimals must state its \
+             max_supply, because a supply is at most 2^64 - 1 atoms"
+        )]
+        MaxSupplyRequired,
+        #[error("max_supply is 0, or external_decimals is below decimals")]
+        InvalidAssetTerms,
+        #[error("the asset's supply would exceed its max_supply")]
+        MaxSupplyExceeded,
+    }
+}

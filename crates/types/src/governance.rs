@@ -1,0 +1,122 @@
+//! Governance proposals and their approvals.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Asset, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch, EpochStatus, ErrorCode,
+    FeeRates, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet,
+    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Timestamp, wire_types,
+};
+
+/// Precedes `expires_at` in the position of the operation's variant index, which never reaches it.
+const EXPIRY_TAG: u8 = 0xff;
+
+/// Without `expires_at`, its encoding is that of rules version 1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GovernanceProposal {
+    /// Must equal the ledger's `next_governance_nonce`.
+    pub nonce: u64,
+    /// The latest timestamp of a block that can execute it. `None` never expires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
+    pub operation: GovernanceOperation,
+}
+
+wire_types! {
+    #[derive(Copy)]
+    pub struct Approval {
+        pub public_key: Ed25519PublicKey,
+        pub signature: Ed25519Signature,
+    }
+
+    pub enum GovernanceOperation {
+        /// Lists an asset whose maximum supply is 2^64 - 1 atoms.
+        ListAsset(Asset),
+        ListMarket(Market),
+        SetFeeRates { market: MarketId, fee_rates: FeeRates },
+        SetMarketStatus { market: MarketId, status: MarketStatus },
+        /// Sets or replaces the next matcher set. Its epoch must be the ledger's `next_epoch`.
+        ScheduleMatchers(MatcherSet),
+        /// Closes `epoch` by force, and voids every later epoch and the schedule.
+        CloseEpoch { epoch: Epoch, expected_status: EpochStatus, drain_period_us: u64 },
+        /// Sets or replaces the next rules. A `height` that has passed means the next block, and
+        /// the version in force cancels the schedule.
+        ActivateRules(RulesActivation),
+        ListAssetWithTerms { asset: Asset, terms: AssetTerms },
+    }
+}
+
+impl GovernanceProposal {
+    /// Returns a proposal that never expires.
+    pub fn new(nonce: u64, operation: GovernanceOperation) -> Self {
+        Self { nonce, expires_at: None, operation }
+    }
+
+    pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::Governance, chain_id, self)
+    }
+
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        use GovernanceOperation::*;
+        match self.operation {
+            ActivateRules(_) => RulesVersion::V1,
+            ListAsset(_)
+            | ListMarket(_)
+            | SetFeeRates { .. }
+            | SetMarketStatus { .. }
+            | ScheduleMatchers(_)
+            | CloseEpoch { .. }
+                if self.expires_at.is_none() =>
+            {
+                RulesVersion::V1
+            }
+            _ => RulesVersion::V2,
+        }
+    }
+}
+
+impl GovernanceOperation {
+    /// Applies the rules of version 2 that need no state but the listed `markets`.
+    pub fn check_arguments(&self, markets: &[Market]) -> Result<(), ErrorCode> {
+        match self {
+            Self::ListAsset(asset) if asset.decimals > MAX_DECIMALS_WITHOUT_TERMS => {
+                Err(ErrorCode::MaxSupplyRequired)
+            }
+            Self::ListAssetWithTerms { asset, terms }
+                if terms.max_supply.0 == 0 || terms.external_decimals < asset.decimals =>
+            {
+                Err(ErrorCode::InvalidAssetTerms)
+            }
+            Self::ListMarket(market) if markets.iter().any(|listed| market.duplicates(listed)) => {
+                Err(ErrorCode::DuplicateMarket)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl BorshSerialize for GovernanceProposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.nonce, writer)?;
+        if let Some(expires_at) = self.expires_at {
+            BorshSerialize::serialize(&(EXPIRY_TAG, expires_at), writer)?;
+        }
+        BorshSerialize::serialize(&self.operation, writer)
+    }
+}
+
+impl BorshDeserialize for GovernanceProposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce, mut tag) = <(u64, u8)>::deserialize_reader(reader)?;
+        let mut expires_at = None;
+        if tag == EXPIRY_TAG {
+            expires_at = Some(Timestamp::deserialize_reader(reader)?);
+            tag = u8::deserialize_reader(reader)?;
+        }
+        let operation = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
+        Ok(Self { nonce, expires_at, operation })
+    }
+}
