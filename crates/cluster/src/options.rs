@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use bexley_ledger::MAX_ASSET_COUNT;
 use bexley_types::{
-    AccountId, LedgerTime, MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE,
+    AccountId, DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, LedgerTime,
+    MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE,
 };
 use clap::{Parser, builder::RangedU64ValueParser, value_parser};
 
@@ -47,10 +48,10 @@ pub struct InitOptions {
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
     /// How many validators, from the first, keep every settlement block
-    #[arg(long, default_value_t = 7, value_parser = parse_count(1, MAX_VALIDATOR_COUNT))]
+    #[arg(long, default_value_t = DEFAULT_ARCHIVE_VALIDATOR_COUNT, value_parser = parse_count(1, MAX_VALIDATOR_COUNT))]
     pub archive_validators: usize,
     /// How many matchers, from the first, keep the whole order log
-    #[arg(long, default_value_t = 3, value_parser = parse_count(1, 2 * MAX_MATCHER_COUNT))]
+    #[arg(long, default_value_t = DEFAULT_ARCHIVE_MATCHER_COUNT, value_parser = parse_count(1, 2 * MAX_MATCHER_COUNT))]
     pub archive_matchers: usize,
     /// Keep the archives' data directories under this directory
     #[arg(long, value_name = "DIR")]

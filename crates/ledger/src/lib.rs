@@ -29,11 +29,11 @@ mod verifier;
 mod write_set;
 
 pub use account_record::LockStatus;
+pub use bexley_types::{MAX_ASSET_COUNT, MAX_MARKET_COUNT};
 pub use error::{BatchError, BlockError, SnapshotError, UnsupportedRules};
 pub use execution::{BlockInput, BlockResult};
 pub use genesis::GenesisLedgerBuilder;
 pub use ledger::{KeyRole, Ledger};
-pub use listings::{MAX_ASSET_COUNT, MAX_MARKET_COUNT};
 pub use replay_record::{ReplayPosition, ReplayRecord};
 pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,

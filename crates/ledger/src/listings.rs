@@ -3,17 +3,12 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_SYMBOL_BYTES, Market, MarketId,
-    TransactionError,
+    Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_ASSET_COUNT, MAX_MARKET_COUNT,
+    MAX_SYMBOL_BYTES, Market, MarketId, TransactionError,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{Failure, require_argument};
-
-/// A chunk of 256 accounts, at 20 bytes per asset, then fits `MAX_SNAPSHOT_CHUNK_BYTES`.
-pub const MAX_ASSET_COUNT: usize = 768;
-/// Bounds the replay record at about 32 KiB.
-pub const MAX_MARKET_COUNT: usize = 4_096;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AssetRecord {

@@ -104,10 +104,13 @@ fn create_setup(
         data_directory: config.data_directory.clone(),
         crypto: Arc::clone(&crypto),
     });
+    let node_signer = crypto.create_ed25519_signer(node_seed);
+    let mut config = config.to_replica_config();
+    config.apply_default_archives(&genesis, &node_signer.get_public_key());
     Ok(ReplicaSetup {
-        config: config.to_replica_config(),
+        config,
         genesis,
-        node_signer: crypto.create_ed25519_signer(node_seed),
+        node_signer,
         crypto,
         keys,
         store,

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bexley_crypto::{BlsSigner, Ed25519Signer, SharedCrypto};
-use bexley_types::{Epoch, GenesisHeader, MILLISECOND_US, NodeKey, Store};
+use bexley_types::{
+    DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, Epoch, GenesisHeader,
+    MILLISECOND_US, NodeKey, Store,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -130,4 +133,23 @@ pub struct ReplicaSetup {
     pub vote_records: Vec<Vec<u8>>,
     /// Fresh secret randomness for this start.
     pub random_seed: [u8; 32],
+}
+
+impl ReplicaConfig {
+    /// Makes the first members in `genesis` the archives of each chain that lists none. Without
+    /// archives, no node could ever prune. `node_key` is this node's.
+    pub fn apply_default_archives(&mut self, genesis: &GenesisHeader, node_key: &NodeKey) {
+        for (chain, members, count) in [
+            (&mut self.settlement, &genesis.validators, DEFAULT_ARCHIVE_VALIDATOR_COUNT),
+            (&mut self.order_log, &genesis.matchers.members, DEFAULT_ARCHIVE_MATCHER_COUNT),
+        ] {
+            if chain.archives.is_empty() {
+                chain.archives.extend(members.iter().take(count).map(|member| PeerAddress {
+                    node_key: member.node_key,
+                    address: member.peer_address.clone(),
+                }));
+                chain.is_archive |= chain.archives.iter().any(|it| it.node_key == *node_key);
+            }
+        }
+    }
 }

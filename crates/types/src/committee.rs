@@ -9,6 +9,9 @@ pub const MIN_COMMITTEE_SIZE: usize = 4;
 pub const MAX_MATCHER_COUNT: usize = 64;
 pub const MAX_VALIDATOR_COUNT: usize = 1_000;
 pub const MAX_ADDRESS_BYTES: usize = 255;
+/// Any 3 of them let a node prune, so 4 can be down.
+pub const DEFAULT_ARCHIVE_VALIDATOR_COUNT: usize = 7;
+pub const DEFAULT_ARCHIVE_MATCHER_COUNT: usize = 3;
 
 /// The number of Byzantine members that a committee of `member_count` tolerates.
 pub const fn compute_fault_limit(member_count: usize) -> usize {

@@ -3,8 +3,8 @@
 //! A block commits to the variant's index, which is one byte, and not to its text.
 
 use crate::{
-    MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_SYMBOL_BYTES,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
+    MAX_ASSET_COUNT, MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT,
+    MAX_SYMBOL_BYTES, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
 };
 
 wire_types! {
@@ -22,13 +22,13 @@ wire_types! {
         TradingKeyLimitReached,
         #[error("drain_period_us exceeds receipt_ttl_us")]
         DrainPeriodTooLong,
-        #[error("768 assets are already listed")]
+        #[error("{MAX_ASSET_COUNT} assets are already listed")]
         AssetLimitReached,
         #[error("symbol is not 1 to {MAX_SYMBOL_BYTES} ASCII capitals and digits")]
         InvalidSymbol,
         #[error("symbol is already listed")]
         DuplicateSymbol,
-        #[error("4096 markets are already listed")]
+        #[error("{MAX_MARKET_COUNT} markets are already listed")]
         MarketLimitReached,
         #[error("base_asset equals quote_asset")]
         IdenticalAssets,
@@ -83,5 +83,7 @@ wire_types! {
         InvalidAssetTerms,
         #[error("the asset's supply would exceed its max_supply")]
         MaxSupplyExceeded,
+        #[error("destination has a control character")]
+        UnprintableDestination,
     }
 }

@@ -93,6 +93,14 @@ impl GovernanceOperation {
             Self::ListMarket(market) if markets.iter().any(|listed| market.duplicates(listed)) => {
                 Err(ErrorCode::DuplicateMarket)
             }
+            Self::SetMarketStatus { market, status } if *status != MarketStatus::Halted => {
+                let halted = (markets.get(usize::from(market.0)))
+                    .filter(|market| market.status == MarketStatus::Halted);
+                match halted.is_some_and(|it| markets.iter().any(|other| it.duplicates(other))) {
+                    true => Err(ErrorCode::DuplicateMarket),
+                    false => Ok(()),
+                }
+            }
             _ => Ok(()),
         }
     }

@@ -144,8 +144,11 @@ impl OwnerOperation {
             {
                 Err(ErrorCode::DestinationTooLong)
             }
-            Self::Withdraw { destination, .. } if destination.trim_ascii().is_empty() => {
+            Self::Withdraw { destination, .. } if destination.trim().is_empty() => {
                 Err(ErrorCode::EmptyDestination)
+            }
+            Self::Withdraw { destination, .. } if destination.contains(char::is_control) => {
+                Err(ErrorCode::UnprintableDestination)
             }
             Self::Withdraw { amount: Amount(0), .. } | Self::Transfer { amount: Amount(0), .. } => {
                 Err(ErrorCode::ZeroAmount)

@@ -120,7 +120,7 @@ impl GovernanceCommand {
                 let transaction =
                     file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
                 let client = connect_client(genesis).await?;
-                file.check_against_ledger(&client.get_ledger().await?)?;
+                file.check_against_ledger(&*client.get_ledger().await?)?;
                 let result = client.submit_transaction(transaction).await?;
                 return output.print_result(&result, format_transaction(&result));
             }

@@ -16,3 +16,4 @@ mod rolling_restart;
 mod rotation;
 mod support;
 mod trading;
+mod upgrade;

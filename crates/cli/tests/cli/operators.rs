@@ -5,7 +5,11 @@ use std::{
     process::{Child, Stdio},
 };
 
+use bexley_client::{NodeConnection, NodeEndpoint};
 use bexley_cluster::{PortReservation, reserve_ports};
+use bexley_node::read_genesis;
+use bexley_terminal::block_on;
+use bexley_types::Member;
 use serde_json::{Value, json};
 
 use crate::support::{Workspace, wait_until};
@@ -123,6 +127,30 @@ fn executes_every_governance_operation() {
     );
     let replay = "governance submit p3 --approvals p3.g0 p3.g2 --genesis genesis.json";
     network.workspace.assert_failure(replay, "already used");
+}
+
+#[test]
+fn makes_the_first_members_archives_by_default() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let genesis = read_genesis(network.workspace.get_path("genesis.json")).unwrap();
+    let get_archive_flags = |member: &Member| {
+        block_on(async {
+            let endpoint = NodeEndpoint::from(member);
+            let status =
+                NodeConnection::open(endpoint, genesis.compute_chain_id()).get_status().await?;
+            Ok((status.settlement.is_archive, status.order_log.map(|chain| chain.is_archive)))
+        })
+        .ok()
+    };
+    let matchers = &genesis.matchers.members;
+    for (member, expected) in [
+        (&genesis.validators[3], (true, None)),
+        (&matchers[2], (false, Some(true))),
+        (&matchers[3], (false, Some(false))),
+    ] {
+        wait_until("the node has its default role", || get_archive_flags(member) == Some(expected));
+    }
 }
 
 #[test]

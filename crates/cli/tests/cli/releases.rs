@@ -16,6 +16,7 @@ use bexley_client::get_wall_time;
 use bexley_cluster::NodeEntry;
 use bexley_node::NodeRole;
 use bexley_terminal::files::read_json;
+use bexley_types::RulesVersion;
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;
@@ -47,7 +48,16 @@ fn opens_the_data_of_every_release() {
         check_gateway_history(&test);
         check_adapter_and_trade(&test);
         assert_eq!(test.call("audit --rematch")["fill_count"], 3);
+        check_upgrade(&test);
     }
+}
+
+fn check_upgrade(test: &TestCluster) {
+    assert_eq!(test.call("admin upgrade")["rules_version"], RulesVersion::NEWEST.0);
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    assert_eq!(test.call("proof verify fill.json")["fill"]["quantity_lots"], 4);
+    assert_eq!(test.call("audit --rematch")["fill_count"], 4);
 }
 
 fn list_names(directory: &Path) -> BTreeSet<OsString> {

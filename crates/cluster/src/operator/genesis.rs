@@ -13,7 +13,7 @@ use bexley_storage::{SnapshotFile, write_snapshot_file};
 use bexley_terminal::{files::create_json_file, progress::create_spinner};
 use bexley_types::{
     ChainParameters, Epoch, GENESIS_FORMAT_VERSION, GenesisHeader, GovernanceKeys, MatcherSet,
-    Member, RulesVersion, Tier, compute_genesis_registration_id,
+    Member, RulesVersion,
     merkle::{MerkleTree, hash_leaf},
 };
 use rayon::prelude::*;

@@ -57,7 +57,8 @@ impl ProposalFile {
         ensure!(
             required <= actual,
             "the proposal needs rules version {required}, but the chain has {actual}; run \
-             `governance propose activate-rules` first"
+             `governance propose activate-rules` first, or use only options of version 1 and \
+             --no-expiry"
         );
         if let Some(expires_at) = proposal.expires_at {
             ensure!(

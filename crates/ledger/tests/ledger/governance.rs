@@ -102,6 +102,8 @@ fn settles_in_a_new_market_at_the_receipts_rates_whatever_its_status() {
     let halt = SetMarketStatus { market: MarketId(0), status: MarketStatus::Halted };
     assert_eq!(run_proposal(&mut chain, halt), APPLIED);
     assert_eq!(run_proposal(&mut chain, operation), Ok(TransactionEffect::MarketListed { market }));
+    let resumption = SetMarketStatus { market: MarketId(0), status: MarketStatus::Open };
+    assert_reason(run_proposal(&mut chain, resumption), "already listed");
     let (status, fee_rates) = (MarketStatus::Halted, FeeRates::default());
     assert_eq!(run_proposal(&mut chain, SetMarketStatus { market, status }), APPLIED);
     assert_eq!(run_proposal(&mut chain, SetFeeRates { market, fee_rates }), APPLIED);

@@ -94,7 +94,8 @@ fn refuses_unsafe_arguments_at_admission_and_fails_them_from_version_2_on() {
     let withdraw = |amount, text: &str| Withdraw { asset, amount, destination: text.into() };
     let operations = [
         (withdraw(amount, ""), ErrorCode::EmptyDestination),
-        (withdraw(amount, " \t"), ErrorCode::EmptyDestination),
+        (withdraw(amount, " \u{a0}"), ErrorCode::EmptyDestination),
+        (withdraw(amount, "a\nb"), ErrorCode::UnprintableDestination),
         (withdraw(Amount::ZERO, "bank"), ErrorCode::ZeroAmount),
         (Transfer { recipient: SELLER, asset, amount: Amount::ZERO }, ErrorCode::ZeroAmount),
         (Lock { asset, amount, lock_deadline: unix_time }, ErrorCode::LockDeadlineTooLate),

@@ -46,3 +46,18 @@ fn follows_the_order_log_of_an_archive_after_a_forced_closure() {
     node.announce_block(&chain, block);
     assert!(subscribes_to_archive(&mut node));
 }
+
+#[test]
+fn stops_before_the_first_block_of_rules_that_it_lacks() {
+    let mut chain = create_chain();
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), Default::default());
+    let activation =
+        RulesActivation { version: RulesVersion::NEWEST.next(), height: BlockHeight(3) };
+    let proposal = chain.create_proposal(GovernanceOperation::ActivateRules(activation));
+    commit_transaction(&mut chain, &mut node, proposal);
+    assert_eq!(node.stop_reason, None);
+    let block = chain.commit_block(1, &[], &[]).unwrap();
+    node.announce_block(&chain, block);
+    let expected = format!("block 3 executes under rules version {}", activation.version);
+    assert!(node.stop_reason.unwrap().starts_with(&expected));
+}

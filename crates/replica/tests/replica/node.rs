@@ -135,6 +135,7 @@ pub struct TestNode {
     pub messages: Vec<(NodeKey, PeerMessage)>,
     pub log_blocks: Vec<OrderLogBlock>,
     pub events: Vec<Event>,
+    pub stop_reason: Option<String>,
     response: Option<Response>,
 }
 
@@ -155,7 +156,7 @@ impl TestNode {
         let now = Now { wall: genesis.header.timestamp, monotonic: MonotonicTime(SECOND_US) };
         let replica = create_replica(setup, now, &mut Vec::new()).unwrap();
         let (messages, log_blocks, events, response) = Default::default();
-        Self { replica, store, now, messages, log_blocks, events, response }
+        Self { replica, store, now, messages, log_blocks, events, stop_reason: None, response }
     }
 
     pub fn send_query(&mut self, query: Query) -> Response {
@@ -231,6 +232,7 @@ impl TestNode {
                     self.log_blocks.push(decode_value(&encoded_block).unwrap());
                 }
                 Output::Publish(event) => self.events.push(event),
+                Output::Stop { reason } => self.stop_reason = Some(reason),
                 Output::Respond { response, .. } => self.response = Some(response),
                 _ => {}
             }

@@ -1,0 +1,51 @@
+//! The activation of the newest rules, and the defaults that depend on the rules version.
+
+use crate::support::TestCluster;
+
+#[test]
+fn upgrades_from_version_1_and_keeps_the_book() {
+    let test = TestCluster::start("--rules-version 1");
+    assert_eq!(test.call("cluster status")["rules_version"], 1);
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    let issuer_key = test.create_key("issuer.key");
+    let listing = format!("governance propose list-asset --symbol ETH --issuer-key {issuer_key}");
+    let get_expiry = |name: &str| {
+        test.call(&format!("{listing} --decimals 6 --output {name}"))["proposal"]["expires_at"]
+            .clone()
+    };
+    assert!(get_expiry("old.json").is_null());
+    let bounded = format!("{listing} --decimals 10 --max-supply 200000000 --output bounded.json");
+    test.assert_call_failure(&bounded, "needs rules version 2");
+
+    for previous_version in [1, 2] {
+        let report = test.call("admin upgrade");
+        assert_eq!(report["previous_rules_version"], previous_version);
+        assert_eq!(test.call("cluster status")["rules_version"], 2);
+    }
+    assert!(!get_expiry("new.json").is_null());
+    test.call(&bounded);
+    test.buy_and_prove();
+    test.call("cluster stop");
+    test.start_nodes(None);
+    test.buy_and_prove();
+    assert_eq!(test.call("audit --rematch")["fill_count"], 3);
+}
+
+#[test]
+fn starts_with_the_newest_rules_and_refuses_unsafe_listings() {
+    let test = TestCluster::start("");
+    assert_eq!(test.call("cluster status")["rules_version"], 2);
+    let issuer_key = test.create_key("issuer.key");
+    let asset = format!("list-asset --symbol ETH --issuer-key {issuer_key} --decimals 18");
+    let market = "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 1 --maker-ppm 1 \
+        --quote-atoms-per-tick-lot 1 --max-price-ticks 1 --max-quantity-lots 1 --taker-ppm 1";
+    for (operation, expected_text) in [
+        (asset.as_str(), "the supply stops at 18 units"),
+        (&format!("{asset} --max-supply 120000000"), "at most --decimals 11"),
+        (market, "already listed"),
+    ] {
+        let command = format!("governance propose {operation} --output proposal.json");
+        test.assert_call_failure(&command, expected_text);
+    }
+}
