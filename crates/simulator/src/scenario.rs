@@ -20,7 +20,7 @@ pub struct Options {
     /// Overrides the seed's number of matchers.
     #[arg(long, value_parser = clap::value_parser!(u64).range(4..=64))]
     pub matchers: Option<u64>,
-    /// Runs the clients only: no fault, Byzantine member or rotation.
+    /// Runs the clients only: no fault, Byzantine member, rotation or upgrade.
     #[arg(long)]
     pub no_faults: bool,
     /// Prints faults, commits and log lines; twice, also every message.
@@ -85,7 +85,7 @@ impl Scenario {
         // Of seven seeds, one stays at version 1 and two upgrade from it.
         if options.seed % 7 < 3 {
             scenario.first_rules_version = RulesVersion::V1;
-            scenario.upgrade_at_us = (!options.seed.is_multiple_of(7))
+            scenario.upgrade_at_us = (!options.seed.is_multiple_of(7) && !options.no_faults)
                 .then(|| random.draw_integer(0..scenario.healing_at_us * 3 / 4));
         }
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));

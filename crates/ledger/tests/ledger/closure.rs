@@ -94,7 +94,7 @@ fn closure_checks_its_arguments() {
     rotate_matchers(&mut chain, 0);
     for (epoch, status, drain_period_us, expected_text) in [
         (0, Active, 0, "epoch is not active"),
-        (1, Sealed, 0, "epoch 1 is not sealed"),
+        (1, Sealed, 0, "is not sealed"),
         (u64::MAX, Active, 0, "is not active"),
         (1, Draining, 0, "neither active nor sealed"),
         (1, Active, TTL_US + 1, "exceeds receipt_ttl_us"),
@@ -108,7 +108,7 @@ fn closure_checks_its_arguments() {
     close_epoch(&mut chain, 1, Active, 0);
     assert_reason(
         chain.commit_transaction(create_closure(&chain, 0, Sealed, 0)),
-        "precedes book_generation 1",
+        "precedes the current book_generation",
     );
     assert_state(&chain, &[Sealed, Closed], 1);
 }

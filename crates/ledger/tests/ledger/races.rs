@@ -84,7 +84,7 @@ fn run_race(
 fn every_locked_atom_is_settled_or_refunded_never_both() {
     let operations = [
         SetLockDeadline { lock_deadline: LedgerTime(0) },
-        SetLockDeadline { lock_deadline: LedgerTime::MAX },
+        SetLockDeadline { lock_deadline: LedgerTime(bexley_types::MAX_LOCK_DURATION_US) },
         Lock { asset: QUOTE, amount: Amount(FUNDS), lock_deadline: LedgerTime(0) },
         create_withdrawal(QUOTE, FUNDS),
         create_withdrawal(QUOTE, 2 * FUNDS),

@@ -75,7 +75,7 @@ fn schedule_needs_the_next_epoch_and_fresh_proven_keys() {
         let set = chain.genesis.create_matchers(epoch, 4..8).set;
         assert_reason(
             run_proposal(&mut chain, GovernanceOperation::ScheduleMatchers(set)),
-            "is not next_epoch 1",
+            "is not the next epoch",
         );
     }
     let set = chain.genesis.create_matchers(Epoch(1), 0..4).set;
@@ -105,7 +105,7 @@ fn schedule_needs_the_next_epoch_and_fresh_proven_keys() {
     );
     assert_reason(
         run_proposal(&mut chain, GovernanceOperation::ScheduleMatchers(stale)),
-        "already used in epoch 0",
+        "already used in an earlier epoch",
     );
 }
 

@@ -55,16 +55,16 @@ fn refuses_small_order_keys() {
 
 #[test]
 fn failed_command_consumes_its_nonce_and_changes_nothing_else() {
-    let (asset, amount, lock_deadline) = (QUOTE, Amount(FUNDS + 1), LedgerTime::MAX);
+    let (asset, amount, lock_deadline) =
+        (QUOTE, Amount(FUNDS + 1), LedgerTime(bexley_types::MAX_LOCK_DURATION_US));
     let insufficient = InsufficientFunds { required: amount, available: Amount(FUNDS) };
     let unlisted = AssetId(u16::MAX);
-    let reason = "destination exceeds 128 bytes".to_owned();
     for (operation, error) in [
         (create_withdrawal(asset, FUNDS + 1), insufficient.clone()),
-        (create_withdrawal(unlisted, 0), UnknownAsset { asset: unlisted }),
+        (create_withdrawal(unlisted, 1), UnknownAsset { asset: unlisted }),
         (
             Withdraw { asset, amount: Amount(1), destination: "x".repeat(129) },
-            InvalidArgument { reason },
+            bexley_types::ErrorCode::DestinationTooLong.into(),
         ),
         (Transfer { recipient: SELLER, asset, amount }, insufficient.clone()),
         (

@@ -108,7 +108,7 @@ fn lock_renewal_does_not_revive_due_orders() {
         let lock = OwnerOperation::Lock {
             asset: BASE,
             amount: Amount(1_000),
-            lock_deadline: LedgerTime::MAX,
+            lock_deadline: LedgerTime(bexley_types::MAX_LOCK_DURATION_US),
         };
         exchange.advance_settlement(
             second_step_us,

@@ -95,7 +95,11 @@ fn market_and_account_added_after_genesis_trade() {
     exchange.commit_proposal(GovernanceOperation::ListMarket(market));
     let (account, amount, market) = (AccountId(1_024), Amount(100), MarketId(2));
     exchange.commit_transaction(exchange.chain.create_deposit(account, BASE, amount)).unwrap();
-    let lock = OwnerOperation::Lock { asset: BASE, amount, lock_deadline: LedgerTime::MAX };
+    let lock = OwnerOperation::Lock {
+        asset: BASE,
+        amount,
+        lock_deadline: LedgerTime(bexley_types::MAX_LOCK_DURATION_US),
+    };
     exchange.commit_command(account, lock);
     exchange.enter_order(account, NewOrder { market, ..create_bid(1, 100, 1) });
     exchange.enter_order(ALICE, NewOrder { market, ..create_ask(1, 100, 1) });

@@ -223,7 +223,7 @@ fn replayed_transactions_do_not_exclude_the_next_one() {
 fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
     let mut pools = Pools::new();
     let mut add_withdrawal = |destination_length| {
-        let (asset, amount) = Default::default();
+        let (asset, amount) = (bexley_types::AssetId(0), bexley_types::Amount(1));
         let destination = "x".repeat(destination_length);
         let operation = OwnerOperation::Withdraw { asset, amount, destination };
         let command = OwnerCommand { account: AccountId(1), nonce: 0, operation };
@@ -232,7 +232,7 @@ fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
         pools.transactions.add_transaction(START, state, transaction, None, true)
     };
     assert!(matches!(add_withdrawal(129), Err(Response::Transaction { height: None, .. })));
-    assert_eq!((0..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
+    assert_eq!((1..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use crate::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration, Digest,
-    Ed25519PublicKey, Epoch, EpochStatus, LedgerTime, Market, MarketId, MatcherSet, NewOrder,
-    RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
+    Ed25519PublicKey, Epoch, LedgerTime, Market, MarketId, MatcherSet, NewOrder, RulesActivation,
+    RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 

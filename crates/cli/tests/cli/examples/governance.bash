@@ -114,6 +114,10 @@ pass_proposals close
 check_json '.epochs[1].status == "draining" or .epochs[1].status == "closed"' ledger
 pass_proposals next
 
+# include upgrades.md: activate-rules
+pass_proposals upgrade
+check_json '.rules_version == 2' ledger
+
 stop_nodes
 # include benchmarking.md: proof verify
 check_json '.outcome == "settled" and .fill.quantity_lots == 10' proof verify fill.json
