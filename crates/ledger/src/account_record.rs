@@ -7,12 +7,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
-    AccountId, Amount, Ed25519PublicKey, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT, TradingKey,
+    AccountId, Amount, Ed25519PublicKey, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT, Timestamp,
+    TradingKey,
     client_protocol::{AccountView, BalanceView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
+    KeyRole,
     account_store::{BalanceKind, Write},
     account_table::AssetAmount,
 };
@@ -60,6 +62,21 @@ pub(crate) struct Credentials {
 impl Credentials {
     pub fn new(owner_key: Ed25519PublicKey) -> Self {
         Self { owner_key, next_nonce: 0, trading_keys: TradingKeys::default() }
+    }
+
+    #[inline]
+    pub fn authorize_key(
+        &self,
+        public_key: &Ed25519PublicKey,
+        log_time: Timestamp,
+    ) -> Option<KeyRole> {
+        if self.owner_key == *public_key {
+            return Some(KeyRole::Owner);
+        }
+        let is_valid = |key: &TradingKey| {
+            key.public_key == *public_key && key.expires_at.is_none_or(|time| log_time <= time)
+        };
+        self.trading_keys.as_slice().iter().any(is_valid).then_some(KeyRole::Trading)
     }
 }
 

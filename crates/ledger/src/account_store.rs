@@ -58,9 +58,11 @@ impl Write {
 /// With 64-byte elements, just under 1 MiB, which leaves space for the allocator's header.
 const SEGMENT_LENGTH: usize = 16_256;
 
+pub(crate) type CredentialTable = OverlayVector<Credentials, SEGMENT_LENGTH>;
+
 #[derive(Clone)]
 pub(crate) struct AccountStore {
-    credentials: OverlayVector<Credentials, SEGMENT_LENGTH>,
+    credentials: CredentialTable,
     available: AccountTable,
     /// Lock status with locked amounts.
     locks: OverlayVector<LockRow, SEGMENT_LENGTH>,
@@ -92,6 +94,10 @@ impl AccountStore {
 
     pub fn get_asset_totals(&self) -> &[u128] {
         &self.asset_totals
+    }
+
+    pub fn clone_credentials(&self) -> CredentialTable {
+        self.credentials.clone()
     }
 
     pub fn get_credentials(&self, account: AccountId) -> Option<&Credentials> {

@@ -9,7 +9,7 @@ use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
     Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet,
-    RulesVersion, Timestamp, TradingKey,
+    RulesVersion, Timestamp,
     client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,6 +61,52 @@ pub(crate) struct Globals {
     pub extended: ExtendedState,
 }
 
+impl Globals {
+    pub fn create_view(&self) -> LedgerView {
+        let registry = &self.epoch_registry;
+        let assets = (self.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
+            asset: record.asset.clone(),
+            supply: record.supply,
+            next_deposit_sequence: record.next_deposit_sequence,
+            terms: self.extended.asset_terms.get(&AssetId(index)).copied(),
+        });
+        LedgerView {
+            height: self.height,
+            timestamp: self.timestamp,
+            ledger_clock: self.clock,
+            state_digest: self.state_digest,
+            account_count: self.account_count,
+            assets: assets.collect(),
+            markets: self.listings.markets.to_vec(),
+            epochs: registry.epochs.clone(),
+            scheduled_set: registry.scheduled_set.clone(),
+            next_epoch: registry.get_next_epoch(),
+            book_generation: registry.book_generation,
+            next_batch_sequence: self.replay_record.get_position().next_batch_sequence,
+            next_governance_nonce: self.next_governance_nonce,
+            rules_version: self.extended.rules.version,
+            scheduled_rules: self.extended.rules.scheduled,
+        }
+    }
+
+    pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {
+        self.extended.rules.advance_to_height(self.height.next()).map(drop)
+    }
+
+    pub fn check_batch_header(
+        &self,
+        chain_id: &ChainId,
+        header: &BatchHeader,
+        digest: &Digest,
+    ) -> Result<&MatcherSet, BatchError> {
+        if header.chain_id != *chain_id {
+            return Err(BatchError::WrongChain { chain_id: header.chain_id });
+        }
+        self.replay_record.check_batch(header)?;
+        self.epoch_registry.check_batch(header, digest)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct UndoFrame {
     pub parent_globals: Globals,
@@ -76,7 +122,7 @@ pub enum KeyRole {
 
 /// Queries of the finalized state, even while there are speculative blocks.
 impl Ledger {
-    fn get_finalized_globals(&self) -> &Globals {
+    pub(crate) fn get_finalized_globals(&self) -> &Globals {
         self.undo_frames.front().map_or(&self.globals, |frame| &frame.parent_globals)
     }
 
@@ -85,37 +131,12 @@ impl Ledger {
     }
 
     pub fn get_view(&self) -> LedgerView {
-        let globals = self.get_finalized_globals();
-        let registry = &globals.epoch_registry;
-        let assets = (globals.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
-            asset: record.asset.clone(),
-            supply: record.supply,
-            next_deposit_sequence: record.next_deposit_sequence,
-            terms: globals.extended.asset_terms.get(&AssetId(index)).copied(),
-        });
-        LedgerView {
-            height: globals.height,
-            timestamp: globals.timestamp,
-            ledger_clock: globals.clock,
-            state_digest: globals.state_digest,
-            account_count: globals.account_count,
-            assets: assets.collect(),
-            markets: globals.listings.markets.to_vec(),
-            epochs: registry.epochs.clone(),
-            scheduled_set: registry.scheduled_set.clone(),
-            next_epoch: registry.get_next_epoch(),
-            book_generation: registry.book_generation,
-            next_batch_sequence: globals.replay_record.get_position().next_batch_sequence,
-            next_governance_nonce: globals.next_governance_nonce,
-            rules_version: globals.extended.rules.version,
-            scheduled_rules: globals.extended.rules.scheduled,
-        }
+        self.get_finalized_globals().create_view()
     }
 
     /// Fails if this build lacks the rules of the next block, which it may be unable to decode.
     pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {
-        let globals = self.get_finalized_globals();
-        globals.extended.rules.advance_to_height(globals.height.next()).map(drop)
+        self.get_finalized_globals().check_next_rules()
     }
 
     /// Takes time linear in the writes of the speculative blocks.
@@ -217,14 +238,7 @@ impl Ledger {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        let credentials = self.accounts.get_credentials(account)?;
-        if credentials.owner_key == *public_key {
-            return Some(KeyRole::Owner);
-        }
-        let is_valid = |key: &TradingKey| {
-            key.public_key == *public_key && key.expires_at.is_none_or(|time| log_time <= time)
-        };
-        credentials.trading_keys.as_slice().iter().any(is_valid).then_some(KeyRole::Trading)
+        self.accounts.get_credentials(account)?.authorize_key(public_key, log_time)
     }
 
     /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
@@ -248,10 +262,6 @@ impl Ledger {
         header: &BatchHeader,
         digest: &Digest,
     ) -> Result<&MatcherSet, BatchError> {
-        if header.chain_id != self.chain.chain_id {
-            return Err(BatchError::WrongChain { chain_id: header.chain_id });
-        }
-        self.globals.replay_record.check_batch(header)?;
-        self.globals.epoch_registry.check_batch(header, digest)
+        self.globals.check_batch_header(&self.chain.chain_id, header, digest)
     }
 }

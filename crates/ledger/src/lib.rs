@@ -26,6 +26,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod verifier;
+mod views;
 mod write_set;
 
 pub use account_record::LockStatus;
@@ -39,3 +40,4 @@ pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,
 };
 pub use verifier::SignatureVerifier;
+pub use views::{KeyChanges, KeyDirectory, LedgerHead};

@@ -1,6 +1,6 @@
 //! The services that every component of a replica uses: time, peers, the vote log and jobs.
 
-use std::{any::Any, collections::BTreeMap, net::IpAddr, sync::Arc};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 
 use bexley_crypto::{Committee, Ed25519Signer, SharedCrypto};
 use bexley_types::{
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Caller, EpochKey, JobPriority, JobResult, KeySource, Metric, Now, Output, PeerMessage, Record,
-    ReplicaConfig, ReplicaSetup,
+    ReplicaConfig, ReplicaSetup, completion::Completion,
 };
 
 struct Peer {
@@ -187,17 +187,21 @@ impl<'a> Context<'a> {
         self.outputs.push(Output::Respond { caller, response });
     }
 
+    pub fn send_responses(&mut self, responses: Vec<(Caller, Response)>) {
+        responses.into_iter().for_each(|(caller, response)| self.send_response(caller, response));
+    }
+
     pub fn append_record(&mut self, record: &Record) {
         self.environment.appended_record_count += 1;
         self.outputs.push(Output::AppendVoteRecord(encode_value(record)));
     }
 
-    pub fn run_job<T: Any + Send>(
+    pub fn run_job<T: Into<Completion>>(
         &mut self,
         priority: JobPriority,
         job: impl FnOnce(&dyn Store) -> T + Send + 'static,
     ) {
-        let job = Box::new(move |store: &dyn Store| JobResult(Box::new(job(store))));
+        let job = Box::new(move |store: &dyn Store| JobResult(Box::new(job(store).into())));
         self.outputs.push(Output::RunJob { priority, job });
     }
 
@@ -213,12 +217,5 @@ impl<'a> Context<'a> {
 
     pub fn record_duration(&mut self, name: &'static str, duration_us: u64) {
         self.outputs.push(Output::RecordMetric(Metric::Duration { name, duration_us }));
-    }
-}
-
-impl JobResult {
-    /// Returns `Err(self)` if the job returned another type.
-    pub(crate) fn downcast<T: Any>(self) -> Result<T, Self> {
-        self.0.downcast().map(|result| *result).map_err(Self)
     }
 }

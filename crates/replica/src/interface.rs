@@ -1,6 +1,6 @@
 //! The contract between a replica and its driver: the node process or the simulator.
 
-use std::{any::Any, net::IpAddr, ops::Range, sync::Arc};
+use std::{net::IpAddr, ops::Range, sync::Arc};
 
 use bexley_matching::BookEvent;
 use bexley_types::{
@@ -8,6 +8,8 @@ use bexley_types::{
     client_protocol::{LogPosition, NodeStatus, Query, Response},
 };
 use bytes::Bytes;
+
+use crate::completion::Completion;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -105,7 +107,7 @@ pub enum Output {
 pub type Job = Box<dyn FnOnce(&dyn Store) -> JobResult + Send>;
 
 /// Opaque to the driver.
-pub struct JobResult(pub(crate) Box<dyn Any + Send>);
+pub struct JobResult(pub(crate) Box<Completion>);
 
 /// Each priority has its own threads. Jobs may complete in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +116,9 @@ pub enum JobPriority {
     Critical,
     /// Block execution. One thread keeps the state in its cache.
     Execution,
-    /// Signature checks that no vote waits for. They yield the CPU to the two above.
+    /// A matcher's execution of settlement blocks, for which its acks must not wait. One thread.
+    Following,
+    /// Signature checks that no vote waits for. They yield the CPU to those above.
     Deferred,
     /// Disk reads for peers and clients, and a state sync.
     Read,

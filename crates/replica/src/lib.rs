@@ -4,8 +4,10 @@
 
 mod budget;
 mod chain;
+mod completion;
 mod config;
 mod context;
+mod executor;
 mod frame_decoder;
 mod interface;
 mod list_limits;

@@ -7,12 +7,13 @@ use bexley_types::{
 };
 
 use crate::{
-    Caller, Input, JobResult, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
+    Caller, Input, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
+    completion::Completion,
     context::{Context, Environment},
     frame_decoder::FrameDecoder,
     matcher::Matcher,
     record::decode_record,
-    settlement::{QueryAnswered, SettlementChain},
+    settlement::SettlementChain,
     validator::Validator,
 };
 
@@ -42,15 +43,8 @@ pub(crate) trait RoleLogic {
 
     fn handle_low_disk_space(&mut self, _context: &mut Context<'_>) {}
 
-    /// Returns the result if it is not of a job that the role started.
-    fn handle_job_result(
-        &mut self,
-        context: &mut Context<'_>,
-        result: JobResult,
-    ) -> Result<(), JobResult>;
-
-    /// Returns `false` while an execution job holds the state that `query` needs.
-    fn can_answer(&self, query: &Query) -> bool;
+    /// `completion` is of a job that this role started.
+    fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion);
 
     /// Returns `Ok(None)` if the response follows later.
     fn answer_query(
@@ -124,7 +118,7 @@ pub fn create_replica(
         role,
         next_compaction_at,
         decoder: FrameDecoder::new(),
-        queries: Queries::default(),
+        query_job_count: 0,
     }))
 }
 
@@ -133,36 +127,7 @@ struct RoleReplica {
     role: Box<dyn RoleLogic>,
     next_compaction_at: MonotonicTime,
     decoder: FrameDecoder,
-    queries: Queries,
-}
-
-#[derive(Default)]
-struct Queries {
-    /// Waiting for an execution job, in arrival order. The driver limits pending queries.
-    deferred: Vec<(Caller, Query)>,
-    job_count: usize,
-}
-
-impl Queries {
-    fn handle_query(
-        &mut self,
-        context: &mut Context<'_>,
-        role: &mut dyn RoleLogic,
-        caller: Caller,
-        query: Query,
-    ) {
-        let needs_job = matches!(query, Query::GetBalanceProof { .. });
-        let answer = match query {
-            Query::GetStatus => Ok(Some(Response::Status(Box::new(role.get_status())))),
-            _ if !role.can_answer(&query) => return self.deferred.push((caller, query)),
-            _ if needs_job && self.job_count >= MAX_QUERY_JOB_COUNT => Err(CallError::Overloaded),
-            query => role.answer_query(context, caller, query),
-        };
-        match answer.transpose() {
-            Some(answer) => context.send_response(caller, answer.unwrap_or_else(Response::Error)),
-            None => self.job_count += usize::from(needs_job),
-        }
-    }
+    query_job_count: usize,
 }
 
 impl Replica for RoleReplica {
@@ -180,27 +145,35 @@ impl Replica for RoleReplica {
                 self.role.handle_link_change(context, &peer, is_connected);
             }
             Input::QueryReceived { caller, query } => {
-                self.queries.handle_query(context, &mut *self.role, caller, query)
+                let needs_job = matches!(query, Query::GetBalanceProof { .. });
+                let answer = match query {
+                    Query::GetStatus => {
+                        Ok(Some(Response::Status(Box::new(self.role.get_status()))))
+                    }
+                    _ if needs_job && self.query_job_count >= MAX_QUERY_JOB_COUNT => {
+                        Err(CallError::Overloaded)
+                    }
+                    query => self.role.answer_query(context, caller, query),
+                };
+                match answer.transpose() {
+                    Some(answer) => {
+                        context.send_response(caller, answer.unwrap_or_else(Response::Error));
+                    }
+                    None => self.query_job_count += usize::from(needs_job),
+                }
             }
             Input::VoteLogSynced { record_count } => {
                 context.environment.synced_record_count = record_count;
                 self.role.handle_vote_log_sync(context);
             }
             Input::DiskSpaceLow => self.role.handle_low_disk_space(context),
-            Input::JobCompleted(result) => {
-                if let Err(result) = self.role.handle_job_result(context, result) {
-                    let QueryAnswered(caller, response) =
-                        result.downcast().ok().expect("every job result has a handler");
-                    self.queries.job_count -= 1;
+            Input::JobCompleted(result) => match *result.0 {
+                Completion::BalanceProofRead(caller, response) => {
+                    self.query_job_count -= 1;
                     context.send_response(caller, response);
                 }
-                let is_answerable = |(_, query): &mut (Caller, Query)| self.role.can_answer(query);
-                let answerable: Vec<_> =
-                    self.queries.deferred.extract_if(.., is_answerable).collect();
-                for (caller, query) in answerable {
-                    self.queries.handle_query(context, &mut *self.role, caller, query);
-                }
-            }
+                completion => self.role.handle_completion(context, completion),
+            },
         }
     }
 

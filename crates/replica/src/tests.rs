@@ -1,7 +1,7 @@
 //! The fixture of the component tests, and the tests of `Budget`. The simulator tests whole
 //! replicas; these tests cover the limits that its small workloads do not reach.
 
-use std::{any::Any, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestConfig, TestGenesis};
@@ -10,6 +10,7 @@ use bexley_types::{BlockHeight, Digest, Epoch, MonotonicTime, SECOND_US, Snapsho
 use crate::{
     EpochKey, KeySource, Now, Output, ReplicaConfig, ReplicaSetup, Role,
     budget::Budget,
+    completion::Completion,
     context::{Context, Environment},
 };
 
@@ -88,10 +89,10 @@ impl Fixture {
         Context::new(now, &mut self.environment, &mut self.outputs)
     }
 
-    /// Runs the requested jobs, each of which returns a `T`, and drops the other outputs.
-    pub fn run_jobs<T: Any>(&mut self) -> Vec<T> {
+    /// Runs the requested jobs, and drops the other outputs.
+    pub fn run_jobs(&mut self) -> Vec<Completion> {
         let run_job = |output| match output {
-            Output::RunJob { job, .. } => job(&EmptyStore).downcast().ok(),
+            Output::RunJob { job, .. } => Some(*job(&EmptyStore).0),
             _ => None,
         };
         self.outputs.drain(..).filter_map(run_job).collect()

@@ -5,7 +5,7 @@
 
 use std::{cmp::Ordering, ops::Range};
 
-use bexley_ledger::{KeyRole, Ledger};
+use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
     Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
     RequestAck, RequestError, RequestResult, Timestamp,
@@ -32,13 +32,13 @@ pub struct AdmissionRule {
 
 impl AdmissionRule {
     /// `true` implies that `check_request` passes, if the engine's ledger has the same keys.
-    pub fn admits_request(&self, ledger: &Ledger, request: &Request, now: Timestamp) -> bool {
+    pub fn admits_request(&self, keys: &KeyDirectory, request: &Request, now: Timestamp) -> bool {
         let now = now.max(self.log_time);
         request.book_generation == self.book_generation
             && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
-            && ledger.authorize_key(request.account, &request.public_key, self.log_time).is_some()
+            && keys.authorize_key(request.account, &request.public_key, self.log_time).is_some()
     }
 }
 

@@ -26,6 +26,7 @@ pub(super) struct JobRunner {
     context: Arc<NodeContext>,
     critical: (ThreadPool, Histogram),
     execution: (ThreadPool, Histogram),
+    following: (ThreadPool, Histogram),
     deferred: (ThreadPool, Histogram),
     read: (ThreadPool, Histogram),
     background: (ThreadPool, Histogram),
@@ -47,6 +48,7 @@ impl JobRunner {
                 CRITICAL_NICE_INCREMENT,
             ),
             execution: create_pool("execution", 1, execution_nice_increment),
+            following: create_pool("following", 1, CRITICAL_NICE_INCREMENT),
             deferred: create_pool("deferred", 1, DEFERRED_NICE_INCREMENT),
             read: create_pool("read", READ_THREAD_COUNT, 0),
             background: create_pool("background", 1, BACKGROUND_NICE_INCREMENT),
@@ -58,6 +60,7 @@ impl JobRunner {
         let (pool, durations) = match priority {
             JobPriority::Critical => &self.critical,
             JobPriority::Execution => &self.execution,
+            JobPriority::Following => &self.following,
             JobPriority::Deferred => &self.deferred,
             JobPriority::Read => &self.read,
             JobPriority::Background => &self.background,

@@ -7,14 +7,16 @@ use bexley_types::{
     Block, BlockHeader, Digest, Epoch, FinalizedBlock, GenesisHeader, Payload, Tier,
 };
 
-use crate::{ChainMessage, ChainRecord, PeerMessage, Record, context::Context};
+use super::ChainCompletion;
+use crate::{
+    ChainMessage, ChainRecord, PeerMessage, Record,
+    completion::Completion,
+    context::Context,
+    executor::{Command, Executor, StateMachine},
+};
 
-pub(crate) struct CapturedState {
-    pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
-    /// About the total length of `chunks`. It only paces the scan.
-    pub estimated_bytes: u64,
-}
-
+pub(crate) type State<A> = <<A as Application>::Machine as StateMachine>::State;
+pub(crate) type Outcome<A> = <<A as Application>::Machine as StateMachine>::Outcome;
 pub(crate) type PayloadCheck<P> = Box<dyn Fn(&P) -> bool + Send>;
 
 /// A block with all its payloads.
@@ -25,6 +27,7 @@ pub(crate) struct CompleteBlock<P> {
 }
 
 /// The chain that a proposal extends.
+#[derive(Clone)]
 pub(crate) struct Branch<P> {
     /// The uncommitted ancestors, oldest first.
     pub ancestors: Vec<CompleteBlock<P>>,
@@ -37,6 +40,14 @@ pub(crate) enum Verdict {
     Invalid(String),
     /// The check is repeated at each poll.
     Pending,
+}
+
+pub(crate) enum Build<P> {
+    Finished(CompleteBlock<P>),
+    /// The executor is building the block. The chain asks again at each poll.
+    Running,
+    /// There is nothing to propose yet.
+    Waiting,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,10 +65,7 @@ pub(crate) struct ChainMetricNames {
 
 pub(crate) trait Application: Sized + 'static {
     type Payload: Payload;
-    /// The state that a snapshot holds.
-    type State: Send + 'static;
-    /// What an execution job returns, including the state that it took.
-    type Execution: Send + 'static;
+    type Machine: StateMachine;
 
     const TIER: Tier;
     const METRIC_NAMES: ChainMetricNames;
@@ -68,6 +76,15 @@ pub(crate) trait Application: Sized + 'static {
 
     fn wrap_record(record: ChainRecord<Self::Payload>) -> Record;
 
+    fn wrap_completion(completion: ChainCompletion<Self>) -> Completion;
+
+    fn get_executor(&self) -> &Executor<Self::Machine>;
+
+    fn get_executor_mut(&mut self) -> &mut Executor<Self::Machine>;
+
+    /// The executor's view already includes `outcome`.
+    fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: Outcome<Self>);
+
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
 
     /// Returns whether `tip`, which its epoch's committee has finalized, may name the snapshot that
@@ -75,17 +92,6 @@ pub(crate) trait Application: Sized + 'static {
     fn is_trusted_tip(&self, _tip: &Block) -> bool {
         true
     }
-
-    /// Returns whether an execution job holds the state. Until it returns, the state may lack the
-    /// committed block, and the chain neither commits, captures nor installs.
-    fn is_executing(&self) -> bool;
-
-    /// An error means that the local state has diverged.
-    fn finish_execution(
-        &mut self,
-        context: &mut Context<'_>,
-        execution: Self::Execution,
-    ) -> Result<(), String>;
 
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
@@ -100,15 +106,15 @@ pub(crate) trait Application: Sized + 'static {
         true
     }
 
-    /// Completes `header`, whose payload digests and content are unset. Returns `None` if there is
-    /// nothing to propose and `allows_empty` is false.
+    /// Completes `header`, whose payload digests and content are unset. The block may be empty only
+    /// with `allows_empty`.
     fn build_block(
         &mut self,
         context: &mut Context<'_>,
         branch: &Branch<Self::Payload>,
         header: BlockHeader,
         allows_empty: bool,
-    ) -> Option<CompleteBlock<Self::Payload>>;
+    ) -> Build<Self::Payload>;
 
     /// Checks the payloads, transactions and content of a proposal.
     fn verify_block(
@@ -118,21 +124,17 @@ pub(crate) trait Application: Sized + 'static {
         proposal: &CompleteBlock<Self::Payload>,
     ) -> Verdict;
 
-    /// Applies the next finalized block, or starts a job that does unless `source` is `Replay`.
-    /// An error means that the local state has diverged.
+    /// Returns the commands that apply the next finalized block.
     fn commit_block(
         &mut self,
         context: &mut Context<'_>,
         block: &Arc<FinalizedBlock<Self::Payload>>,
         source: CommitSource,
-    ) -> Result<(), String>;
+    ) -> Vec<Command<Self::Machine>>;
 
-    /// Captures the committed state without copying it.
-    fn capture_snapshot(&self) -> CapturedState;
-
-    /// Frees most of the state, which only `install_state` makes usable again. Returns `false` if it
-    /// keeps the state instead.
-    fn discard_state(&mut self) -> bool {
+    /// Frees most of the state, which only an installation makes usable again. Returns `false` if
+    /// it keeps the state instead.
+    fn discard_state(&mut self, _context: &mut Context<'_>) -> bool {
         false
     }
 
@@ -140,13 +142,5 @@ pub(crate) trait Application: Sized + 'static {
         genesis: Arc<GenesisHeader>,
         crypto: SharedCrypto,
         chunks: &mut dyn Iterator<Item = Option<Vec<u8>>>,
-    ) -> Option<Self::State>;
-
-    /// Replaces the state with the one after `header`.
-    fn install_state(
-        &mut self,
-        context: &mut Context<'_>,
-        header: &BlockHeader,
-        state: Self::State,
-    );
+    ) -> Option<State<Self>>;
 }

@@ -11,8 +11,8 @@ use bexley_types::{
 use rand::Rng;
 
 use super::{
-    Application, Chain, ChainCompletion, Completion, commit::MAX_READY_LAG_US,
-    fetch::has_bounded_overhead, serving::MAX_HISTORY_BLOCK_COUNT,
+    Application, Chain, ChainCompletion, commit::MAX_READY_LAG_US, fetch::has_bounded_overhead,
+    serving::MAX_HISTORY_BLOCK_COUNT,
 };
 use crate::{ChainMessage, JobPriority, ProvenBlock, budget::Budget, context::Context};
 
@@ -52,7 +52,7 @@ pub(super) struct CatchUp {
     invalid_proofs: Budget<NodeKey>,
 }
 
-pub(super) struct VerifiedBlocks<P> {
+pub(crate) struct VerifiedBlocks<P> {
     sender: NodeKey,
     origin: BlockOrigin,
     /// The valid prefix of what the sender supplied.
@@ -156,7 +156,7 @@ impl<A: Application> Chain<A> {
         state.announcements_in_flight.push(block.clone());
         context.run_job(JobPriority::Critical, move |_| {
             let is_valid = is_proof_valid(&committee, &block);
-            ChainCompletion::<A>(Completion::BlocksVerified(VerifiedBlocks {
+            ChainCompletion::<A>::BlocksVerified(Box::new(VerifiedBlocks {
                 sender,
                 blocks: is_valid.then(|| (block.clone(), payloads)).into_iter().collect(),
                 origin: BlockOrigin::Announcement { block, sent_at },
@@ -254,7 +254,7 @@ impl<A: Application> Chain<A> {
         self.catch_up.is_verifying_history = true;
         context.run_job(JobPriority::Critical, move |_| {
             let verified = verify_history(&committees, sender, from_height, &encoded_blocks, tip);
-            ChainCompletion::<A>(Completion::BlocksVerified(verified))
+            ChainCompletion::<A>::BlocksVerified(Box::new(verified))
         });
     }
 

@@ -15,12 +15,13 @@ use bexley_types::{
 use rand::Rng;
 
 use super::{
-    Application, CapturedState, Chain, ChainCompletion, Completion, get_book_generation,
+    Application, Chain, ChainCompletion, CommitSource, State, get_book_generation,
     snapshot_scan::{ScanSchedule, SliceResult, SnapshotScan},
 };
 use crate::{
     JobPriority, Output,
     context::{Context, Environment},
+    executor::{CapturedState, Command},
 };
 
 /// Returns the checkpoint state of `parent`'s child. `root` is that of the started checkpoint, if
@@ -150,11 +151,10 @@ impl Checkpoints {
 
 impl<A: Application> Chain<A> {
     /// Starts a snapshot if the committed block starts a checkpoint.
-    pub(super) fn start_due_checkpoint(&mut self, context: &mut Context<'_>) {
+    pub(super) fn start_due_checkpoint(&mut self, context: &mut Context<'_>, source: CommitSource) {
         let header = self.committed.get_header();
         let height = header.height;
         if header.checkpoints.started_height != height
-            || self.application.is_executing()
             || self.is_diverged
             || self.checkpoints.captured_height == Some(height)
             || (SnapshotId { tier: A::TIER, height }) == SnapshotId::GENESIS
@@ -162,10 +162,22 @@ impl<A: Application> Chain<A> {
         {
             return;
         }
-        let mut state = self.application.capture_snapshot();
-        state.chunks = Box::new(std::iter::once(encode_value(header)).chain(state.chunks));
         self.checkpoints.captured_height = Some(height);
-        self.checkpoints.queued = Some((header.clone(), state));
+        self.run_commands(context, [Command::Capture(Box::new(header.clone()))], source);
+    }
+
+    /// `state` is the one after `header`.
+    pub(super) fn queue_scan(
+        &mut self,
+        context: &mut Context<'_>,
+        header: BlockHeader,
+        mut state: CapturedState,
+    ) {
+        if self.is_diverged || self.state_sync.as_ref().is_some_and(|sync| sync.is_restoring) {
+            return;
+        }
+        state.chunks = Box::new(std::iter::once(encode_value(&header)).chain(state.chunks));
+        self.checkpoints.queued = Some((header, state));
         self.checkpoints.active.iter_mut().for_each(|active| active.schedule.stop_pacing());
         context.outputs.push(Output::SyncBlocks);
         self.poll_snapshot_scan(context);
@@ -204,7 +216,7 @@ impl<A: Application> Chain<A> {
             && let Some(scan) = scan.take()
         {
             context.run_job(JobPriority::Background, move |store| {
-                ChainCompletion::<A>(Completion::SliceScanned(scan.run_slice(store, end_bytes)))
+                ChainCompletion::<A>::SliceScanned(scan.run_slice(store, end_bytes))
             });
         }
     }
@@ -251,14 +263,14 @@ pub(super) fn restore_snapshot<A: Application>(
     genesis: Arc<GenesisHeader>,
     crypto: SharedCrypto,
     height: BlockHeight,
-) -> Option<(BlockHeader, A::State)> {
+) -> Option<(BlockHeader, State<A>)> {
     let mut chunks = iter_chunks(store, SnapshotId { tier: A::TIER, height })?;
     let header = decode_value(&chunks.next()??).ok()?;
     Some((header, A::restore_state(genesis, crypto, &mut chunks)?))
 }
 
 /// `A` is the settlement application.
-pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> Option<A::State> {
+pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> Option<State<A>> {
     let mut chunks = iter_chunks(&*environment.store, SnapshotId::GENESIS)?;
     A::restore_state(environment.genesis.clone(), environment.crypto.clone(), &mut chunks)
 }
@@ -270,7 +282,7 @@ pub(crate) fn load_newest_snapshot<A: Application>(
     environment: &Environment,
     is_archive: bool,
     max_generation: Option<BookGeneration>,
-) -> Option<(BlockHeader, A::State)> {
+) -> Option<(BlockHeader, State<A>)> {
     let (store, tier) = (&*environment.store, A::TIER);
     let mut heights = store.list_snapshots(tier);
     heights.retain(|&height| {

@@ -9,7 +9,7 @@ use bexley_types::{Checkpoint, SnapshotId, SnapshotWriter, Store, Tier};
 const WINDOW_CHUNK_COUNT: u32 = 1_024;
 
 /// What a job borrows: the writer, and the next chunks.
-pub(super) struct SpoolJob {
+pub(crate) struct SpoolJob {
     checkpoint: Checkpoint,
     writer: Option<Box<dyn SnapshotWriter>>,
     chunks: Vec<Vec<u8>>,

@@ -66,11 +66,11 @@ impl<A: Application> Chain<A> {
 
     /// Commits at most one block. Returns whether another is ready.
     pub(super) fn commit_next_block(&mut self, context: &mut Context<'_>) -> bool {
-        if !self.application.is_executing() && std::mem::take(&mut self.resumes_replay) {
+        if std::mem::take(&mut self.resumes_replay) {
             self.replay_stored_blocks(context);
         }
         let Some(mut complete) = self.find_next_final_block(context.now) else { return false };
-        if self.application.is_executing() {
+        if self.is_executor_full() {
             return true;
         }
         let header = complete.block.get_header();
@@ -162,15 +162,17 @@ impl<A: Application> Chain<A> {
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
             context.increment_counter(A::METRIC_NAMES.skipped_views, skipped_view_count);
         }
-        if let Err(reason) = self.application.commit_block(context, &finalized, source) {
-            return self.mark_diverged(&reason);
+        let commands = self.application.commit_block(context, &finalized, source);
+        self.run_commands(context, commands, source);
+        if self.is_diverged {
+            return;
         }
         self.committed = finalized.block.clone();
         self.committed_at = context.now;
         self.tip = Some(proven);
         self.discard_stale_proofs();
         self.check_published_checkpoint();
-        self.start_due_checkpoint(context);
+        self.start_due_checkpoint(context, source);
         self.notify_commit(context, &finalized);
         let lag_us = context.wall_time.get_us_since(header.timestamp);
         self.has_caught_up |= source == CommitSource::Network

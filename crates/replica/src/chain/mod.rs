@@ -51,7 +51,11 @@ use self::{
     state_sync::StateSync,
     voter::Voting,
 };
-use crate::{ChainConfig, ChainMessage, ChainRecord, ProvenBlock, context::Context};
+use crate::{
+    ChainConfig, ChainMessage, ChainRecord, ProvenBlock,
+    context::Context,
+    executor::{Command, ExecutorEvent},
+};
 
 pub(crate) fn get_book_generation(header: &BlockHeader) -> BookGeneration {
     let log_generation = BookGeneration::from_log_height(header.height);
@@ -59,34 +63,29 @@ pub(crate) fn get_book_generation(header: &BlockHeader) -> BookGeneration {
 }
 
 /// The result of a job that a chain started.
-pub(crate) struct ChainCompletion<A: Application>(Completion<A>);
-
-enum Completion<A: Application> {
-    BlocksVerified(VerifiedBlocks<A::Payload>),
-    ResponseRead { peer: NodeKey, response: ChainMessage<A::Payload> },
+pub(crate) enum ChainCompletion<A: Application> {
+    BlocksVerified(Box<VerifiedBlocks<A::Payload>>),
+    ResponseRead {
+        peer: NodeKey,
+        response: ChainMessage<A::Payload>,
+    },
     SliceScanned(SliceResult),
     ChunksWritten(SpoolJob),
     DownloadStored,
-    SnapshotRestored(Option<(BlockHeader, A::State)>),
+    SnapshotRestored(Option<Box<(BlockHeader, State<A>)>>),
     SnapshotsDeleted,
     BlocksRead(BlocksRead),
     BlocksInserted(BlocksInserted),
-    CertificateVerified { certificate: VoteCertificate, is_valid: bool },
-    Executed(A::Execution),
+    CertificateVerified {
+        certificate: VoteCertificate,
+        is_valid: bool,
+    },
+    /// The executor may have new events.
+    ExecutorAdvanced,
 }
 
-/// Voting pauses while more final blocks than this wait for execution.
-const MAX_EXECUTION_BACKLOG: usize = 3;
-
-/// The result of `job` goes to `A::finish_execution`.
-pub(crate) fn start_execution<A: Application>(
-    context: &mut Context<'_>,
-    priority: crate::JobPriority,
-    job: impl FnOnce() -> A::Execution + Send + 'static,
-) {
-    tracing::trace!(tier = ?A::TIER, "execute");
-    context.run_job(priority, |_| ChainCompletion::<A>(Completion::Executed(job())));
-}
+/// The limit on committed blocks that await execution. Voting pauses while another is final.
+const MAX_QUEUED_BLOCK_COUNT: u64 = 4;
 
 pub(crate) struct Chain<A: Application> {
     pub application: A,
@@ -125,9 +124,9 @@ pub(crate) struct Chain<A: Application> {
     scrubber: Scrubber,
     /// The end of an archive's blocks at the start. A gap can stop the replay before it.
     stored_end: BlockHeight,
-    /// Whether the replay continues after the block that is being executed.
+    /// Whether the replay continues after the committed block.
     resumes_replay: bool,
-    state_sync: Option<StateSync<A::State>>,
+    state_sync: Option<StateSync>,
 }
 
 impl<A: Application> Chain<A> {
@@ -171,7 +170,7 @@ impl<A: Application> Chain<A> {
             checkpoints: Checkpoints::load(context, A::TIER),
             state_sync: None,
         };
-        chain.start_due_checkpoint(context);
+        chain.start_due_checkpoint(context, CommitSource::Replay);
         let snapshot_height = chain.get_height();
         chain.replay_stored_blocks(context);
         if chain.config.is_archive {
@@ -195,13 +194,23 @@ impl<A: Application> Chain<A> {
         self.committed_at
     }
 
-    /// Returns the number of blocks that are known to be final and are not committed.
-    pub fn count_uncommitted_blocks(&self) -> u64 {
-        self.proofs.last_key_value().map_or(0, |(height, _)| height.0 - self.get_height().0)
+    /// Returns the number of committed blocks that the executor's view lacks.
+    pub fn count_queued_blocks(&self) -> u64 {
+        self.get_height().0 - self.application.get_executor().get_finalized_height().0
+    }
+
+    /// Returns the number of blocks that are known to be final and whose execution has not begun.
+    pub fn count_waiting_blocks(&self) -> u64 {
+        let last_height = self.proofs.last_key_value().map_or(self.get_height(), |(last, _)| *last);
+        last_height.0 - self.get_height().0 + self.count_queued_blocks().saturating_sub(1)
+    }
+
+    fn is_executor_full(&self) -> bool {
+        self.count_queued_blocks() >= MAX_QUEUED_BLOCK_COUNT
     }
 
     pub fn is_voting_paused(&self) -> bool {
-        self.application.is_executing() && self.proofs.len() > MAX_EXECUTION_BACKLOG
+        self.is_executor_full() && !self.proofs.is_empty()
     }
 
     pub fn get_tip(&self) -> Option<&ProvenBlock> {
@@ -215,7 +224,8 @@ impl<A: Application> Chain<A> {
 
     pub fn check_readable(&self, min_height: BlockHeight) -> Result<(), CallError> {
         let height = self.get_height();
-        match (self.is_ready(), height >= min_height) {
+        let is_readable = self.is_ready() && self.application.is_trusted_tip(&self.committed);
+        match (is_readable, height >= min_height) {
             (false, _) => Err(CallError::Syncing),
             (true, false) => Err(CallError::Behind { height }),
             (true, true) => Ok(()),
@@ -246,23 +256,23 @@ impl<A: Application> Chain<A> {
         self.pool.offer_payload(payload);
     }
 
-    /// Replaces the state, and replays whatever stored blocks follow `header`. The application
-    /// must not be executing.
+    /// Replaces the state, and replays whatever stored blocks follow `header`.
     pub fn install_state(
         &mut self,
         context: &mut Context<'_>,
         header: BlockHeader,
-        state: A::State,
+        state: State<A>,
     ) {
         tracing::info!(tier = ?A::TIER, height = %header.height, "installing a state");
-        self.application.install_state(context, &header, state);
+        let install = Command::Install(Box::new((header.clone(), state)));
+        self.run_commands(context, [install], CommitSource::Replay);
         self.pool.discard_stale_blocks(&header);
         self.committed = Block::from_header(header);
         (self.tip, self.state_sync) = (None, None);
         (self.has_caught_up, self.is_diverged) = (false, false);
         self.committed_at = context.now;
         self.discard_stale_proofs();
-        self.start_due_checkpoint(context);
+        self.start_due_checkpoint(context, CommitSource::Replay);
         self.replay_stored_blocks(context);
         self.catch_up.request_promptly();
     }
@@ -305,29 +315,64 @@ impl<A: Application> Chain<A> {
     }
 
     pub fn handle_completion(&mut self, context: &mut Context<'_>, completion: ChainCompletion<A>) {
-        match completion.0 {
-            Completion::BlocksVerified(verified) => self.handle_verified_blocks(context, verified),
-            Completion::ResponseRead { peer, response } => {
+        match completion {
+            ChainCompletion::BlocksVerified(verified) => {
+                self.handle_verified_blocks(context, *verified)
+            }
+            ChainCompletion::ResponseRead { peer, response } => {
                 self.send_read_response(context, peer, response);
             }
-            Completion::SliceScanned(result) => self.handle_scanned_slice(context, result),
-            Completion::ChunksWritten(job) => self.handle_written_chunks(job),
-            Completion::DownloadStored => self.restore_downloaded_snapshot(context),
-            Completion::SnapshotRestored(restored) => self.handle_restored_snapshot(restored),
-            Completion::CertificateVerified { certificate, is_valid } => {
+            ChainCompletion::SliceScanned(result) => self.handle_scanned_slice(context, result),
+            ChainCompletion::ChunksWritten(job) => self.handle_written_chunks(job),
+            ChainCompletion::DownloadStored => self.restore_downloaded_snapshot(context),
+            ChainCompletion::SnapshotRestored(restored) => {
+                self.install_restored_snapshot(context, restored.map(|boxed| *boxed))
+            }
+            ChainCompletion::CertificateVerified { certificate, is_valid } => {
                 let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };
                 self.drive_consensus(context, input);
             }
-            Completion::Executed(execution) => {
-                tracing::trace!(tier = ?A::TIER, "executed");
-                match self.application.finish_execution(context, execution) {
-                    Ok(()) => self.start_due_checkpoint(context),
-                    Err(reason) => self.mark_diverged(&reason),
+            ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context),
+            ChainCompletion::BlocksRead(read) => self.handle_read_blocks(context, read),
+            ChainCompletion::BlocksInserted(inserted) => {
+                self.handle_inserted_blocks(context, inserted)
+            }
+            ChainCompletion::SnapshotsDeleted => {}
+        }
+    }
+
+    /// A replay runs `commands` before it returns.
+    fn run_commands(
+        &mut self,
+        context: &mut Context<'_>,
+        commands: impl IntoIterator<Item = Command<A::Machine>>,
+        source: CommitSource,
+    ) {
+        let executor = self.application.get_executor();
+        match source {
+            CommitSource::Network => executor.submit_commands(context, commands),
+            CommitSource::Replay => {
+                executor.run_commands_now(commands);
+                self.handle_executor_events(context);
+            }
+        }
+    }
+
+    fn handle_executor_events(&mut self, context: &mut Context<'_>) {
+        while let Some(event) = self.application.get_executor_mut().take_event() {
+            match event {
+                ExecutorEvent::Finished(outcome) => {
+                    tracing::trace!(tier = ?A::TIER, "executed");
+                    self.application.apply_outcome(context, outcome);
+                }
+                ExecutorEvent::Halted(reason) => self.mark_diverged(&reason),
+                ExecutorEvent::Captured(header, state) => self.queue_scan(context, *header, state),
+                ExecutorEvent::Answered(caller, response) => {
+                    // The read may have seen blocks that were committed after its query arrived.
+                    let answer = self.check_readable(BlockHeight(0)).map(|()| response);
+                    context.send_response(caller, answer.unwrap_or_else(Response::Error));
                 }
             }
-            Completion::BlocksRead(read) => self.handle_read_blocks(context, read),
-            Completion::BlocksInserted(inserted) => self.handle_inserted_blocks(context, inserted),
-            Completion::SnapshotsDeleted => {}
         }
     }
 
@@ -339,14 +384,12 @@ impl<A: Application> Chain<A> {
         self.poll_repair(context);
         self.fetcher.begin_round();
         let has_backlog = self.commit_next_block(context);
-        if has_backlog && !self.application.is_executing() {
+        if has_backlog && !self.is_executor_full() {
             context.schedule_poll(context.now);
-        } else if !has_backlog || self.proofs.len() <= MAX_EXECUTION_BACKLOG {
+        } else if !has_backlog {
             self.poll_verification(context);
             self.poll_proposal(context);
             self.poll_fetches(context);
-        }
-        if !has_backlog {
             self.poll_catch_up(context);
         }
         self.poll_subscription(context);

@@ -6,7 +6,7 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Branch, Chain, CompleteBlock, Verdict,
+    Application, Branch, Build, Chain, CompleteBlock, Verdict,
     checkpoint::{advance_checkpoints, apply_checkpoint_suspension},
     pool::BranchError,
 };
@@ -17,6 +17,8 @@ pub(super) struct BuildRequest {
     pub parent: Option<BlockReference>,
     pub consensus_data: Vec<u8>,
     pub requested_at: MonotonicTime,
+    /// When the executor began the block. The next block interval counts from then.
+    pub started_at: Option<MonotonicTime>,
 }
 
 #[derive(Clone)]
@@ -61,27 +63,33 @@ impl<A: Application> Chain<A> {
     pub(super) fn poll_proposal(&mut self, context: &mut Context<'_>) {
         let current_view = self.voting.get_view();
         let Some(voter) = &mut self.voting.voter else { return };
-        let Some(request) = voter.build_request.take() else { return };
+        let Some(mut request) = voter.build_request.take() else { return };
         // After the block that ends the epoch is committed, the epoch needs no more blocks.
         let committed = self.committed.get_header();
         let has_ended = committed.ends_epoch() && committed.epoch == voter.committee.get_epoch();
         if Some(request.view) < current_view || has_ended {
             return;
         }
-        if let Some(complete) = self.build_block(context, &request) {
-            self.voting.proposed_at = context.now;
-            self.log_block(context, &complete);
-            self.drive_consensus(context, consensus::Input::BlockBuilt(complete.block));
-        } else if let Some(voter) = &mut self.voting.voter {
+        match self.build_block(context, &request) {
+            Some(Build::Finished(complete)) => {
+                self.voting.proposed_at = request.started_at.unwrap_or(context.now);
+                self.log_block(context, &complete);
+                return self.drive_consensus(context, consensus::Input::BlockBuilt(complete.block));
+            }
+            Some(Build::Running) => _ = request.started_at.get_or_insert(context.now),
+            Some(Build::Waiting) | None => request.started_at = None,
+        }
+        if let Some(voter) = &mut self.voting.voter {
             voter.build_request = Some(request);
         }
     }
 
+    /// Returns `None` until the block is due and its ancestors are here.
     fn build_block(
         &mut self,
         context: &mut Context<'_>,
         request: &BuildRequest,
-    ) -> Option<CompleteBlock<A::Payload>> {
+    ) -> Option<Build<A::Payload>> {
         if !context.is_due(self.voting.proposed_at.add_us(self.config.min_block_interval_us)) {
             return None;
         }
@@ -120,7 +128,7 @@ impl<A: Application> Chain<A> {
         };
         let allows_empty =
             context.is_due(request.requested_at.add_us(self.config.idle_block_interval_us));
-        self.application.build_block(context, &branch, header, allows_empty)
+        Some(self.application.build_block(context, &branch, header, allows_empty))
     }
 
     pub(super) fn poll_verification(&mut self, context: &mut Context<'_>) {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{BlockHeight, MonotonicTime, NodeKey, SECOND_US, SnapshotId};
 
-use super::{Application, Chain, ChainCompletion, Completion};
+use super::{Application, Chain, ChainCompletion};
 use crate::{ChainMessage, JobPriority, Output, context::Context};
 
 const MAX_PRUNING_INTERVAL_US: u64 = 5 * SECOND_US;
@@ -78,7 +78,7 @@ impl<A: Application> Chain<A> {
                 for height in deleted.into_keys() {
                     store.delete_snapshot(SnapshotId { tier: A::TIER, height });
                 }
-                ChainCompletion::<A>(Completion::SnapshotsDeleted)
+                ChainCompletion::<A>::SnapshotsDeleted
             });
         }
     }

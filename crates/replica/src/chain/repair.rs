@@ -17,7 +17,7 @@ use bexley_types::{
 use rand::seq::IndexedRandom;
 use rangemap::RangeSet;
 
-use super::{Application, Chain, ChainCompletion, Completion, ancestors::AncestorVerifier};
+use super::{Application, Chain, ChainCompletion, ancestors::AncestorVerifier};
 use crate::{ChainMessage, JobPriority, context::Context};
 
 const MIN_QUERY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -49,7 +49,7 @@ pub(super) struct Repairer {
     next_confirmation_at: MonotonicTime,
 }
 
-pub(super) struct BlocksInserted {
+pub(crate) struct BlocksInserted {
     peer: NodeKey,
     /// Empty if the peer's first block is invalid.
     heights: Range<BlockHeight>,
@@ -231,7 +231,7 @@ impl<A: Application> Chain<A> {
         self.repairer.is_inserting = true;
         context.run_job(JobPriority::Background, move |store| {
             let heights = verifier.insert_blocks(store, heights, encoded_blocks);
-            ChainCompletion::<A>(Completion::BlocksInserted(BlocksInserted { peer, heights }))
+            ChainCompletion::<A>::BlocksInserted(BlocksInserted { peer, heights })
         });
     }
 

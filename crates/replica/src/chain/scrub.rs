@@ -10,7 +10,7 @@ use std::ops::Range;
 use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, Store, Tier};
 use rangemap::RangeSet;
 
-use super::{Application, Chain, ChainCompletion, Completion};
+use super::{Application, Chain, ChainCompletion};
 use crate::{JobPriority, context::Context};
 
 /// Also bounds the time for which a job delays a snapshot.
@@ -33,7 +33,7 @@ pub(super) struct Scrubber {
     is_reading: bool,
 }
 
-pub(super) struct BlocksRead {
+pub(crate) struct BlocksRead {
     /// The heights that the job covered. It skips those that are not stored.
     heights: Range<BlockHeight>,
     unreadable_heights: Vec<BlockHeight>,
@@ -123,7 +123,7 @@ impl<A: Application> Chain<A> {
         let Some(heights) = heights else { return };
         scrubber.is_reading = true;
         context.run_job(JobPriority::Background, move |store| {
-            ChainCompletion::<A>(Completion::BlocksRead(read_blocks(store, A::TIER, heights)))
+            ChainCompletion::<A>::BlocksRead(read_blocks(store, A::TIER, heights))
         });
     }
 

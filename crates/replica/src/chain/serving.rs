@@ -10,7 +10,7 @@ use bexley_types::{
     SnapshotId, Store,
 };
 
-use super::{Application, Chain, ChainCompletion, Completion};
+use super::{Application, Chain, ChainCompletion};
 use crate::{
     ChainMessage, JobPriority, ProvenBlock,
     budget::Budget,
@@ -166,7 +166,7 @@ impl<A: Application> Chain<A> {
         let (tip, height) = (self.tip.clone(), self.get_height());
         context.run_job(JobPriority::Read, move |store| {
             let response = Self::read_response(store, request, tip, height);
-            ChainCompletion::<A>(Completion::ResponseRead { peer, response })
+            ChainCompletion::<A>::ResponseRead { peer, response }
         });
     }
 

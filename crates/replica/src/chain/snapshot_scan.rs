@@ -10,8 +10,7 @@ use bexley_types::{
     merkle::{MerkleTree, hash_leaf},
 };
 
-use super::CapturedState;
-use crate::context::Context;
+use crate::{context::Context, executor::CapturedState};
 
 /// The rest of the delay is slack for a node that lacks CPU time. A voter without the root
 /// withholds its vote for the block that publishes it.
@@ -22,7 +21,7 @@ const MAX_SLICE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 const MAX_SLICES_PER_JOB: u64 = 16;
 
 /// What a slice's job borrows.
-pub(super) struct SnapshotScan {
+pub(crate) struct SnapshotScan {
     id: SnapshotId,
     chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     is_stored: bool,
@@ -33,7 +32,7 @@ pub(super) struct SnapshotScan {
     pub scanned_bytes: u64,
 }
 
-pub(super) enum SliceResult {
+pub(crate) enum SliceResult {
     Unfinished(SnapshotScan),
     Finished { root: Digest, is_stored: bool },
 }

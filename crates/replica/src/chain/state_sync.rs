@@ -14,7 +14,7 @@ use bexley_types::{
 };
 
 use super::{
-    Application, Chain, ChainCompletion, Completion,
+    Application, Chain, ChainCompletion, State,
     checkpoint::restore_snapshot,
     chunk_spool::{ChunkSpool, SpoolJob},
     get_book_generation,
@@ -35,7 +35,7 @@ struct ChunkRequest {
     is_refused: bool,
 }
 
-pub(super) struct StateSync<State> {
+pub(super) struct StateSync {
     checkpoint: Checkpoint,
     /// Empty until a peer supplies the one that matches `checkpoint.root`.
     manifest: Vec<Digest>,
@@ -48,8 +48,6 @@ pub(super) struct StateSync<State> {
     unproductive_peers: BTreeSet<NodeKey>,
     has_discarded_state: bool,
     pub is_restoring: bool,
-    /// Waits for the application's execution job to end.
-    restored: Option<(BlockHeader, State)>,
 }
 
 impl<A: Application> Chain<A> {
@@ -81,21 +79,20 @@ impl<A: Application> Chain<A> {
                 unproductive_peers: BTreeSet::new(),
                 has_discarded_state: false,
                 is_restoring: false,
-                restored: None,
             });
         }
     }
 
     pub(super) fn poll_state_sync(&mut self, context: &mut Context<'_>) {
         if self.state_sync.as_ref().is_none_or(|sync| sync.is_restoring) {
-            return self.install_restored_snapshot(context);
+            return;
         }
         let mut peers = [self.sync_peers.clone(), self.list_archive_keys()].concat();
         let Some(sync) = &mut self.state_sync else { return };
         // The new state reuses the memory of the old one.
         if !sync.manifest.is_empty()
             && !sync.has_discarded_state
-            && self.application.discard_state()
+            && self.application.discard_state(context)
         {
             (sync.has_discarded_state, self.is_diverged) = (true, true);
             self.checkpoints.cancel_scans();
@@ -103,7 +100,7 @@ impl<A: Application> Chain<A> {
         match sync.spool.take_job(sync.manifest.len(), self.config.snapshot_slice_bytes) {
             Some((job, true)) => return self.store_downloaded_snapshot(context, job),
             Some((job, false)) => context.run_job(JobPriority::Read, |store| {
-                ChainCompletion::<A>(Completion::ChunksWritten(job.append_chunks(store, A::TIER)))
+                ChainCompletion::<A>::ChunksWritten(job.append_chunks(store, A::TIER))
             }),
             None => {}
         }
@@ -195,7 +192,7 @@ impl<A: Application> Chain<A> {
         // Background jobs share one queue, so an older write of this height cannot follow.
         context.run_job(JobPriority::Background, |store| {
             job.finish_snapshot(store, A::TIER);
-            ChainCompletion::<A>(Completion::DownloadStored)
+            ChainCompletion::<A>::DownloadStored
         });
     }
 
@@ -207,23 +204,22 @@ impl<A: Application> Chain<A> {
         let crypto = context.environment.crypto.clone();
         context.run_job(JobPriority::Read, move |store| {
             let restored = restore_snapshot::<A>(store, genesis, crypto, height);
-            ChainCompletion::<A>(Completion::SnapshotRestored(restored))
+            ChainCompletion::<A>::SnapshotRestored(restored.map(Box::new))
         });
     }
 
-    pub(super) fn handle_restored_snapshot(&mut self, restored: Option<(BlockHeader, A::State)>) {
-        let Some(sync) = self.state_sync.as_mut().filter(|sync| sync.is_restoring) else { return };
-        sync.restored = restored.filter(|(header, _)| header.height == sync.checkpoint.height);
-        if sync.restored.is_none() {
+    pub(super) fn install_restored_snapshot(
+        &mut self,
+        context: &mut Context<'_>,
+        restored: Option<(BlockHeader, State<A>)>,
+    ) {
+        let Some(sync) = self.state_sync.as_ref().filter(|sync| sync.is_restoring) else { return };
+        let restored = restored.filter(|(header, _)| header.height == sync.checkpoint.height);
+        let Some((header, state)) = restored else {
             tracing::error!(tier = ?A::TIER, "a downloaded snapshot does not load");
             self.state_sync = None;
-        }
-    }
-
-    fn install_restored_snapshot(&mut self, context: &mut Context<'_>) {
-        let is_idle = !self.application.is_executing();
-        let Some(sync) = self.state_sync.as_mut().filter(|_| is_idle) else { return };
-        let Some((header, state)) = sync.restored.take() else { return };
+            return;
+        };
         (self.checkpoints.captured_height, self.checkpoints.unstored) = (None, None);
         // Later local snapshots come from the diverged state, and are written again.
         self.checkpoints.roots.retain(|height, _| *height < header.height);
@@ -232,7 +228,7 @@ impl<A: Application> Chain<A> {
     }
 }
 
-impl<State> StateSync<State> {
+impl StateSync {
     fn create_request<P>(&mut self) -> Option<(Range<u32>, ChainMessage<P>)> {
         let height = self.checkpoint.height;
         if self.manifest.is_empty() {

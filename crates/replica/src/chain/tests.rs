@@ -13,6 +13,7 @@ use super::{
     snapshot_scan::ScanSchedule,
 };
 use crate::{
+    completion::Completion,
     settlement::{SettlementApplication, SettlementChain},
     tests::{Fixture, START},
 };
@@ -176,6 +177,7 @@ fn verify_at_genesis(pooled: &[Block], proposal: Block) -> Verdict {
     let request = VerificationRequest { block: proposal, received_at };
     chain.verify_proposal(context, &request);
     for completion in fixture.run_jobs() {
+        let Completion::Settlement(completion) = completion else { unreachable!() };
         chain.handle_completion(&mut fixture.create_context(), completion);
     }
     chain.verify_proposal(&mut fixture.create_context(), &request)

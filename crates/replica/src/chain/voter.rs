@@ -11,7 +11,7 @@ use bexley_types::{Epoch, FinalizedBlock, MemberIndex, MonotonicTime, NodeKey, V
 use rand::Rng;
 
 use super::{
-    Application, Chain, ChainCompletion, Completion,
+    Application, Chain, ChainCompletion,
     proposal::{BuildRequest, VerificationRequest},
     trace::{describe_input, describe_output},
 };
@@ -321,8 +321,13 @@ impl<A: Application> Chain<A> {
             }
             consensus::Output::BuildBlock { view, parent, consensus_data } => {
                 let requested_at = context.now;
-                voter.build_request =
-                    Some(BuildRequest { view, parent, consensus_data, requested_at });
+                voter.build_request = Some(BuildRequest {
+                    view,
+                    parent,
+                    consensus_data,
+                    requested_at,
+                    started_at: None,
+                });
                 context.schedule_poll(context.now);
             }
             consensus::Output::BlockReceived(block) => self.add_block(block),
@@ -337,7 +342,7 @@ impl<A: Application> Chain<A> {
                     if is_urgent { JobPriority::Critical } else { JobPriority::Deferred };
                 context.run_job(priority, move |_| {
                     let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
-                    ChainCompletion::<A>(Completion::CertificateVerified { certificate, is_valid })
+                    ChainCompletion::<A>::CertificateVerified { certificate, is_valid }
                 });
             }
             consensus::Output::Finalized(certificate) => {

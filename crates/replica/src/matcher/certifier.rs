@@ -16,7 +16,7 @@ use bexley_types::{
 
 use crate::{
     Event, JobPriority, MatcherMessage, Output, PeerMessage, Record, budget::Budget,
-    context::Context,
+    completion::MatcherCompletion, context::Context,
 };
 
 /// Shares and certificates are kept for this many batches that this node has not closed yet.
@@ -47,7 +47,7 @@ struct Slot {
     is_checking: bool,
 }
 
-pub(super) struct CertificateFormed {
+pub(crate) struct CertificateFormed {
     batch_sequence: u64,
     header_digest: Digest,
     certificate: Option<AggregateCertificate>,
@@ -316,7 +316,12 @@ impl Certifier {
                     (certificate, invalid_members.into_iter().map(get_key).collect())
                 }
             };
-            CertificateFormed { batch_sequence, header_digest, certificate, invalid_senders }
+            MatcherCompletion::CertificateFormed(CertificateFormed {
+                batch_sequence,
+                header_digest,
+                certificate,
+                invalid_senders,
+            })
         });
         Some(())
     }

@@ -33,17 +33,17 @@ impl Matcher {
     /// Rereads the epochs after a change, and while this node lacks a key that it needs.
     pub(super) fn refresh_epochs(&mut self, context: &mut Context<'_>) {
         let application = &mut self.settlement.application;
-        let Some(executor) = &mut application.executor else { return };
         let has_change = std::mem::take(&mut application.has_epoch_change);
         if !has_change && !self.next_key_retry_at.is_some_and(|deadline| context.is_due(deadline)) {
             return;
         }
         let node_key = context.environment.node_key;
         let mut lacks_key = false;
-        for view in &application.epochs {
+        let ledger = application.get_view().finalized.clone();
+        for view in ledger.get_epochs() {
             let set = &view.matcher_set;
             let epoch = self.epochs.entry(set.epoch).or_insert_with(|| EpochCommittee {
-                committee: executor.verifier.get_committee(set),
+                committee: application.get_matcher_committee(set),
                 signer: None,
             });
             if epoch.signer.is_none() {
@@ -54,9 +54,10 @@ impl Matcher {
                 && set.find_member(&node_key).is_some();
             self.order_log.application.committees.insert(set.epoch, epoch.committee.clone());
         }
-        self.order_log.epoch_starts = application.epochs.iter().map(|view| view.start).collect();
-        self.schedule = application.scheduled_set.as_ref().map(|set| {
-            let committee = executor.verifier.get_committee(set);
+        self.order_log.epoch_starts =
+            application.get_epochs().iter().map(|view| view.start).collect();
+        self.schedule = ledger.get_scheduled_set().map(|set| {
+            let committee = application.get_matcher_committee(set);
             let key = context.load_epoch_key(&committee);
             let has_complete_vote_log = key.map(|key| key.has_complete_vote_log);
             lacks_key |= has_complete_vote_log.is_none() && set.find_member(&node_key).is_some();
@@ -78,7 +79,7 @@ impl Matcher {
         let application = &self.settlement.application;
         let last_set = &application.get_last_epoch().matcher_set;
         context.set_gauge("matcher_epoch", last_set.epoch.0);
-        let current_sets = [Some(last_set), application.scheduled_set.as_ref()];
+        let current_sets = [Some(last_set), application.get_scheduled_set()];
         let node_key = context.environment.node_key;
         let is_member =
             current_sets.iter().flatten().any(|set| set.find_member(&node_key).is_some());
@@ -91,7 +92,8 @@ impl Matcher {
             }
         }
         if context.environment.config.order_log.is_archive {
-            let members = application.epochs.iter().flat_map(|view| &view.matcher_set.members);
+            let members =
+                application.get_epochs().iter().flat_map(|view| &view.matcher_set.members);
             let members = members.chain(current_sets[1].iter().flat_map(|set| &set.members));
             // A member's newest address counts.
             let addresses: BTreeMap<_, _> =
@@ -124,9 +126,7 @@ impl Matcher {
     pub(super) fn restart_books(&mut self, context: &mut Context<'_>) {
         let book_starts = &mut self.settlement.application.book_starts;
         book_starts.retain(|start| start.anchor.height > self.order_log.get_height());
-        let is_idle = self.order_log.application.engine.is_some();
-        let start = book_starts.pop_back_if(|_| is_idle);
-        if let Some(BookStart { anchor, ledger }) = start {
+        if let Some(BookStart { anchor, ledger }) = book_starts.pop_back() {
             self.order_log.stop_voting();
             let engine = MatchingEngine::new(ledger, &anchor);
             self.order_log.install_state(context, anchor, engine);
@@ -151,7 +151,8 @@ impl Matcher {
     pub(super) fn compare_log_with_seal(&mut self) {
         let committed = self.order_log.get_committed();
         let header = committed.get_header();
-        if let Some(successor) = self.settlement.application.epochs.get(header.epoch.0 as usize + 1)
+        if let Some(successor) =
+            self.settlement.application.get_epochs().get(header.epoch.0 as usize + 1)
             && let EpochStart::Handover { final_log_height, final_log_digest } = successor.start
             && committed.get_digest() != final_log_digest
             && (header.ends_epoch() || header.height >= final_log_height)
@@ -211,7 +212,7 @@ impl Matcher {
                 schedule_digest: schedule.digest,
                 is_successor,
                 is_all_certified: self.certifier.is_all_certified()
-                    && !self.order_log.application.has_new_engine
+                    && self.order_log.application.new_batches.is_none()
                     && self.order_log.application.closed_batches.is_empty(),
             };
             self.handover.poll(context, &inputs)

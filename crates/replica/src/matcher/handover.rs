@@ -13,13 +13,14 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_crypto::Committee;
-use bexley_matching::MatchingEngine;
 use bexley_types::{
-    BlsShare, Digest, Epoch, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey,
-    Payload, Tier, Transaction, compute_quorum_size,
+    BlsShare, Digest, Epoch, EpochSeal, MILLISECOND_US, MatcherSet, MonotonicTime, NodeKey, Tier,
+    Transaction, compute_quorum_size,
 };
 
-use super::{OrderLogChain, certifier::EpochCommittee, dissemination::find_last_proposer};
+use super::{
+    OrderLogChain, certifier::EpochCommittee, dissemination::find_last_proposer, machine::EpochEnd,
+};
 use crate::{MatcherMessage, Output, PeerMessage, context::Context, settlement::SettlementChain};
 
 const REPEAT_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -67,19 +68,15 @@ fn has_quorum(reports: &BTreeMap<NodeKey, Digest>, set: &MatcherSet, digest: &Di
     reporters.count() >= compute_quorum_size(set.members.len())
 }
 
-fn create_seal(inputs: &HandoverInputs<'_>, engine: &MatchingEngine) -> EpochSeal {
+fn create_seal(inputs: &HandoverInputs<'_>, end: &EpochEnd) -> EpochSeal {
     let last_block = inputs.order_log.get_committed();
-    let position = engine.get_batch_position();
+    let position = end.position;
     EpochSeal {
         epoch: last_block.get_header().epoch,
         schedule_digest: inputs.schedule_digest,
         next_batch_sequence: position.next_batch_sequence,
         last_header_digest: position.last_header_digest,
-        unresolved_digests: engine
-            .get_unresolved_batches()
-            .iter()
-            .map(Payload::get_digest)
-            .collect(),
+        unresolved_digests: end.unresolved_digests.clone(),
         final_log_height: last_block.get_header().height,
         final_log_digest: last_block.get_digest(),
     }
@@ -133,14 +130,15 @@ impl Handover {
     }
 
     fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
-        let Some(engine) = &inputs.order_log.application.engine else { return };
+        let is_executed = inputs.order_log.count_queued_blocks() == 0;
+        let end = inputs.order_log.application.get_view().epoch_end.as_ref();
+        let Some(end) = end.filter(|_| is_executed) else { return };
         let final_log_digest = inputs.order_log.get_committed().get_digest();
         let current = self.progress.take().filter(|progress| {
             (progress.seal.schedule_digest, progress.seal.final_log_digest)
                 == (inputs.schedule_digest, final_log_digest)
         });
-        let mut progress =
-            current.unwrap_or_else(|| SealProgress::new(create_seal(inputs, engine)));
+        let mut progress = current.unwrap_or_else(|| SealProgress::new(create_seal(inputs, end)));
         let (committee, seal_digest) = (&inputs.active.committee, progress.digest);
         if inputs.is_successor
             && inputs.is_all_certified

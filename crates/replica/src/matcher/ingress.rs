@@ -16,7 +16,10 @@ use super::{
     admission::{Admission, WaitingRequest},
     request_pool::{CheckState, RequestPool, find_invalid_signatures},
 };
-use crate::{Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget, context::Context};
+use crate::{
+    Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget,
+    completion::MatcherCompletion, context::Context,
+};
 
 /// The limits on actions between arrival and commit. Cancels get the larger one, and the smaller
 /// one bounds the queue that they wait in.
@@ -49,7 +52,13 @@ impl PendingBatch {
     }
 }
 
-pub(super) struct RequestsChecked {
+struct Arrival {
+    waiting: WaitingRequest,
+    /// `None` until it is decided.
+    verdict: Option<Result<(), RequestError>>,
+}
+
+pub(crate) struct RequestsChecked {
     sequence: usize,
     requests: Vec<WaitingRequest>,
     invalid_indexes: Vec<usize>,
@@ -57,7 +66,11 @@ pub(super) struct RequestsChecked {
 
 pub(super) struct Ingress {
     /// The requests that await `validate_requests`.
-    arrivals: VecDeque<WaitingRequest>,
+    arrivals: VecDeque<Arrival>,
+    /// The sequence of the first of `arrivals`.
+    first_arrival_sequence: u64,
+    /// How many of the newest `arrivals` `validate_requests` has not seen.
+    new_arrival_count: usize,
     admission: Admission,
     /// One slot per started check. Batches are created in this order, which is that of arrival.
     checks: VecDeque<Option<RequestsChecked>>,
@@ -80,6 +93,8 @@ impl Ingress {
     pub fn new() -> Self {
         Self {
             arrivals: VecDeque::new(),
+            first_arrival_sequence: 0,
+            new_arrival_count: 0,
             admission: Admission::default(),
             checks: VecDeque::new(),
             finished_check_count: 0,
@@ -108,28 +123,46 @@ impl Ingress {
             return Err(RequestError::Overloaded);
         }
         self.actions_in_flight += signed.request.actions.len();
-        self.arrivals.push_back(WaitingRequest {
-            caller,
-            signed,
-            received_at: now,
-            released_at: now,
-        });
+        let waiting = WaitingRequest { caller, signed, received_at: now, released_at: now };
+        self.arrivals.push_back(Arrival { waiting, verdict: None });
+        self.new_arrival_count += 1;
         Ok(())
     }
 
-    /// Admits or refuses the new requests in order, until `check_request` cannot decide one.
+    /// Admits or refuses the requests in order of arrival. Returns the new ones that are not
+    /// `is_admissible`, with their sequences. These and all later ones wait for `record_verdicts`.
     pub fn validate_requests(
         &mut self,
         context: &mut Context<'_>,
-        check_request: impl Fn(&Request) -> Option<Result<(), RequestError>>,
-    ) {
-        while let Some(verdict) =
-            self.arrivals.front().and_then(|oldest| check_request(&oldest.signed.request))
-            && let Some(waiting) = self.arrivals.pop_front()
+        is_admissible: impl Fn(&Request) -> bool,
+    ) -> Vec<(u64, Request)> {
+        let mut undecided = Vec::new();
+        let first_index = self.arrivals.len() - std::mem::take(&mut self.new_arrival_count);
+        let sequences = self.first_arrival_sequence + first_index as u64..;
+        for (arrival, sequence) in self.arrivals.range_mut(first_index..).zip(sequences) {
+            let request = &arrival.waiting.signed.request;
+            match is_admissible(request) {
+                true => arrival.verdict = Some(Ok(())),
+                false => undecided.push((sequence, request.clone())),
+            }
+        }
+        while let Some(Arrival { waiting, verdict: Some(verdict) }) =
+            self.arrivals.pop_front_if(|oldest| oldest.verdict.is_some())
         {
+            self.first_arrival_sequence += 1;
             match verdict {
                 Ok(()) => self.admission.add_request(context.now, waiting),
                 Err(error) => self.refuse_waiting(context, waiting, error),
+            }
+        }
+        undecided
+    }
+
+    /// Ignores the verdict of a request that `refuse_all` has answered.
+    pub fn record_verdicts(&mut self, verdicts: Vec<(u64, Result<(), RequestError>)>) {
+        for (sequence, verdict) in verdicts {
+            if let Some(index) = sequence.checked_sub(self.first_arrival_sequence) {
+                self.arrivals[index as usize].verdict = Some(verdict);
             }
         }
     }
@@ -171,7 +204,9 @@ impl Ingress {
             self.checks.push_back(None);
             match is_inline {
                 true => self.finish_check(context, check_signatures()),
-                false => context.run_job(JobPriority::Critical, |_| check_signatures()),
+                false => context.run_job(JobPriority::Critical, |_| {
+                    MatcherCompletion::RequestsChecked(check_signatures())
+                }),
             }
         }
     }
@@ -299,7 +334,9 @@ impl Ingress {
     /// Answers every request that has no result yet. One that is in a batch may still execute, so it
     /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
-        let arrivals = std::mem::take(&mut self.arrivals);
+        self.first_arrival_sequence += self.arrivals.len() as u64;
+        self.new_arrival_count = 0;
+        let arrivals = std::mem::take(&mut self.arrivals).into_iter().map(|it| it.waiting);
         for waiting in self.admission.take_requests().into_iter().chain(arrivals) {
             self.refuse_waiting(context, waiting, error);
         }

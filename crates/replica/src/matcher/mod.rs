@@ -8,6 +8,7 @@ mod dissemination;
 mod epochs;
 mod handover;
 mod ingress;
+mod machine;
 mod queries;
 mod receipts;
 mod request_pool;
@@ -24,8 +25,11 @@ use bexley_types::{
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
+pub(crate) use self::{
+    application::OrderLogApplication, certifier::CertificateFormed, ingress::RequestsChecked,
+    request_pool::BatchesChecked,
+};
 use self::{
-    application::OrderLogApplication,
     certifier::{Certifier, EpochCommittees, MAX_SEQUENCES_PER_REQUEST},
     disk_pressure::DiskPressure,
     dissemination::Disseminator,
@@ -35,9 +39,9 @@ use self::{
     vote_log_proof::VoteLogProof,
 };
 use crate::{
-    Caller, ChainMessage, ChainRecord, JobResult, MatcherMessage, PeerMessage, ProvenBlock,
-    StartError,
+    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, ProvenBlock, StartError,
     chain::{Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
+    completion::{Completion, MatcherCompletion},
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{SettlementApplication, SettlementChain, load_settlement_chain},
@@ -89,7 +93,7 @@ impl Matcher {
             None => create_genesis_engine(context, &mut settlement)?,
         };
         let validators = settlement.application.validators.clone();
-        let application = OrderLogApplication::new(context, engine, validators);
+        let application = OrderLogApplication::new(context, &header, engine, validators);
         let mut matcher = Self {
             order_log: Chain::new(context, config, application, header, records),
             disseminator: Disseminator::new(&settlement.application.validators),
@@ -166,7 +170,7 @@ impl Matcher {
             self.order_log.application.add_settlement_block(context.now, block);
         }
         self.order_log.fetched_history.clear();
-        self.certifier.discard_resolved(self.settlement.application.next_batch_sequence);
+        self.certifier.discard_resolved(self.settlement.application.get_next_batch_sequence());
         let Some(leader) = self.order_log.get_leader() else { return };
         for block in std::mem::take(&mut self.order_log.application.unverified_settlement) {
             let proven = ProvenBlock { block: block.block.clone(), proof: block.proof.clone() };
@@ -267,34 +271,21 @@ impl RoleLogic for Matcher {
         self.send_request_batches(context, false);
     }
 
-    fn handle_job_result(
-        &mut self,
-        context: &mut Context<'_>,
-        result: JobResult,
-    ) -> Result<(), JobResult> {
+    fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
         let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
-        (result.downcast().map(|checked| requests.finish_checks(context.now, checked)))
-            .or_else(|result| {
-                result.downcast().map(|checked| ingress.finish_check(context, checked))
-            })
-            .or_else(|result| {
-                result.downcast().map(|formed| self.finish_certification(context, formed))
-            })
-            .or_else(|result| {
-                result.downcast().map(|done| self.settlement.handle_completion(context, done))
-            })
-            .or_else(|result| {
-                result.downcast().map(|done| self.order_log.handle_completion(context, done))
-            })
-    }
-
-    fn can_answer(&self, query: &Query) -> bool {
-        match query {
-            Query::GetLedger { .. } | Query::GetAccount { .. } | Query::GetBalanceProof { .. } => {
-                self.settlement.application.executor.is_some()
+        match completion {
+            Completion::Settlement(done) => self.settlement.handle_completion(context, done),
+            Completion::OrderLog(done) => self.order_log.handle_completion(context, done),
+            Completion::Matcher(MatcherCompletion::RequestsChecked(checked)) => {
+                ingress.finish_check(context, checked);
             }
-            Query::SubmitRequest(_) => true,
-            _ => self.order_log.application.engine.is_some(),
+            Completion::Matcher(MatcherCompletion::BatchesChecked(checked)) => {
+                requests.finish_checks(context.now, checked);
+            }
+            Completion::Matcher(MatcherCompletion::CertificateFormed(formed)) => {
+                self.finish_certification(context, formed);
+            }
+            _ => unreachable!("a matcher starts no other job"),
         }
     }
 
@@ -338,7 +329,7 @@ impl RoleLogic for Matcher {
     }
 
     fn get_status(&self) -> NodeStatus {
-        let summary = &self.order_log.application.summary;
+        let view = self.order_log.application.get_view();
         let voting_epoch = self.order_log.get_voting_committee().map(|set| set.get_epoch());
         let log_epoch = self.order_log.get_committed().get_header().epoch;
         NodeStatus {
@@ -346,9 +337,9 @@ impl RoleLogic for Matcher {
                 && self.order_log.is_ready()
                 && (self.is_log_trusted() || !self.order_log.application.is_retired(log_epoch)),
             order_log: Some(self.order_log.get_status()),
-            log_position: Some(summary.position),
+            log_position: Some(view.position),
             accepts_requests: self.refusal.is_none() && voting_epoch == Some(log_epoch),
-            unresolved_receipt_count: summary.unresolved_receipt_count,
+            unresolved_receipt_count: view.unresolved_receipt_count,
             ..create_status(&self.settlement)
         }
     }

@@ -6,7 +6,7 @@ use bexley_types::{
     client_protocol::{CallError, Query, Response},
 };
 
-use super::{Matcher, application::OrderLogApplication, ingress::refuse_request};
+use super::{Matcher, ingress::refuse_request};
 use crate::{Caller, chain::Application, context::Context, settlement::answer_ledger_query};
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
@@ -38,8 +38,7 @@ impl Matcher {
         let progress_at = self.order_log.get_committed_at().max(self.voting_started_at);
         if last_header.ends_epoch() && last_header.epoch == committee.get_epoch() {
             Some(RequestError::NotActiveMatcher)
-        } else if !self.order_log.is_ready() || self.order_log.count_uncommitted_blocks() > max_lag
-        {
+        } else if !self.order_log.is_ready() || self.order_log.count_waiting_blocks() > max_lag {
             Some(RequestError::Syncing)
         } else {
             context.is_due(progress_at.add_us(timeout_us)).then_some(RequestError::NoQuorum)
@@ -51,15 +50,18 @@ impl Matcher {
         self.order_log.application.is_trusted_tip(self.order_log.get_committed())
     }
 
-    fn get_readable_engine(
+    /// Answers `caller` from the engine, once it has executed the committed blocks.
+    fn read_engine(
         &self,
+        context: &mut Context<'_>,
+        caller: Caller,
         min_log_height: BlockHeight,
-    ) -> Result<&MatchingEngine, CallError> {
-        if !self.is_log_trusted() {
-            return Err(CallError::Syncing);
-        }
+        read: impl FnOnce(&MatchingEngine) -> Response + Send + 'static,
+    ) -> Result<Option<Response>, CallError> {
         self.order_log.check_readable(min_log_height)?;
-        self.order_log.application.engine.as_deref().ok_or(CallError::Overloaded)
+        let executor = self.order_log.application.get_executor();
+        executor.submit_read(context, caller, |machine| read(machine.get_engine()));
+        Ok(None)
     }
 
     fn submit_request(
@@ -74,26 +76,21 @@ impl Matcher {
         if self.disk_pressure.refuses_orders(context.now) && !signed.request.is_cancel_only() {
             return Err(RequestError::Overloaded);
         }
-        if let Some(executor) = &self.settlement.application.executor {
-            executor.ledger.prefetch_account(signed.request.account);
-        }
+        self.settlement.application.get_keys().prefetch_account(signed.request.account);
         self.order_log.application.ingress.add_request(context.now, caller, signed)
     }
 
-    /// Execution checks each request again, so the follower's ledger may admit one while a job
-    /// holds the engine. Only the engine refuses.
+    /// Execution checks each request again, so the two views may admit one. Only the engine refuses.
     pub(super) fn validate_requests(&mut self, context: &mut Context<'_>) {
-        let OrderLogApplication { ingress, engine, summary, .. } = &mut self.order_log.application;
-        let (executor, now) = (self.settlement.application.executor.as_deref(), context.wall_time);
-        ingress.validate_requests(context, |request| {
-            let is_admissible = executor.is_some_and(|executor| {
-                summary.admission_rule.admits_request(&executor.ledger, request, now)
-            });
-            match is_admissible {
-                true => Some(Ok(())),
-                false => engine.as_ref().map(|engine| engine.check_request(request, now)),
-            }
-        });
+        let (keys, now) = (self.settlement.application.get_keys(), context.wall_time);
+        let application = &mut self.order_log.application;
+        let rule = application.get_view().admission_rule;
+        let undecided = (application.ingress)
+            .validate_requests(context, |request| rule.admits_request(keys, request, now));
+        if !undecided.is_empty() {
+            let executor = application.get_executor();
+            executor.submit_task(context, move |machine| machine.check_requests(undecided, now));
+        }
     }
 
     pub(super) fn answer_matcher_query(
@@ -102,41 +99,36 @@ impl Matcher {
         caller: Caller,
         query: Query,
     ) -> Result<Option<Response>, CallError> {
-        let position = self.order_log.application.summary.position;
-        let response = match query {
+        match query {
             Query::SubmitRequest(signed) => {
                 if let Err(error) = self.submit_request(context, caller, signed) {
                     refuse_request(context, caller, error);
                 }
-                return Ok(None);
+                Ok(None)
             }
             Query::GetTradingAccount { account, min_log_height } => {
-                let engine = self.get_readable_engine(min_log_height)?;
-                Response::TradingAccount {
-                    position,
-                    account: engine.get_trading_account(account).map(Box::new),
-                }
+                self.read_engine(context, caller, min_log_height, move |engine| {
+                    let account = engine.get_trading_account(account).map(Box::new);
+                    Response::TradingAccount { position: engine.get_position(), account }
+                })
             }
             Query::GetOrder { account, client_order_id, min_log_height } => {
-                let engine = self.get_readable_engine(min_log_height)?;
-                Response::Order {
-                    position,
-                    order: engine.get_order(account, client_order_id).map(Box::new),
-                }
+                self.read_engine(context, caller, min_log_height, move |engine| {
+                    let order = engine.get_order(account, client_order_id).map(Box::new);
+                    Response::Order { position: engine.get_position(), order }
+                })
             }
             Query::GetOrderBook { market, max_level_count, min_log_height } => {
-                let engine = self.get_readable_engine(min_log_height)?;
                 let level_count = max_level_count.min(MAX_BOOK_LEVEL_COUNT) as usize;
-                Response::OrderBook {
-                    position,
-                    book: engine.get_order_book(market, level_count).map(Box::new),
-                }
+                self.read_engine(context, caller, min_log_height, move |engine| {
+                    let book = engine.get_order_book(market, level_count).map(Box::new);
+                    Response::OrderBook { position: engine.get_position(), book }
+                })
             }
             Query::GetFinalHeader { tier: Tier::OrderLog } => {
-                self.order_log.answer_header_query()?
+                self.order_log.answer_header_query().map(Some)
             }
-            query => return answer_ledger_query(context, &self.settlement, caller, query),
-        };
-        Ok(Some(response))
+            query => answer_ledger_query(context, &self.settlement, caller, query),
+        }
     }
 }

@@ -30,16 +30,13 @@ impl Matcher {
     pub(super) fn collect_closed_batches(&mut self, context: &mut Context<'_>) {
         let application = &mut self.order_log.application;
         let closed_batches = std::mem::take(&mut application.closed_batches);
-        if let Some(engine) = &application.engine
-            && std::mem::take(&mut application.has_new_engine)
-        {
-            let closed_end = engine.get_batch_position().next_batch_sequence;
-            self.certifier.reset_batches(engine.get_unresolved_batches().iter(), closed_end);
+        if let Some(unresolved) = application.new_batches.take() {
+            self.certifier.reset_batches(unresolved.batches.iter(), unresolved.next_batch_sequence);
         }
         for batch in closed_batches {
             self.certifier.add_batch(context, &self.epochs, &batch);
             self.add_settlement_payload(context, batch);
-            let unresolved_count = self.order_log.application.summary.unresolved_receipt_count;
+            let unresolved_count = self.order_log.application.get_view().unresolved_receipt_count;
             context.set_gauge("unresolved_receipts", unresolved_count);
         }
     }
@@ -66,7 +63,7 @@ impl Matcher {
             self.certifier.poll(context, &self.epochs, &peers);
             committee = committee.or(self.schedule.as_ref().and_then(Schedule::get_own_committee));
         }
-        let book_generation = self.order_log.application.summary.position.book_generation;
+        let book_generation = self.order_log.application.get_view().position.book_generation;
         if let Some(committee) = committee
             && book_generation == create_status(&self.settlement).book_generation
         {

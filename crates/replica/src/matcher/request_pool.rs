@@ -8,7 +8,7 @@ use bexley_types::{
     MonotonicTime, NodeKey, RequestBatch, SignedRequest,
 };
 
-use crate::{JobPriority, budget::Budget, context::Context};
+use crate::{JobPriority, budget::Budget, completion::MatcherCompletion, context::Context};
 
 /// About three times what an honest matcher has in flight.
 const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
@@ -49,7 +49,7 @@ struct Entry {
 }
 
 /// Each batch's digest, and whether all its requests are valid.
-pub(super) struct BatchesChecked(Vec<(Digest, bool)>);
+pub(crate) struct BatchesChecked(Vec<(Digest, bool)>);
 
 pub(super) struct RequestPool {
     entries: BTreeMap<Digest, Entry>,
@@ -239,7 +239,7 @@ impl RequestPool {
             let (crypto, chain_id) =
                 (context.environment.crypto.clone(), context.environment.chain_id);
             context.run_job(JobPriority::Critical, move |_| {
-                check_batches(&*crypto, &chain_id, &batches)
+                MatcherCompletion::BatchesChecked(check_batches(&*crypto, &chain_id, &batches))
             });
         }
         self.is_check_urgent &= !self.check_queue.is_empty();

@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     Caller,
+    completion::{Completion, MatcherCompletion},
     tests::{Fixture, START},
 };
 
@@ -79,7 +80,12 @@ fn an_invalid_batch_does_not_invalidate_the_others_of_its_job() {
     }
     pool.require_check(START, &valid);
     pool.start_checks(&mut fixture.create_context(), false);
-    fixture.run_jobs().into_iter().for_each(|checked| pool.finish_checks(START, checked));
+    for completion in fixture.run_jobs() {
+        let Completion::Matcher(MatcherCompletion::BatchesChecked(checked)) = completion else {
+            unreachable!()
+        };
+        pool.finish_checks(START, checked);
+    }
     assert!(invalid.iter().all(|batch| pool.require_check(START, batch) == CheckState::Invalid));
     assert_eq!(list_proposable(&pool), [valid]);
 }
@@ -135,7 +141,7 @@ fn a_request_in_a_batch_is_not_refused() {
     let (caller, signed) =
         (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![CANCEL]));
     ingress.add_request(START, caller, signed).unwrap();
-    ingress.validate_requests(&mut fixture.create_context(), |_| Some(Ok(())));
+    ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
     assert!(matches!(
@@ -191,9 +197,12 @@ fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
     for WaitingRequest { caller, signed, .. } in &waiting {
         ingress.add_request(START, *caller, signed.clone()).unwrap();
     }
-    ingress.validate_requests(&mut fixture.create_context(), |_| Some(Ok(())));
+    ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
-    for checked in fixture.run_jobs().into_iter().rev() {
+    for completion in fixture.run_jobs().into_iter().rev() {
+        let Completion::Matcher(MatcherCompletion::RequestsChecked(checked)) = completion else {
+            unreachable!()
+        };
         ingress.finish_check(&mut fixture.create_context(), checked);
     }
     ingress.send_new_batches(&mut fixture.create_context(), &mut pool, &[], false);

@@ -83,11 +83,8 @@ impl VoteLogProof {
 
     pub fn poll(&mut self, context: &mut Context<'_>, settlement: &SettlementChain) {
         let Some(query) = &mut self.query else { return };
-        let committed_view = settlement.get_committed().get_header().view;
-        // During an execution job, the epochs lack the committed block.
-        if query.quorum_view.is_some_and(|view| view <= committed_view)
-            && settlement.application.executor.is_some()
-        {
+        let executed_view = settlement.application.get_view().finalized_block.get_header().view;
+        if query.quorum_view.is_some_and(|view| view <= executed_view) {
             let epoch = settlement.application.get_last_epoch().matcher_set.epoch;
             (self.epoch, self.query) = (Some(epoch), None);
             self.append_record(context);

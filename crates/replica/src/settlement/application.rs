@@ -1,55 +1,71 @@
-//! Executes settlement blocks on the ledger: speculatively for a vote, and finally on commit.
+//! Drives the ledger's executor: it executes a block speculatively for a vote, and finalizes it on
+//! commit.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_ledger::{BlockError, Ledger, LedgerRestorer, SignatureVerifier};
+use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    Block, BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, ReceiptBatch, ReceiptOutcome,
-    SettlementBlock, Tier, Transaction,
-    client_protocol::{EpochStart, EpochView},
+    BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload, ReceiptBatch,
+    ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
 };
 
-use super::{batch_pool::BatchPool, executor::Executor, transaction_pool::TransactionPool};
+use super::{
+    batch_pool::BatchPool,
+    forwarder::Forwarder,
+    machine::{
+        BookStart, BuildInput, BuildKey, CheckedTransactions, FinalizedEffects, LedgerCommand,
+        LedgerMachine, LedgerOutcome, SettlementView,
+    },
+};
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
     chain::{
-        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock, Verdict,
-        start_execution,
+        Application, Branch, Build, ChainCompletion, ChainMetricNames, CommitSource, CompleteBlock,
+        Verdict,
     },
+    completion::Completion,
     context::Context,
+    executor::{Command, Executor},
 };
 
-/// The state from which an epoch starts its order log with empty books.
-pub(crate) struct BookStart {
-    pub anchor: BlockHeader,
-    pub ledger: Ledger,
+/// The last `LedgerCommand::Execute`. Only one is in the executor at a time.
+enum Execution {
+    Idle,
+    Running,
+    Finished { digest: Digest, result: Result<(), BlockError> },
+}
+
+/// The last `LedgerCommand::Build`.
+enum BuildState {
+    Running,
+    Built(CompleteBlock<ReceiptBatch>),
+    /// No waiting transaction could execute.
+    Empty,
+    Failed,
 }
 
 pub(crate) struct SettlementApplication {
-    /// `None` while an execution job holds it.
-    pub executor: Option<Box<Executor>>,
+    executor: Executor<LedgerMachine>,
     pub batches: BatchPool,
-    pub transactions: TransactionPool,
     pub validators: Arc<Committee>,
-    /// Copies of finalized ledger state, which stay readable during an execution job.
-    pub epochs: Vec<EpochView>,
-    pub scheduled_set: Option<MatcherSet>,
-    pub next_batch_sequence: u64,
+    /// Caches the matchers' committees for the replica's thread.
+    verifier: SignatureVerifier,
+    /// Empty without `feeds_order_log`.
+    keys: KeyDirectory,
     /// With `feeds_order_log`, the matcher drains these two.
     pub book_starts: VecDeque<BookStart>,
     pub committed_blocks: VecDeque<Arc<SettlementBlock>>,
-    /// Set when `epochs` or `scheduled_set` changes. The owner clears it.
+    /// The validator takes this.
+    pub checked_transactions: Option<CheckedTransactions>,
+    /// Set when the epochs or the scheduled set change. The owner clears it.
     pub has_epoch_change: bool,
+    /// The epochs and the scheduled set as of the last change.
+    known_sets: (Vec<EpochView>, Option<MatcherSet>),
     feeds_order_log: bool,
-    /// The result of the last proposal's job, until the chain asks for it.
-    verdict: Option<(Digest, Result<(), BlockError>)>,
-    reported_pairing_count: u64,
-}
-
-pub(crate) enum ExecutionResult {
-    Verified { digest: Digest, result: Result<(), BlockError> },
-    Committed { block: Block, result: Result<u64, BlockError> },
+    execution: Execution,
+    build: Option<(BuildKey, BuildState)>,
+    forwarder: Forwarder,
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
@@ -65,76 +81,124 @@ impl SettlementApplication {
         let environment = &context.environment;
         let validators =
             Committee::for_validators(environment.crypto.clone(), &environment.genesis)?;
+        let create_verifier =
+            || SignatureVerifier::new(environment.crypto.clone(), environment.chain_id);
+        let (machine, installed) =
+            LedgerMachine::new(header.clone(), ledger, create_verifier(), feeds_order_log);
+        let priority =
+            if feeds_order_log { JobPriority::Following } else { JobPriority::Execution };
+        let create_completion = || Completion::Settlement(ChainCompletion::ExecutorAdvanced);
         let mut application = Self {
-            executor: None,
+            executor: Executor::new(machine, priority, create_completion),
             validators: Arc::new(validators),
             batches: BatchPool::new(),
-            transactions: TransactionPool::new(),
-            epochs: Vec::new(),
-            scheduled_set: None,
-            next_batch_sequence: 0,
+            verifier: create_verifier(),
+            keys: KeyDirectory::default(),
             book_starts: VecDeque::new(),
             committed_blocks: VecDeque::new(),
+            checked_transactions: None,
             has_epoch_change: true,
+            known_sets: Default::default(),
             feeds_order_log,
-            verdict: None,
-            reported_pairing_count: 0,
+            execution: Execution::Idle,
+            build: None,
+            forwarder: Forwarder::default(),
         };
-        application.install_state(context, header, ledger);
+        application.apply_outcome(context, installed);
         Ok(application)
+    }
+
+    pub fn get_view(&self) -> &SettlementView {
+        self.executor.get_view()
+    }
+
+    /// Returns the finalized keys. Only a matcher has them.
+    pub fn get_keys(&self) -> &KeyDirectory {
+        &self.keys
+    }
+
+    /// Indexed by epoch.
+    pub fn get_epochs(&self) -> &[EpochView] {
+        self.get_view().finalized.get_epochs()
+    }
+
+    pub fn get_scheduled_set(&self) -> Option<&MatcherSet> {
+        self.get_view().finalized.get_scheduled_set()
+    }
+
+    pub fn get_next_batch_sequence(&self) -> u64 {
+        self.get_view().finalized.get_replay_position().next_batch_sequence
     }
 
     /// Returns the newest epoch that has been active.
     pub fn get_last_epoch(&self) -> &EpochView {
-        self.epochs.last().expect("epoch 0 starts at genesis")
+        self.get_epochs().last().expect("epoch 0 starts at genesis")
     }
 
     /// Returns the scheduled set and the sets of the last few epochs, whose members may still
     /// hold unresolved batches.
     pub fn list_recent_sets(&self) -> impl Iterator<Item = &MatcherSet> {
-        let recent_epochs = &self.epochs[self.epochs.len().saturating_sub(3)..];
-        recent_epochs.iter().map(|epoch| &epoch.matcher_set).chain(&self.scheduled_set)
+        let epochs = self.get_epochs();
+        let recent_epochs = &epochs[epochs.len().saturating_sub(3)..];
+        recent_epochs.iter().map(|epoch| &epoch.matcher_set).chain(self.get_scheduled_set())
     }
 
-    /// Takes what other components need from `ledger`, whose finalized state is that of `header`.
-    fn observe_ledger(&mut self, context: &mut Context<'_>, ledger: &Ledger, header: &BlockHeader) {
-        if let Err(error) = ledger.check_next_rules() {
-            context.outputs.push(Output::Stop { reason: error.to_string() });
-        }
-        if self.epochs != ledger.get_epochs()
-            || self.scheduled_set.as_ref() != ledger.get_scheduled_set()
-        {
-            self.epochs = ledger.get_epochs().to_vec();
-            self.scheduled_set = ledger.get_scheduled_set().cloned();
-            self.has_epoch_change = true;
-        }
-        self.next_batch_sequence = ledger.get_finalized_replay_position().next_batch_sequence;
-        self.batches.discard_resolved(self.next_batch_sequence);
-        let epoch = self.get_last_epoch();
-        if let EpochStart::EmptyBooks { settlement_height, .. } = epoch.start
-            && settlement_height == header.height
-            && self.feeds_order_log
-        {
-            let anchor = BlockHeader::create_order_log_anchor(header, epoch.matcher_set.epoch);
-            self.book_starts.push_back(BookStart { anchor, ledger: ledger.clone_finalized() });
-        }
+    /// `set` comes from the ledger.
+    pub fn get_matcher_committee(&mut self, set: &MatcherSet) -> Arc<Committee> {
+        self.verifier.get_committee(set)
     }
 
-    fn finish_commit(
+    /// Returns the committee that must certify `batch`.
+    pub fn find_batch_committee(
+        &mut self,
+        batch: &ReceiptBatch,
+    ) -> Result<Arc<Committee>, bexley_ledger::BatchError> {
+        let tip = &self.executor.get_view().tip;
+        let set = tip.check_batch_header(batch.get_header(), &batch.get_digest())?;
+        Ok(self.verifier.get_committee(set))
+    }
+
+    /// The leader's work between proposals. Returns the batch sequences to pull.
+    pub fn prepare_batches(&mut self, context: &mut Context<'_>) -> Vec<u64> {
+        let tip = &self.executor.get_view().tip;
+        self.batches.start_certificate_check(context, tip, &mut self.verifier);
+        self.batches.list_missing_sequences(tip)
+    }
+
+    pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
+        self.forwarder.poll(context, &self.executor, leader);
+    }
+
+    /// Reacts to a new finalized state in the view.
+    fn observe_finalized_state(
         &mut self,
         context: &mut Context<'_>,
-        executor: &Executor,
-        block: &Block,
-        fill_count: u64,
+        book_start: Option<Box<BookStart>>,
     ) {
-        let header = block.get_header();
-        self.observe_ledger(context, &executor.ledger, header);
-        let is_state_final = !executor.has_speculative_transactions();
-        self.transactions.resolve_transactions(context, block, &executor.ledger, is_state_final);
-        let pairing_count = executor.verifier.get_pairing_count();
-        let reported_count = std::mem::replace(&mut self.reported_pairing_count, pairing_count);
-        context.increment_counter("pairing_checks_total", pairing_count - reported_count);
-        context.increment_counter("fills_applied_total", fill_count);
+        if let Err(error) = self.get_view().finalized.check_next_rules() {
+            context.outputs.push(Output::Stop { reason: error.to_string() });
+        }
+        let (epochs, scheduled_set) = (self.get_epochs(), self.get_scheduled_set());
+        if self.known_sets.0 != epochs || self.known_sets.1.as_ref() != scheduled_set {
+            self.known_sets = (epochs.to_vec(), scheduled_set.cloned());
+            self.has_epoch_change = true;
+        }
+        self.batches.discard_resolved(self.get_next_batch_sequence());
+        self.book_starts.extend(book_start.map(|start| *start));
+    }
+
+    fn apply_finalized_effects(&mut self, context: &mut Context<'_>, effects: FinalizedEffects) {
+        self.observe_finalized_state(context, effects.book_start);
+        if let Some(changes) = effects.key_changes {
+            self.keys.apply_changes(changes);
+        }
+        context.send_responses(effects.responses);
+        if effects.source == CommitSource::Replay {
+            return;
+        }
+        let header = effects.block.get_header();
+        context.increment_counter("pairing_checks_total", effects.pairing_count);
+        context.increment_counter("fills_applied_total", effects.fill_count);
         for range in header.as_settlement().iter().flat_map(|content| &content.receipt_failures) {
             let name = match range.outcome {
                 ReceiptOutcome::Expired => "receipts_expired_total",
@@ -145,12 +209,25 @@ impl SettlementApplication {
         let lag_us = context.wall_time.get_us_since(header.timestamp);
         context.record_duration("apply_lag_seconds", lag_us);
     }
+
+    /// Does nothing while an earlier execution runs.
+    fn start_execution(
+        &mut self,
+        context: &mut Context<'_>,
+        ancestors: &[CompleteBlock<ReceiptBatch>],
+        proposal: Option<&CompleteBlock<ReceiptBatch>>,
+    ) {
+        if !matches!(self.execution, Execution::Running) {
+            self.execution = Execution::Running;
+            let blocks = ancestors.iter().chain(proposal).cloned().collect();
+            self.executor.submit_commands(context, [Command::Run(LedgerCommand::Execute(blocks))]);
+        }
+    }
 }
 
 impl Application for SettlementApplication {
     type Payload = ReceiptBatch;
-    type State = Ledger;
-    type Execution = (Box<Executor>, ExecutionResult);
+    type Machine = LedgerMachine;
 
     const TIER: Tier = Tier::Settlement;
     const METRIC_NAMES: ChainMetricNames = ChainMetricNames {
@@ -168,6 +245,53 @@ impl Application for SettlementApplication {
         Record::Settlement(record)
     }
 
+    fn wrap_completion(completion: ChainCompletion<Self>) -> Completion {
+        Completion::Settlement(completion)
+    }
+
+    fn get_executor(&self) -> &Executor<LedgerMachine> {
+        &self.executor
+    }
+
+    fn get_executor_mut(&mut self) -> &mut Executor<LedgerMachine> {
+        &mut self.executor
+    }
+
+    fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: LedgerOutcome) {
+        self.build.take_if(|(_, state)| matches!(state, BuildState::Empty));
+        match outcome {
+            LedgerOutcome::Executed { digest, result } => {
+                self.execution = Execution::Finished { digest, result };
+            }
+            LedgerOutcome::Built { key, result } => {
+                let state = match result {
+                    Ok(built) => built.map_or(BuildState::Empty, BuildState::Built),
+                    Err(error) => {
+                        tracing::error!(%error, "cannot build a block");
+                        BuildState::Failed
+                    }
+                };
+                if self.build.as_ref().is_some_and(|(expected, _)| *expected == key) {
+                    self.build = Some((key, state));
+                }
+            }
+            LedgerOutcome::Finalized(effects) => self.apply_finalized_effects(context, *effects),
+            LedgerOutcome::Installed { book_start, keys } => {
+                (self.execution, self.build) = (Execution::Idle, None);
+                self.keys = keys.unwrap_or_default();
+                self.observe_finalized_state(context, book_start);
+            }
+            LedgerOutcome::AccountsDiscarded => {}
+            LedgerOutcome::TransactionsChecked(checked) => {
+                self.checked_transactions = Some(checked)
+            }
+            LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
+                context.send_responses(expired);
+                self.forwarder.send_transactions(context, leader, &transactions);
+            }
+        }
+    }
+
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
         (epoch == self.validators.get_epoch()).then(|| self.validators.clone())
     }
@@ -176,55 +300,40 @@ impl Application for SettlementApplication {
         self.batches.find_batch(digest).cloned()
     }
 
-    fn is_executing(&self) -> bool {
-        self.executor.is_none()
-    }
-
-    fn finish_execution(
-        &mut self,
-        context: &mut Context<'_>,
-        (executor, result): Self::Execution,
-    ) -> Result<(), String> {
-        let outcome = match result {
-            ExecutionResult::Verified { digest, result } => {
-                self.verdict = Some((digest, result));
-                Ok(())
-            }
-            ExecutionResult::Committed { block, result } => {
-                result.map(|fill_count| self.finish_commit(context, &executor, &block, fill_count))
-            }
-        };
-        self.executor = Some(executor);
-        outcome.map_err(|error| error.to_string())
-    }
-
     fn build_block(
         &mut self,
         context: &mut Context<'_>,
         branch: &Branch<ReceiptBatch>,
         header: BlockHeader,
         allows_empty: bool,
-    ) -> Option<CompleteBlock<ReceiptBatch>> {
-        let executor = self.executor.as_mut()?;
-        executor.switch_to_branch(&branch.ancestors).ok()?;
-        let transactions = self.transactions.select_transactions(&executor.ledger);
-        self.batches.check_newest_certificate(context, &executor.ledger, &mut executor.verifier);
-        let run = self.batches.select_run(context, &executor.ledger, &mut executor.verifier);
-        if transactions.is_empty() && run.is_none() && !allows_empty {
-            return None;
+    ) -> Build<ReceiptBatch> {
+        let key = (header.view, header.parent_digest);
+        let state = self.build.as_ref().filter(|build| build.0 == key).map(|build| &build.1);
+        let may_hold_transactions = match state {
+            Some(BuildState::Built(built)) => return Build::Finished(built.clone()),
+            Some(BuildState::Running) => return Build::Running,
+            Some(BuildState::Failed) => return Build::Waiting,
+            Some(BuildState::Empty) => false,
+            None => self.get_view().has_transactions,
+        };
+        let view = self.executor.get_view();
+        if view.tip_digest != header.parent_digest {
+            let has_failed = matches!(self.execution,
+                Execution::Finished { digest, result: Err(_) } if digest == header.parent_digest);
+            if !has_failed {
+                self.start_execution(context, &branch.ancestors, None);
+            }
+            return Build::Waiting;
         }
-        let batches = run.map(|(run, batches)| (vec![run], batches)).unwrap_or_default();
-        let reject_transaction =
-            |transaction: &Transaction, error| self.transactions.mark_invalid(transaction, error);
-        (executor.build_block(
-            branch.parent.get_header(),
-            header,
-            transactions,
-            batches,
-            reject_transaction,
-        ))
-        .inspect_err(|error| tracing::error!(%error, "cannot build a block"))
-        .ok()
+        self.batches.check_newest_certificate(context, &view.tip, &mut self.verifier);
+        let run = self.batches.select_run(context, &view.tip, &mut self.verifier);
+        if !may_hold_transactions && run.is_none() && !allows_empty {
+            return Build::Waiting;
+        }
+        let input = Box::new(BuildInput { branch: branch.clone(), header, run, allows_empty });
+        self.executor.submit_commands(context, [Command::Run(LedgerCommand::Build(input))]);
+        self.build = Some((key, BuildState::Running));
+        Build::Running
     }
 
     fn verify_block(
@@ -233,18 +342,13 @@ impl Application for SettlementApplication {
         branch: &Branch<ReceiptBatch>,
         proposal: &CompleteBlock<ReceiptBatch>,
     ) -> Verdict {
-        let digest = proposal.block.get_digest();
-        if let Some((_, result)) = self.verdict.take().filter(|(verified, _)| *verified == digest) {
-            return result
+        if let Execution::Finished { digest, result } = &self.execution
+            && *digest == proposal.block.get_digest()
+        {
+            return (result.as_ref())
                 .map_or_else(|error| Verdict::Invalid(error.to_string()), |()| Verdict::Valid);
         }
-        if let Some(mut executor) = self.executor.take() {
-            let blocks = [&branch.ancestors[..], std::slice::from_ref(proposal)].concat();
-            start_execution::<Self>(context, JobPriority::Execution, move || {
-                let result = executor.switch_to_branch(&blocks);
-                (executor, ExecutionResult::Verified { digest, result })
-            });
-        }
+        self.start_execution(context, &branch.ancestors, Some(proposal));
         Verdict::Pending
     }
 
@@ -253,7 +357,7 @@ impl Application for SettlementApplication {
         context: &mut Context<'_>,
         finalized: &Arc<SettlementBlock>,
         source: CommitSource,
-    ) -> Result<(), String> {
+    ) -> Vec<Command<LedgerMachine>> {
         if source == CommitSource::Network {
             context.outputs.push(Output::Publish(Event::SettlementFinalized(finalized.clone())));
         }
@@ -263,40 +367,15 @@ impl Application for SettlementApplication {
             }
             self.committed_blocks.push_back(finalized.clone());
         }
-        let mut executor = self.executor.take().expect("the chain waits for the execution job");
-        if source == CommitSource::Replay {
-            let result = executor.commit_block(finalized);
-            let result = result.map(|_| {
-                self.observe_ledger(context, &executor.ledger, finalized.block.get_header())
-            });
-            self.executor = Some(executor);
-            return result.map_err(|error| error.to_string());
-        }
-        let (is_executed, finalized) = (executor.is_executed(&finalized.block), finalized.clone());
-        let commit_block = move || {
-            let result = executor.commit_block(&finalized);
-            (executor, ExecutionResult::Committed { block: finalized.block.clone(), result })
-        };
-        if is_executed {
-            return self.finish_execution(context, commit_block());
-        }
-        // A matcher's execution thread belongs to the order log, whose acks must not wait for this.
-        let priority =
-            if self.feeds_order_log { JobPriority::Critical } else { JobPriority::Execution };
-        start_execution::<Self>(context, priority, commit_block);
-        Ok(())
-    }
-
-    fn capture_snapshot(&self) -> CapturedState {
-        let executor = self.executor.as_ref().expect("the chain waits for the execution job");
-        let chunks = Box::new(executor.ledger.clone().into_chunks());
-        CapturedState { chunks, estimated_bytes: executor.ledger.estimate_snapshot_bytes() }
+        vec![Command::Run(LedgerCommand::Finalize(finalized.clone(), source))]
     }
 
     /// Only a validator has a memory limit, and a matcher must see each start of a book generation.
-    fn discard_state(&mut self) -> bool {
-        let executor = self.executor.as_mut().filter(|_| !self.feeds_order_log);
-        executor.map(|executor| executor.ledger.discard_accounts()).is_some()
+    fn discard_state(&mut self, context: &mut Context<'_>) -> bool {
+        if !self.feeds_order_log {
+            self.executor.submit_commands(context, [Command::Run(LedgerCommand::DiscardAccounts)]);
+        }
+        !self.feeds_order_log
     }
 
     fn restore_state(
@@ -310,13 +389,5 @@ impl Application for SettlementApplication {
             result.inspect_err(|error| tracing::warn!(%error, "cannot restore a ledger")).ok()?;
         }
         restorer.finish().ok()
-    }
-
-    fn install_state(&mut self, context: &mut Context<'_>, header: &BlockHeader, ledger: Ledger) {
-        self.observe_ledger(context, &ledger, header);
-        let environment = &context.environment;
-        let verifier = SignatureVerifier::new(environment.crypto.clone(), environment.chain_id);
-        self.executor = Some(Box::new(Executor::new(ledger, verifier)));
-        self.reported_pairing_count = 0;
     }
 }

@@ -5,13 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_ledger::{Ledger, SignatureVerifier};
+use bexley_ledger::{LedgerHead, SignatureVerifier};
 use bexley_types::{
     AggregateCertificate, BatchRun, Digest, MAX_BLOCK_BATCH_BYTES, MAX_PAYLOADS_PER_BLOCK,
     MonotonicTime, NodeKey, Payload, ReceiptBatch,
 };
 
-use crate::{JobPriority, MAX_PULLED_BATCH_COUNT, budget::Budget, context::Context};
+use crate::{
+    JobPriority, MAX_PULLED_BATCH_COUNT, budget::Budget, completion::ValidatorCompletion,
+    context::Context,
+};
 
 /// Above this, the largest source of the larger kind loses its last batch. Matchers resend.
 const MAX_POOL_BYTES: usize = 32 << 20;
@@ -162,7 +165,7 @@ impl BatchPool {
     /// digest. A run holds one epoch.
     fn find_reachable(
         &self,
-        ledger: &Ledger,
+        ledger: &LedgerHead,
     ) -> (Vec<(&CandidateKey, &Candidate)>, BTreeMap<Digest, ReachableBatch<'_>>) {
         let position = ledger.get_replay_position();
         let (mut ends, mut reachable) = (Vec::new(), BTreeMap::<_, ReachableBatch>::new());
@@ -197,7 +200,7 @@ impl BatchPool {
 
     /// Returns the sequences that keep a later candidate out of the next run. The first follows the
     /// last verified batch, and may have forged candidates.
-    pub fn list_missing_sequences(&self, ledger: &Ledger) -> Vec<u64> {
+    pub fn list_missing_sequences(&self, ledger: &LedgerHead) -> Vec<u64> {
         let last_key = self.candidates.keys().next_back().filter(|_| !self.is_checking);
         let Some(&(last_sequence, _)) = last_key else { return Vec::new() };
         let (ends, _) = self.find_reachable(ledger);
@@ -215,7 +218,7 @@ impl BatchPool {
     pub fn select_run(
         &self,
         context: &mut Context<'_>,
-        ledger: &Ledger,
+        ledger: &LedgerHead,
         verifier: &mut SignatureVerifier,
     ) -> Option<(BatchRun, Vec<ReceiptBatch>)> {
         let (ends, reachable) = self.find_reachable(ledger);
@@ -231,7 +234,6 @@ impl BatchPool {
             .get_committee(ledger.check_batch_header(header, &digest).ok()?)
             .get_set_digest();
         let certificate = last.certificate.clone()?;
-        verifier.record_verified_certificate(&set_digest, &digest, &certificate);
         for batch in &batches {
             let copies =
                 ends.iter().filter(|(_, copy)| copy.batch.get_digest() == batch.get_digest());
@@ -256,7 +258,7 @@ impl BatchPool {
     pub fn check_newest_certificate(
         &mut self,
         context: &mut Context<'_>,
-        ledger: &Ledger,
+        ledger: &LedgerHead,
         verifier: &mut SignatureVerifier,
     ) {
         if let Some((true, check_certificate)) = self.prepare_check(context, ledger, verifier) {
@@ -268,14 +270,16 @@ impl BatchPool {
     pub fn start_certificate_check(
         &mut self,
         context: &mut Context<'_>,
-        ledger: &Ledger,
+        ledger: &LedgerHead,
         verifier: &mut SignatureVerifier,
     ) {
         if !self.is_checking
             && let Some((false, check_certificate)) = self.prepare_check(context, ledger, verifier)
         {
             self.is_checking = true;
-            context.run_job(JobPriority::Critical, move |_| check_certificate());
+            context.run_job(JobPriority::Critical, move |_| {
+                ValidatorCompletion::CertificateChecked(check_certificate())
+            });
         }
     }
 
@@ -284,7 +288,7 @@ impl BatchPool {
     fn prepare_check(
         &mut self,
         context: &mut Context<'_>,
-        ledger: &Ledger,
+        ledger: &LedgerHead,
         verifier: &mut SignatureVerifier,
     ) -> Option<(bool, impl FnOnce() -> CertificateChecked + Send + use<>)> {
         let (ends, _) = self.find_reachable(ledger);

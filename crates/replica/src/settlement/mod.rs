@@ -3,17 +3,19 @@
 mod application;
 mod batch_pool;
 mod batch_puller;
-mod executor;
+mod forwarder;
+mod machine;
 mod queries;
 #[cfg(test)]
 mod tests;
 mod transaction_pool;
 
-pub(crate) use application::{BookStart, SettlementApplication};
+pub(crate) use application::SettlementApplication;
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
 pub(crate) use batch_puller::BatchPuller;
-pub(crate) use executor::Executor;
-pub(crate) use queries::{QueryAnswered, answer_ledger_query};
+pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
+pub(crate) use queries::answer_ledger_query;
+pub(crate) use transaction_pool::{Submission, Submitter};
 
 use crate::{
     ChainRecord, StartError,

@@ -10,31 +10,38 @@ use bexley_types::{
 };
 
 use super::SettlementChain;
-use crate::{Caller, JobPriority, ProvenBlock, context::Context};
+use crate::{
+    Caller, JobPriority, ProvenBlock, chain::Application, completion::Completion, context::Context,
+};
 
-/// The result of a job that answers a client.
-pub(crate) struct QueryAnswered(pub Caller, pub Response);
-
-/// Returns `None` if a job will respond.
+/// Returns `None` if the response follows later.
 pub(crate) fn answer_ledger_query(
     context: &mut Context<'_>,
     chain: &SettlementChain,
     caller: Caller,
     query: Query,
 ) -> Result<Option<Response>, CallError> {
-    let ledger = &chain.application.executor.as_ref().ok_or(CallError::Overloaded)?.ledger;
-    let height = chain.get_height();
+    let executor = chain.application.get_executor();
     match query {
         Query::GetLedger { min_height } => {
             chain.check_readable(min_height)?;
-            Ok(Some(Response::Ledger(Box::new(ledger.get_view()))))
+            if executor.get_finalized_height() >= min_height {
+                let view = executor.get_view().finalized.get_view();
+                return Ok(Some(Response::Ledger(Box::new(view))));
+            }
+            executor.submit_read(context, caller, |machine| {
+                Response::Ledger(Box::new(machine.get_ledger().get_view()))
+            });
+            Ok(None)
         }
         Query::GetAccount { selector, min_height } => {
             chain.check_readable(min_height)?;
-            Ok(Some(Response::Account {
-                height,
-                account: ledger.get_account_view(selector).map(Box::new),
-            }))
+            executor.submit_read(context, caller, move |machine| {
+                let ledger = machine.get_ledger();
+                let account = ledger.get_account_view(selector).map(Box::new);
+                Response::Account { height: ledger.get_height(), account }
+            });
+            Ok(None)
         }
         Query::GetBalanceProof { account } => {
             chain.check_readable(BlockHeight(0))?;
@@ -49,7 +56,7 @@ pub(crate) fn answer_ledger_query(
                     },
                     |proof| Response::BalanceProof(Box::new(proof)),
                 );
-                QueryAnswered(caller, response)
+                Completion::BalanceProofRead(caller, response)
             });
             Ok(None)
         }

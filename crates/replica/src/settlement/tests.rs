@@ -8,14 +8,22 @@ use bexley_types::{
     client_protocol::{CallError, Response},
 };
 
-use super::{BatchSource, batch_pool::BatchPool, transaction_pool::TransactionPool};
+use super::{
+    BatchSource, Submission, Submitter, batch_pool::BatchPool, transaction_pool::TransactionPool,
+};
 use crate::{
-    Caller, Output,
+    Caller,
+    completion::{Completion, ValidatorCompletion},
     tests::{Fixture, START},
 };
 
 /// Senders below this are matchers.
 const FIRST_VALIDATOR_BYTE: u8 = 16;
+
+fn create_submission(transaction: Transaction, caller: Option<Caller>) -> Submission {
+    let submitter = Submitter::Client { connection_id: 0 };
+    Submission { transaction, submitter, caller, should_forward: true }
+}
 
 struct Pools {
     fixture: Fixture,
@@ -53,7 +61,11 @@ impl Pools {
         let (transaction, caller) =
             (self.sign_command(account, nonce), Caller { connection_id: 0, call_id: nonce });
         let state = (&self.ledger, &mut self.verifier);
-        self.transactions.add_transaction(START, state, transaction, Some(caller), true)
+        self.transactions.add_transaction(
+            START,
+            state,
+            &create_submission(transaction, Some(caller)),
+        )
     }
 
     fn create_batch(&self, parent: Option<&ReceiptBatch>, receipt_count: u64) -> ReceiptBatch {
@@ -93,6 +105,7 @@ impl Pools {
     /// Returns the number of certificate checks, and the run that a leader then proposes.
     fn select_run(&mut self) -> (usize, Vec<ReceiptBatch>) {
         let Self { fixture, ledger, verifier, batches, .. } = self;
+        let ledger = &ledger.create_head();
         let mut check_count = 0;
         loop {
             let context = &mut fixture.create_context();
@@ -103,7 +116,12 @@ impl Pools {
                 break;
             }
             check_count += 1;
-            for checked in fixture.run_jobs() {
+            for completion in fixture.run_jobs() {
+                let Completion::Validator(ValidatorCompletion::CertificateChecked(checked)) =
+                    completion
+                else {
+                    unreachable!()
+                };
                 batches.finish_certificate_check(&mut fixture.create_context(), checked);
             }
         }
@@ -140,12 +158,8 @@ fn nonces_that_are_ahead_cannot_fill_the_transaction_pool() {
 fn answers_the_caller_of_an_expired_transaction() {
     let mut pools = Pools::new();
     assert_eq!(pools.add_command(1, 1), Ok(()));
-    pools.fixture.now = START.add_us(31 * SECOND_US);
-    pools.transactions.forward_transactions(&mut pools.fixture.create_context(), None);
-    assert!(matches!(
-        pools.fixture.outputs[..],
-        [Output::Respond { response: Response::Error(CallError::Unavailable { .. }), .. }]
-    ));
+    let responses = pools.transactions.expire_entries(START.add_us(31 * SECOND_US));
+    assert!(matches!(responses[..], [(_, Response::Error(CallError::Unavailable { .. }))]));
 }
 
 #[test]
@@ -186,12 +200,8 @@ fn a_premature_copy_does_not_answer_the_caller() {
     let transactions = [1, 0, 1].map(|nonce| pools.sign_command(1, nonce));
     let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
     let block = chain.commit_block(1, &transactions, &[]).unwrap().block;
-    let context = &mut pools.fixture.create_context();
-    pools.transactions.resolve_transactions(context, &block, &chain.ledger, true);
-    assert!(matches!(
-        pools.fixture.outputs[..],
-        [Output::Respond { response: Response::Transaction { outcome: Ok(_), .. }, .. }]
-    ));
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    assert!(matches!(responses[..], [(_, Response::Transaction { outcome: Ok(_), .. })]));
 }
 
 #[test]
@@ -229,7 +239,7 @@ fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
         let command = OwnerCommand { account: AccountId(1), nonce: 0, operation };
         let transaction = pools.fixture.genesis.sign_command(command);
         let state = (&pools.ledger, &mut pools.verifier);
-        pools.transactions.add_transaction(START, state, transaction, None, true)
+        pools.transactions.add_transaction(START, state, &create_submission(transaction, None))
     };
     assert!(matches!(add_withdrawal(129), Err(Response::Transaction { height: None, .. })));
     assert_eq!((1..128).take_while(|length| add_withdrawal(*length).is_ok()).count(), 4);
@@ -243,6 +253,7 @@ fn many_validators_neither_evict_nor_delay_a_matchers_batch() {
     let forged = pools.create_batch(Some(&genuine), 15_000);
     (FIRST_VALIDATOR_BYTE..=u8::MAX).for_each(|byte| pools.add_batch(byte, &forged, &genuine));
     let Pools { fixture, ledger, verifier, batches, .. } = &mut pools;
+    let ledger = &ledger.create_head();
     batches.check_newest_certificate(&mut fixture.create_context(), ledger, verifier);
     let run = batches.select_run(&mut fixture.create_context(), ledger, verifier);
     assert!(run.is_some_and(|(_, batches)| batches == [genuine]));
@@ -270,13 +281,13 @@ fn lists_the_withheld_and_forged_batches_before_a_later_one() {
         std::iter::successors(Some(pools.create_batch(None, 1)), create_child).take(5).collect();
     pools.add_batch(1, &chain[0], &chain[0]);
     pools.select_run();
-    assert!(pools.batches.list_missing_sequences(&pools.ledger).is_empty());
+    assert!(pools.batches.list_missing_sequences(&pools.ledger.create_head()).is_empty());
     pools.add_batch(2, &pools.create_batch(Some(&chain[3]), 1), &chain[4]);
     pools.add_batch(2, &chain[2], &chain[2]);
     pools.add_batch(3, &pools.create_batch(Some(&chain[0]), 2), &chain[1]);
-    assert_eq!(pools.batches.list_missing_sequences(&pools.ledger), [1, 3]);
+    assert_eq!(pools.batches.list_missing_sequences(&pools.ledger.create_head()), [1, 3]);
     pools.add_batch(4, &chain[1], &chain[1]);
     pools.add_batch(4, &chain[3], &chain[3]);
     assert_eq!(pools.select_run().1, chain);
-    assert!(pools.batches.list_missing_sequences(&pools.ledger).is_empty());
+    assert!(pools.batches.list_missing_sequences(&pools.ledger.create_head()).is_empty());
 }

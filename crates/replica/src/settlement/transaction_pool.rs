@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
-    Block, BlockHeight, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
-    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError, TransactionOutcome,
+    Block, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MonotonicTime, NodeKey,
+    SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
-use crate::{Caller, PeerMessage, context::Context};
+use crate::Caller;
 
 const MAX_ENTRY_COUNT: usize = 8_192;
 const MAX_POOL_BYTES: usize = 16 << 20;
@@ -19,9 +19,24 @@ const MAX_SEQUENCE_LEAD: u64 = 512;
 /// At most one of them can execute.
 const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
-const FORWARDING_INTERVAL_US: u64 = SECOND_US;
 /// A check against speculative state is trusted once it has failed for this many commits.
 const MAX_FAILED_CHECK_COUNT: u32 = 8;
+
+pub(crate) type Responses = Vec<(Caller, Response)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Submitter {
+    Client { connection_id: u64 },
+    Peer(NodeKey),
+}
+
+pub(crate) struct Submission {
+    pub transaction: Transaction,
+    pub submitter: Submitter,
+    pub caller: Option<Caller>,
+    /// Whether this node sends the transaction on to each leader.
+    pub should_forward: bool,
+}
 
 /// The counter that orders a transaction. Seals and governance sort first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,19 +97,19 @@ pub(crate) struct TransactionPool {
     entries: BTreeMap<EntryKey, Entry>,
     total_bytes: usize,
     has_unforwarded_entry: bool,
-    forwarded_to: Option<NodeKey>,
-    next_forwarding_at: MonotonicTime,
 }
 
 impl TransactionPool {
     pub fn new() -> Self {
-        Self {
-            entries: BTreeMap::new(),
-            total_bytes: 0,
-            has_unforwarded_entry: false,
-            forwarded_to: None,
-            next_forwarding_at: MonotonicTime(0),
-        }
+        Self { entries: BTreeMap::new(), total_bytes: 0, has_unforwarded_entry: false }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_unforwarded_entry(&self) -> bool {
+        self.has_unforwarded_entry
     }
 
     /// On success, `caller` gets its response when the transaction is resolved.
@@ -102,13 +117,11 @@ impl TransactionPool {
         &mut self,
         now: MonotonicTime,
         (ledger, verifier): (&Ledger, &mut SignatureVerifier),
-        transaction: Transaction,
-        caller: Option<Caller>,
-        should_forward: bool,
+        &Submission { ref transaction, caller, should_forward, .. }: &Submission,
     ) -> Result<(), Response> {
         let refuse = |error| Response::Transaction { height: None, outcome: Err(error) };
-        ledger.check_admission(&transaction).map_err(refuse)?;
-        let key = create_key(&transaction);
+        ledger.check_admission(transaction).map_err(refuse)?;
+        let key = create_key(transaction);
         if let Some(entry) = self.entries.get_mut(&key) {
             if caller.is_some() && entry.callers.len() == MAX_CALLERS_PER_ENTRY {
                 return Err(Response::Error(CallError::Overloaded));
@@ -117,10 +130,10 @@ impl TransactionPool {
             entry.should_forward |= should_forward;
             return Ok(());
         }
-        let is_next = check_sequence(ledger, &transaction, key.1).map_err(refuse)?;
+        let is_next = check_sequence(ledger, transaction, key.1).map_err(refuse)?;
         // Entries that are not next in sequence may never execute, so they get only half of the pool.
         let capacity_divisor = if is_next { 1 } else { 2 };
-        let byte_count = borsh::object_length(&transaction).unwrap_or(usize::MAX);
+        let byte_count = borsh::object_length(transaction).unwrap_or(usize::MAX);
         let is_full = self.entries.len() >= MAX_ENTRY_COUNT / capacity_divisor
             || self.total_bytes >= MAX_POOL_BYTES / capacity_divisor;
         if byte_count > MAX_BLOCK_TRANSACTION_BYTES
@@ -129,11 +142,11 @@ impl TransactionPool {
         {
             return Err(Response::Error(CallError::Overloaded));
         }
-        verifier.verify_transaction(ledger, &transaction).map_err(refuse)?;
+        verifier.verify_transaction(ledger, transaction).map_err(refuse)?;
         self.total_bytes += byte_count;
         self.has_unforwarded_entry |= should_forward;
         let entry = Entry {
-            transaction,
+            transaction: transaction.clone(),
             byte_count,
             callers: caller.into_iter().collect(),
             added_at: now,
@@ -193,28 +206,24 @@ impl TransactionPool {
         }
     }
 
-    /// Answers the callers of the transactions in `block`, and of those that can no longer execute.
+    /// Returns the responses for the transactions in `block`, and of those that can no longer execute.
     /// `is_state_final` tells whether no speculative block holds a transaction.
     pub fn resolve_transactions(
         &mut self,
-        context: &mut Context<'_>,
         block: &Block,
         ledger: &Ledger,
         is_state_final: bool,
-    ) {
+    ) -> Responses {
+        let mut responses = Vec::new();
         if self.entries.is_empty() {
-            return;
+            return responses;
         }
         // A leader can include a transaction too early. It may then execute later, even in `block`.
         let is_early = |outcome: &_| matches!(outcome, Err(TransactionError::SequenceAhead { .. }));
         for executed in block.get_transactions().iter().filter(|it| !is_early(&it.outcome)) {
             let height = Some(block.get_header().height);
-            self.resolve_entry(
-                context,
-                &create_key(&executed.transaction),
-                height,
-                &executed.outcome,
-            );
+            let response = Response::Transaction { height, outcome: executed.outcome.clone() };
+            self.remove_entry(&mut responses, &create_key(&executed.transaction), &response);
         }
         let mut failures = Vec::new();
         for (key, entry) in &mut self.entries {
@@ -228,69 +237,44 @@ impl TransactionPool {
             failures.extend(error.map(|error| (*key, error)));
         }
         for (key, error) in failures {
-            self.resolve_entry(context, &key, None, &Err(error));
+            let response = Response::Transaction { height: None, outcome: Err(error) };
+            self.remove_entry(&mut responses, &key, &response);
         }
+        responses
     }
 
-    fn resolve_entry(
-        &mut self,
-        context: &mut Context<'_>,
-        key: &EntryKey,
-        height: Option<BlockHeight>,
-        outcome: &TransactionOutcome,
-    ) {
-        self.remove_entry(
-            context,
-            key,
-            &Response::Transaction { height, outcome: outcome.clone() },
-        );
-    }
-
-    fn remove_entry(&mut self, context: &mut Context<'_>, key: &EntryKey, response: &Response) {
+    fn remove_entry(&mut self, responses: &mut Responses, key: &EntryKey, response: &Response) {
         if let Some(entry) = self.entries.remove(key) {
             self.total_bytes -= entry.byte_count;
             for caller in entry.callers {
-                context.send_response(caller, response.clone());
+                responses.push((caller, response.clone()));
             }
         }
     }
 
-    /// Sends entries to the leader: new ones at once, and all of them to a new leader and
-    /// periodically. Expires old entries.
-    pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
-        if self.entries.is_empty() {
-            return;
-        }
-        let is_periodic =
-            context.take_interval(&mut self.next_forwarding_at, FORWARDING_INTERVAL_US);
-        let sends_all = is_periodic || std::mem::replace(&mut self.forwarded_to, leader) != leader;
-        if is_periodic {
-            self.expire_entries(context);
-        }
-        if !std::mem::take(&mut self.has_unforwarded_entry) && !sends_all {
-            return;
-        }
-        let transactions: Vec<_> = (self.entries.values_mut())
+    /// Returns the transactions for the leader: all, or only those that it never returned.
+    pub fn list_for_forwarding(&mut self, sends_all: bool) -> Vec<Transaction> {
+        self.has_unforwarded_entry = false;
+        (self.entries.values_mut())
             .filter(|entry| entry.should_forward)
             .filter_map(|entry| {
                 let was_forwarded = std::mem::replace(&mut entry.is_forwarded, true);
                 (sends_all || !was_forwarded).then(|| entry.transaction.clone())
             })
-            .collect();
-        for group in transactions.chunks(MAX_TRANSACTIONS_PER_BLOCK) {
-            context.send_message(leader, &PeerMessage::Transactions(group.to_vec()));
-        }
+            .collect()
     }
 
-    fn expire_entries(&mut self, context: &mut Context<'_>) {
+    pub fn expire_entries(&mut self, now: MonotonicTime) -> Responses {
         let expired_keys: Vec<_> = (self.entries.iter())
-            .filter(|(_, entry)| context.now.get_us_since(entry.added_at) > ENTRY_LIFETIME_US)
+            .filter(|(_, entry)| now.get_us_since(entry.added_at) > ENTRY_LIFETIME_US)
             .map(|(key, _)| *key)
             .collect();
         let reason = "the transaction was not final within 30 s; it may still execute".to_owned();
-        let response = Response::Error(CallError::Unavailable { reason });
+        let (response, mut responses) =
+            (Response::Error(CallError::Unavailable { reason }), Vec::new());
         for key in expired_keys {
-            self.remove_entry(context, &key, &response);
+            self.remove_entry(&mut responses, &key, &response);
         }
+        responses
     }
 }

@@ -2,31 +2,31 @@
 
 mod submissions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use bexley_consensus::Grid;
 use bexley_types::{
-    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, ReceiptBatch, Transaction,
+    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, ReceiptBatch,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
-use self::submissions::{
-    INVALID_SUBMISSIONS_PER_SECOND, Submitter, TOTAL_INVALID_SUBMISSIONS_PER_SECOND,
-};
+pub(crate) use self::submissions::SubmissionChecked;
+use self::submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND};
 use crate::{
-    BatchDelivery, Caller, ChainRecord, JobResult, PeerMessage, StartError,
+    BatchDelivery, Caller, ChainRecord, PeerMessage, StartError,
     budget::Budget,
-    chain::ChainCompletion,
+    completion::{Completion, ValidatorCompletion},
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchPuller, BatchSource, CertificateChecked, Executor, SettlementApplication,
-        SettlementChain, answer_ledger_query, load_settlement_chain,
+        BatchPuller, BatchSource, SettlementChain, Submission, Submitter, answer_ledger_query,
+        load_settlement_chain,
     },
 };
 
 /// Five times the fills of 240,000 actions/s.
 const RELAYED_BYTES_PER_SECOND: u64 = 32 << 20;
+/// Beyond this many unchecked transactions, those from peers are dropped. Their senders repeat them.
 const MAX_RECEIVED_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
 pub(crate) struct Validator {
@@ -41,8 +41,8 @@ pub(crate) struct Validator {
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
     submission_job_count: usize,
-    /// From peers, until no job holds the ledger. Their senders repeat dropped ones.
-    received_transactions: Vec<(NodeKey, Transaction)>,
+    unchecked_transactions: VecDeque<Submission>,
+    is_checking_transactions: bool,
 }
 
 impl Validator {
@@ -69,7 +69,8 @@ impl Validator {
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
             total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
             submission_job_count: 0,
-            received_transactions: Vec::new(),
+            unchecked_transactions: VecDeque::new(),
+            is_checking_transactions: false,
         };
         validator.refresh_matchers(context);
         Ok(validator)
@@ -90,7 +91,7 @@ impl Validator {
         self.last_set_keys = last_epoch.matcher_set.members.iter().map(|m| m.node_key).collect();
         let active_set =
             (last_epoch.status == EpochStatus::Active).then_some(&last_epoch.matcher_set);
-        let sets = active_set.into_iter().chain(&application.scheduled_set);
+        let sets = active_set.into_iter().chain(application.get_scheduled_set());
         self.chain.proposal_subscribers =
             sets.flat_map(|set| &set.members).map(|m| m.node_key).collect();
     }
@@ -107,7 +108,7 @@ impl Validator {
         delivery: BatchDelivery,
     ) {
         let (batch, origin) = (&delivery.certified.batch, delivery.origin);
-        if batch.get_header().batch_sequence < self.chain.application.next_batch_sequence
+        if batch.get_header().batch_sequence < self.chain.application.get_next_batch_sequence()
             || !self.is_committee_member(&sender)
             || (origin != sender && !self.matchers.contains(&origin))
         {
@@ -148,11 +149,18 @@ impl RoleLogic for Validator {
             PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
-                let free_count = MAX_RECEIVED_TRANSACTION_COUNT - self.received_transactions.len();
+                let free_count = MAX_RECEIVED_TRANSACTION_COUNT
+                    .saturating_sub(self.unchecked_transactions.len());
                 let accepted =
                     transactions.into_iter().take(free_count.min(MAX_TRANSACTIONS_PER_BLOCK));
-                self.received_transactions
-                    .extend(accepted.map(|transaction| (sender, transaction)));
+                let (submitter, should_forward) =
+                    (Submitter::Peer(sender), self.matchers.contains(&sender));
+                self.unchecked_transactions.extend(accepted.map(|transaction| Submission {
+                    transaction,
+                    submitter,
+                    caller: None,
+                    should_forward,
+                }));
             }
             _ => {}
         }
@@ -176,22 +184,17 @@ impl RoleLogic for Validator {
         context.send_message(matchers, &PeerMessage::Matcher(crate::MatcherMessage::DiskSpaceLow));
     }
 
-    fn handle_job_result(
-        &mut self,
-        context: &mut Context<'_>,
-        result: JobResult,
-    ) -> Result<(), JobResult> {
-        let application = &mut self.chain.application;
-        (result.downcast::<CertificateChecked>())
-            .map(|checked| application.batches.finish_certificate_check(context, checked))
-            .or_else(|result| {
-                result
-                    .downcast::<ChainCompletion<_>>()
-                    .map(|done| self.chain.handle_completion(context, done))
-            })
-            .or_else(|result| {
-                result.downcast().map(|checked| self.finish_submission(context, checked))
-            })
+    fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
+        match completion {
+            Completion::Settlement(completion) => self.chain.handle_completion(context, completion),
+            Completion::Validator(ValidatorCompletion::CertificateChecked(checked)) => {
+                self.chain.application.batches.finish_certificate_check(context, checked);
+            }
+            Completion::Validator(ValidatorCompletion::SubmissionChecked(checked)) => {
+                self.finish_submission(context, checked);
+            }
+            _ => unreachable!("a validator starts no other job"),
+        }
     }
 
     fn answer_query(
@@ -212,36 +215,33 @@ impl RoleLogic for Validator {
             }
             Query::SubmitTransaction(transaction) => {
                 let submitter = Submitter::Client { connection_id: caller.connection_id };
-                Ok(self.submit_transaction(context, submitter, Some(caller), *transaction))
+                self.unchecked_transactions.push_back(Submission {
+                    transaction: *transaction,
+                    submitter,
+                    caller: Some(caller),
+                    should_forward: true,
+                });
+                Ok(None)
             }
             query => answer_ledger_query(context, &self.chain, caller, query),
         }
     }
 
-    fn can_answer(&self, _query: &Query) -> bool {
-        self.chain.application.executor.is_some()
-    }
-
     fn poll(&mut self, context: &mut Context<'_>) {
-        if self.chain.application.executor.is_some() {
-            for (sender, transaction) in std::mem::take(&mut self.received_transactions) {
-                self.submit_transaction(context, Submitter::Peer(sender), None, transaction);
-            }
-        }
         self.chain.poll(context);
         // A late history response adds to this list, which only a matcher reads.
         self.chain.fetched_history.clear();
         self.refresh_matchers(context);
-        let (leader, is_leader) = (self.chain.get_leader(), self.chain.is_leader());
-        let SettlementApplication { executor, batches, transactions, .. } =
-            &mut self.chain.application;
-        if let Some(Executor { ledger, verifier, .. }) =
-            executor.as_deref_mut().filter(|_| is_leader)
-        {
-            batches.start_certificate_check(context, ledger, verifier);
-            self.puller.poll(context, batches.list_missing_sequences(ledger), &self.last_set_keys);
+        if let Some(checked) = self.chain.application.checked_transactions.take() {
+            self.finish_transaction_checks(context, checked);
         }
-        transactions.forward_transactions(context, leader);
+        self.start_transaction_checks(context);
+        if self.chain.is_leader() {
+            let missing_sequences = self.chain.application.prepare_batches(context);
+            self.puller.poll(context, missing_sequences, &self.last_set_keys);
+        }
+        let leader = self.chain.get_leader();
+        self.chain.application.forward_transactions(context, leader);
     }
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {

@@ -2,17 +2,18 @@
 //!
 //! An invalid signature or certificate is charged to its submitter, which bounds the wasted CPU.
 
-use bexley_ledger::BatchError;
 use bexley_types::{
-    CertifiedBatch, NodeKey, Payload, Transaction, TransactionError,
+    CertifiedBatch, Payload, Transaction,
     client_protocol::{CallError, Response},
 };
 
 use super::Validator;
 use crate::{
     BatchDelivery, Caller, JobPriority, PeerMessage,
+    chain::Application,
+    completion::ValidatorCompletion,
     context::Context,
-    settlement::{BatchSource, Executor, SettlementApplication},
+    settlement::{BatchSource, CheckedTransactions, Submission, Submitter, is_invalid_signature},
 };
 
 /// Per client connection or peer. A pairing takes 1.6 ms, so one sender wastes under 1% of a core.
@@ -20,14 +21,15 @@ pub(super) const INVALID_SUBMISSIONS_PER_SECOND: u64 = 4;
 /// For all clients together, because a client can open new connections.
 pub(super) const TOTAL_INVALID_SUBMISSIONS_PER_SECOND: u64 = 32;
 const MAX_SUBMISSION_JOB_COUNT: usize = 4;
+/// A block can wait for one group of checks, which takes about 2 ms.
+const MAX_TRANSACTIONS_PER_CHECK: usize = 32;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Submitter {
-    Client { connection_id: u64 },
-    Peer(NodeKey),
+/// Checking a seal takes a pairing, and only matchers produce one.
+fn is_costly_for_client(submission: &Submission) -> bool {
+    submission.caller.is_some() && matches!(submission.transaction, Transaction::Seal { .. })
 }
 
-pub(super) struct SubmissionChecked {
+pub(crate) struct SubmissionChecked {
     caller: Caller,
     certified: CertifiedBatch,
     result: Result<(), String>,
@@ -40,12 +42,9 @@ impl Validator {
         caller: Caller,
         certified: CertifiedBatch,
     ) -> Result<(), CallError> {
-        let executor = self.chain.application.executor.as_deref_mut();
-        let Executor { ledger, verifier, .. } = executor.ok_or(CallError::Overloaded)?;
         let digest = certified.batch.get_digest();
-        let set = ledger.check_batch_header(certified.batch.get_header(), &digest);
         let committee =
-            set.map(|set| verifier.get_committee(set)).map_err(|error: BatchError| {
+            self.chain.application.find_batch_committee(&certified.batch).map_err(|error| {
                 context.increment_counter("batches_refused_total", 1);
                 CallError::BatchRefused { reason: error.to_string() }
             })?;
@@ -59,11 +58,8 @@ impl Validator {
         self.submission_job_count += 1;
         context.run_job(JobPriority::Deferred, move |_| {
             let result = committee.verify_batch_certificate(&digest, &certified.certificate);
-            SubmissionChecked {
-                caller,
-                certified,
-                result: result.map_err(|error| error.to_string()),
-            }
+            let result = result.map_err(|error| error.to_string());
+            ValidatorCompletion::SubmissionChecked(SubmissionChecked { caller, certified, result })
         });
         Ok(())
     }
@@ -97,44 +93,48 @@ impl Validator {
         context.send_response(caller, Response::BatchAccepted);
     }
 
-    /// Returns the response if the transaction is refused.
-    pub(super) fn submit_transaction(
+    /// Passes the oldest transactions to the executor. One group is there at a time, so each invalid
+    /// signature is charged before the next check.
+    pub(super) fn start_transaction_checks(&mut self, context: &mut Context<'_>) {
+        let (mut group, now) = (Vec::new(), context.now);
+        while !self.is_checking_transactions
+            && group.len() < MAX_TRANSACTIONS_PER_CHECK
+            && let Some(submission) = self.unchecked_transactions.pop_front()
+        {
+            if self.invalid_submissions.has_allowance(now, &submission.submitter)
+                && (!is_costly_for_client(&submission)
+                    || self.total_invalid_submissions.has_allowance(now, &()))
+            {
+                group.push(submission);
+            } else if let Some(caller) = submission.caller {
+                context.send_response(caller, Response::Error(CallError::Overloaded));
+            }
+        }
+        if !group.is_empty() {
+            self.is_checking_transactions = true;
+            let executor = self.chain.application.get_executor();
+            executor.submit_task(context, move |machine| machine.add_transactions(now, group));
+        }
+    }
+
+    pub(super) fn finish_transaction_checks(
         &mut self,
-        context: &Context<'_>,
-        submitter: Submitter,
-        caller: Option<Caller>,
-        transaction: Transaction,
-    ) -> Option<Response> {
-        // Checking a seal takes a pairing, and only matchers produce one.
-        let is_costly_for_client =
-            caller.is_some() && matches!(transaction, Transaction::Seal { .. });
-        if !self.invalid_submissions.has_allowance(context.now, &submitter)
-            || (is_costly_for_client
-                && !self.total_invalid_submissions.has_allowance(context.now, &()))
-        {
-            return Some(Response::Error(CallError::Overloaded));
+        context: &mut Context<'_>,
+        checked: CheckedTransactions,
+    ) {
+        self.is_checking_transactions = false;
+        for (submission, refusal) in checked.refused {
+            if is_invalid_signature(&refusal) {
+                let total_cost = is_costly_for_client(&submission).into();
+                self.invalid_submissions.charge_sender(context.now, submission.submitter, 1);
+                self.total_invalid_submissions.charge_sender(context.now, (), total_cost);
+            }
+            if let Some(caller) = submission.caller {
+                context.send_response(caller, refusal);
+            }
         }
-        let should_forward = match submitter {
-            Submitter::Client { .. } => true,
-            Submitter::Peer(peer) => self.matchers.contains(&peer),
-        };
-        let SettlementApplication { executor, transactions, .. } = &mut self.chain.application;
-        let Some(Executor { ledger, verifier, .. }) = executor.as_deref_mut() else {
-            return Some(Response::Error(CallError::Overloaded));
-        };
-        let refusal = transactions
-            .add_transaction(context.now, (ledger, verifier), transaction, caller, should_forward)
-            .err()?;
-        if let Response::Transaction { outcome: Err(TransactionError::InvalidSignature), .. } =
-            refusal
-        {
-            self.invalid_submissions.charge_sender(context.now, submitter, 1);
-            self.total_invalid_submissions.charge_sender(
-                context.now,
-                (),
-                is_costly_for_client.into(),
-            );
+        for submission in checked.unchecked.into_iter().rev() {
+            self.unchecked_transactions.push_front(submission);
         }
-        Some(refusal)
     }
 }

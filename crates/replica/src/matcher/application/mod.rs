@@ -5,43 +5,48 @@ mod proposals;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_matching::{AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine};
+use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, SettlementBlock, Tier, Timestamp,
-    client_protocol::LogPosition,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestError, SettlementBlock, Tier,
 };
 
-use super::{ingress::Ingress, request_pool::RequestPool};
+use super::{
+    ingress::Ingress,
+    machine::{EngineCommand, EngineMachine, EngineOutcome, EngineView, UnresolvedBatches},
+    request_pool::RequestPool,
+};
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record,
     chain::{
-        Application, Branch, CapturedState, ChainMetricNames, CommitSource, CompleteBlock,
-        PayloadCheck, Verdict, start_execution,
+        Application, Branch, Build, ChainCompletion, ChainMetricNames, CommitSource, CompleteBlock,
+        PayloadCheck, Verdict,
     },
+    completion::Completion,
     context::Context,
+    executor::{Command, Executor},
 };
 
 /// The limit on settlement blocks that are held ahead of the log.
 const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
 
-pub(super) struct OrderLogApplication {
-    /// `None` while an execution job holds it.
-    pub engine: Option<Box<MatchingEngine>>,
-    pub summary: EngineSummary,
-    pub requests: RequestPool,
-    pub ingress: Ingress,
+pub(crate) struct OrderLogApplication {
+    executor: Executor<EngineMachine>,
+    pub(super) requests: RequestPool,
+    pub(super) ingress: Ingress,
     /// Every epoch that has been active, by the settlement chain.
     pub committees: BTreeMap<Epoch, Arc<Committee>>,
     /// `None` while the settlement chain is behind, or no epoch is active.
-    pub active_epoch: Option<ActiveEpoch>,
+    pub(super) active_epoch: Option<ActiveEpoch>,
     /// Whether a quorum of the scheduled set has reported to this node that it has caught up.
     pub may_end_epoch: bool,
     /// The matcher drains these: batches to certify, and blocks that only a proposal has shown.
     pub closed_batches: Vec<ReceiptBatch>,
     pub unverified_settlement: Vec<Arc<SettlementBlock>>,
-    /// Set when the engine's unresolved batches must be reloaded.
-    pub has_new_engine: bool,
+    /// Set when an installation or a replay has replaced the engine's batches.
+    pub new_batches: Option<UnresolvedBatches>,
+    /// The height of the last block that went to the executor.
+    committed_height: BlockHeight,
     validators: Arc<Committee>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
@@ -56,51 +61,20 @@ pub(super) struct ActiveEpoch {
     pub sealed_digest: Option<Digest>,
 }
 
-/// The engine's state after its last block, which stays readable during an execution job.
-pub(super) struct EngineSummary {
-    pub position: LogPosition,
-    pub unresolved_receipt_count: u64,
-    pub admission_rule: AdmissionRule,
-    next_due_time: Option<Timestamp>,
-}
-
-impl EngineSummary {
-    fn new(engine: &MatchingEngine) -> Self {
-        Self {
-            position: engine.get_position(),
-            unresolved_receipt_count: engine.get_unresolved_receipt_count(),
-            admission_rule: engine.get_admission_rule(),
-            next_due_time: engine.get_next_due_time(),
-        }
-    }
-}
-
-pub(super) struct BlockExecution {
-    engine: Box<MatchingEngine>,
-    finalized: Arc<OrderLogBlock>,
-    step: ExecutionStep,
-}
-
-/// A block with a settlement payload takes two jobs, and its acks leave between them.
-enum ExecutionStep {
-    Requests {
-        result: LogBlockResult,
-        started_at: MonotonicTime,
-    },
-    /// Holds the events of both steps.
-    Settlement(Result<Vec<BookEvent>, bexley_ledger::BlockError>),
-}
-
 impl OrderLogApplication {
     pub fn new(
         context: &Context<'_>,
-        mut engine: MatchingEngine,
+        header: &BlockHeader,
+        engine: MatchingEngine,
         validators: Arc<Committee>,
     ) -> Self {
-        engine.set_event_recording(context.environment.config.publishes_book_events);
+        let records_events = context.environment.config.publishes_book_events;
+        let machine = EngineMachine::new(header, engine, records_events);
+        let create_completion = || Completion::OrderLog(ChainCompletion::ExecutorAdvanced);
         Self {
-            summary: EngineSummary::new(&engine),
-            engine: Some(Box::new(engine)),
+            new_batches: Some(machine.list_unresolved_batches()),
+            committed_height: header.height,
+            executor: Executor::new(machine, JobPriority::Execution, create_completion),
             requests: RequestPool::new(),
             ingress: Ingress::new(),
             committees: BTreeMap::new(),
@@ -108,11 +82,14 @@ impl OrderLogApplication {
             may_end_epoch: false,
             closed_batches: Vec::new(),
             unverified_settlement: Vec::new(),
-            has_new_engine: true,
             validators,
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
         }
+    }
+
+    pub fn get_view(&self) -> &EngineView {
+        self.executor.get_view()
     }
 
     /// Returns whether a later epoch has started. The keys of `epoch` may then sign anything.
@@ -123,7 +100,7 @@ impl OrderLogApplication {
     /// `block` is verified as final.
     pub fn add_settlement_block(&mut self, now: MonotonicTime, block: Arc<SettlementBlock>) {
         let height = block.block.get_header().height;
-        let distance = height.0.saturating_sub(self.summary.position.settlement_height.0);
+        let distance = height.0.saturating_sub(self.get_view().position.settlement_height.0);
         if (1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
             self.settlement_blocks.entry(height).or_insert((block, now));
         }
@@ -131,40 +108,36 @@ impl OrderLogApplication {
 
     /// Returns the first settlement height that the log needs soon and that is not held.
     pub fn find_missing_settlement_height(&self) -> Option<BlockHeight> {
-        let first_height = self.summary.position.settlement_height.0 + 1;
+        let first_height = self.get_view().position.settlement_height.0 + 1;
         (first_height..first_height + MAX_QUEUED_SETTLEMENT_BLOCKS / 2)
             .map(BlockHeight)
             .find(|height| !self.settlement_blocks.contains_key(height))
     }
 
-    fn accept_engine(&mut self, engine: Box<MatchingEngine>) {
-        self.summary = EngineSummary::new(&engine);
-        self.engine = Some(engine);
-        let next_height = self.summary.position.settlement_height.next();
+    fn discard_applied_settlement(&mut self) {
+        let next_height = self.get_view().position.settlement_height.next();
         self.settlement_blocks = self.settlement_blocks.split_off(&next_height);
     }
 
-    /// Returns the block's events so far.
-    fn deliver_results(
-        &mut self,
-        context: &mut Context<'_>,
-        header: &BlockHeader,
-        result: LogBlockResult,
-        started_at: MonotonicTime,
-    ) -> Vec<BookEvent> {
-        for (digest, results) in header.payload_digests.iter().zip(result.results) {
-            self.ingress.complete_batch(context, digest, results);
+    fn finish_block(&mut self, context: &mut Context<'_>, block: &Block, events: Vec<BookEvent>) {
+        self.discard_applied_settlement();
+        let (header, position) = (block.get_header(), self.get_view().position);
+        if !self.is_retired(header.epoch) {
+            let (height, book_events) = (header.height, events.into());
+            let event = Event::OrderLogExecuted { height, position, book_events };
+            context.outputs.push(Output::Publish(event));
         }
-        self.closed_batches.extend(result.closed_batches);
-        context.record_duration("stage_match_seconds", context.now.get_us_since(started_at));
-        result.events
+    }
+
+    fn replace_batches(&mut self, batches: UnresolvedBatches) {
+        self.discard_applied_settlement();
+        self.new_batches = Some(batches);
     }
 }
 
 impl Application for OrderLogApplication {
     type Payload = LogPayload;
-    type State = MatchingEngine;
-    type Execution = BlockExecution;
+    type Machine = EngineMachine;
 
     const TIER: Tier = Tier::OrderLog;
     const METRIC_NAMES: ChainMetricNames = ChainMetricNames {
@@ -180,6 +153,51 @@ impl Application for OrderLogApplication {
 
     fn wrap_record(record: ChainRecord<LogPayload>) -> Record {
         Record::OrderLog(record)
+    }
+
+    fn wrap_completion(completion: ChainCompletion<Self>) -> Completion {
+        Completion::OrderLog(completion)
+    }
+
+    fn get_executor(&self) -> &Executor<EngineMachine> {
+        &self.executor
+    }
+
+    fn get_executor_mut(&mut self) -> &mut Executor<EngineMachine> {
+        &mut self.executor
+    }
+
+    fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
+        match outcome {
+            EngineOutcome::RequestsExecuted {
+                block,
+                committed_at,
+                results,
+                closed_batches,
+                book_events,
+            } => {
+                for (digest, results) in block.get_header().payload_digests.iter().zip(results) {
+                    self.ingress.complete_batch(context, digest, results);
+                }
+                self.closed_batches.extend(closed_batches);
+                let duration_us = context.now.get_us_since(committed_at);
+                context.record_duration("stage_match_seconds", duration_us);
+                if let Some(book_events) = book_events {
+                    self.finish_block(context, &block, book_events);
+                }
+            }
+            EngineOutcome::SettlementApplied { block, book_events } => {
+                self.finish_block(context, &block, book_events);
+            }
+            EngineOutcome::Replayed(batches) => self.replace_batches(batches),
+            EngineOutcome::Installed(batches) => {
+                self.committed_height = self.executor.get_finalized_height();
+                self.ingress.refuse_all(context, RequestError::Syncing);
+                self.closed_batches.clear();
+                self.replace_batches(batches);
+            }
+            EngineOutcome::RequestsChecked(verdicts) => self.ingress.record_verdicts(verdicts),
+        }
     }
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
@@ -225,8 +243,9 @@ impl Application for OrderLogApplication {
         branch: &Branch<LogPayload>,
         header: BlockHeader,
         allows_empty: bool,
-    ) -> Option<CompleteBlock<LogPayload>> {
-        self.build_proposal(context, branch, header, allows_empty)
+    ) -> Build<LogPayload> {
+        (self.build_proposal(context, branch, header, allows_empty))
+            .map_or(Build::Waiting, Build::Finished)
     }
 
     fn verify_block(
@@ -243,25 +262,18 @@ impl Application for OrderLogApplication {
         context: &mut Context<'_>,
         finalized: &Arc<OrderLogBlock>,
         source: CommitSource,
-    ) -> Result<(), String> {
-        self.requests.record_commit(context.now, &finalized.block.get_header().payload_digests);
-        let mut engine = self.engine.take().expect("the chain waits for the execution job");
+    ) -> Vec<Command<EngineMachine>> {
+        let (header, block) = (finalized.block.get_header(), finalized.clone());
+        self.requests.record_commit(context.now, &header.payload_digests);
+        self.committed_height = header.height;
         if source == CommitSource::Replay {
-            let result = engine.execute_block(&finalized.block, &finalized.payloads);
-            self.accept_engine(engine);
-            self.has_new_engine = true;
-            return result.map(drop).map_err(|error| error.to_string());
+            return vec![Command::Run(EngineCommand::Replay(block))];
         }
-        let (finalized, started_at) = (finalized.clone(), context.now);
-        start_execution::<Self>(context, JobPriority::Execution, move || {
-            let result = engine.execute_block_requests(&finalized.block, &finalized.payloads);
-            BlockExecution {
-                engine,
-                finalized,
-                step: ExecutionStep::Requests { result, started_at },
-            }
-        });
-        Ok(())
+        let has_settlement = finalized.payloads.iter().any(LogPayload::is_settlement);
+        let settlement = has_settlement.then(|| EngineCommand::ApplySettlement(block.clone()));
+        let (committed_at, ends_block) = (context.now, !has_settlement);
+        let requests = EngineCommand::ExecuteRequests { block, committed_at, ends_block };
+        std::iter::once(requests).chain(settlement).map(Command::Run).collect()
     }
 
     fn is_trusted_tip(&self, tip: &Block) -> bool {
@@ -269,53 +281,6 @@ impl Application for OrderLogApplication {
         let book_generation = BookGeneration::from_log_height(header.height);
         (header.epoch, book_generation) == (active.epoch, active.book_generation)
             || active.sealed_digest == Some(tip.get_digest())
-    }
-
-    fn is_executing(&self) -> bool {
-        self.engine.is_none()
-    }
-
-    fn finish_execution(
-        &mut self,
-        context: &mut Context<'_>,
-        execution: BlockExecution,
-    ) -> Result<(), String> {
-        let BlockExecution { mut engine, finalized, step } = execution;
-        let header = finalized.block.get_header();
-        let events = match step {
-            ExecutionStep::Requests { result, started_at } => {
-                let mut events = self.deliver_results(context, header, result, started_at);
-                if finalized.payloads.iter().any(LogPayload::is_settlement) {
-                    start_execution::<Self>(context, JobPriority::Execution, move || {
-                        let result = engine.apply_block_settlement(&finalized.payloads);
-                        let step = ExecutionStep::Settlement(result.map(|later_events| {
-                            events.extend(later_events);
-                            events
-                        }));
-                        BlockExecution { engine, finalized, step }
-                    });
-                    return Ok(());
-                }
-                Ok(events)
-            }
-            ExecutionStep::Settlement(events) => events,
-        };
-        self.accept_engine(engine);
-        let book_events = events.map_err(|error| error.to_string())?.into();
-        let (height, position) = (header.height, self.summary.position);
-        let event = Event::OrderLogExecuted { height, position, book_events };
-        if !self.is_retired(header.epoch) {
-            context.outputs.push(Output::Publish(event));
-        }
-        Ok(())
-    }
-
-    fn capture_snapshot(&self) -> CapturedState {
-        let engine = self.engine.as_ref().expect("the chain waits for the execution job");
-        CapturedState {
-            chunks: engine.capture_snapshot(),
-            estimated_bytes: engine.estimate_snapshot_bytes(),
-        }
     }
 
     fn restore_state(
@@ -328,18 +293,5 @@ impl Application for OrderLogApplication {
             restorer.add_chunk(&chunk?).ok()?;
         }
         restorer.finish().ok()
-    }
-
-    fn install_state(
-        &mut self,
-        context: &mut Context<'_>,
-        _header: &BlockHeader,
-        mut engine: MatchingEngine,
-    ) {
-        engine.set_event_recording(context.environment.config.publishes_book_events);
-        self.accept_engine(Box::new(engine));
-        self.ingress.refuse_all(context, bexley_types::RequestError::Syncing);
-        self.closed_batches.clear();
-        self.has_new_engine = true;
     }
 }

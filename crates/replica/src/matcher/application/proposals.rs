@@ -43,10 +43,9 @@ impl OrderLogApplication {
         let is_after_end = is_after_end(parent, &header);
         let payloads =
             if is_after_end { Vec::new() } else { self.select_payloads(context, branch) };
-        let due_in_us = self
-            .summary
-            .next_due_time
-            .filter(|_| self.engine.is_some())
+        // A block that awaits execution may already serve the due time.
+        let due_in_us = (self.get_view().next_due_time)
+            .filter(|_| self.executor.get_finalized_height() == self.committed_height)
             .map(|due| due.get_us_since(header.timestamp));
         let is_engine_due =
             due_in_us.is_some_and(|due_in_us| context.is_due(context.now.add_us(due_in_us)));

@@ -1,0 +1,113 @@
+//! Copies of parts of a ledger, which another thread reads while the ledger executes a block.
+
+use bexley_types::{
+    AccountId, BatchHeader, Block, ChainId, Digest, Ed25519PublicKey, MatcherSet, Timestamp,
+    Transaction,
+    client_protocol::{EpochView, LedgerView},
+};
+
+use crate::{
+    BatchError, KeyRole, Ledger, ReplayPosition, UnsupportedRules, account_record::Credentials,
+    account_store::CredentialTable, ledger::Globals,
+};
+
+/// A ledger's state outside its accounts, after one block. It shares the large parts.
+#[derive(Clone)]
+pub struct LedgerHead {
+    chain_id: ChainId,
+    globals: Globals,
+}
+
+impl LedgerHead {
+    pub fn get_view(&self) -> LedgerView {
+        self.globals.create_view()
+    }
+
+    /// Indexed by epoch.
+    pub fn get_epochs(&self) -> &[EpochView] {
+        &self.globals.epoch_registry.epochs
+    }
+
+    pub fn get_scheduled_set(&self) -> Option<&MatcherSet> {
+        self.globals.epoch_registry.scheduled_set.as_ref()
+    }
+
+    pub fn get_replay_position(&self) -> ReplayPosition {
+        self.globals.replay_record.get_position()
+    }
+
+    /// See [`Ledger::check_next_rules`].
+    pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {
+        self.globals.check_next_rules()
+    }
+
+    /// See [`Ledger::check_batch_header`].
+    pub fn check_batch_header(
+        &self,
+        header: &BatchHeader,
+        digest: &Digest,
+    ) -> Result<&MatcherSet, BatchError> {
+        self.globals.check_batch_header(&self.chain_id, header, digest)
+    }
+}
+
+/// The keys of every account. It shares each entry with the ledger until that entry changes.
+#[derive(Default)]
+pub struct KeyDirectory(CredentialTable);
+
+/// The entries of a [`KeyDirectory`] that one block may have changed. New accounts ascend.
+pub struct KeyChanges(Vec<(AccountId, Credentials)>);
+
+impl KeyDirectory {
+    /// See [`Ledger::authorize_key`].
+    pub fn authorize_key(
+        &self,
+        account: AccountId,
+        public_key: &Ed25519PublicKey,
+        log_time: Timestamp,
+    ) -> Option<KeyRole> {
+        self.0.get(account.0 as usize)?.authorize_key(public_key, log_time)
+    }
+
+    /// Starts loading what `authorize_key` reads. It accepts any ID and never stalls.
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.0.prefetch_element(account.0 as usize);
+    }
+
+    /// `changes` are those of the block after this directory's.
+    pub fn apply_changes(&mut self, changes: KeyChanges) {
+        for (account, credentials) in changes.0 {
+            match account.0 as usize {
+                index if index == self.0.len() => self.0.push(credentials),
+                index => self.0[index] = credentials,
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the head after the newest block, which may be speculative.
+    pub fn create_head(&self) -> LedgerHead {
+        LedgerHead { chain_id: self.chain.chain_id, globals: self.globals.clone() }
+    }
+
+    pub fn create_finalized_head(&self) -> LedgerHead {
+        LedgerHead { chain_id: self.chain.chain_id, globals: self.get_finalized_globals().clone() }
+    }
+
+    pub fn create_key_directory(&self) -> KeyDirectory {
+        KeyDirectory(self.accounts.clone_credentials())
+    }
+
+    /// `block` is the newest block, before which the ledger had `parent_account_count` accounts.
+    pub fn collect_key_changes(&self, block: &Block, parent_account_count: u32) -> KeyChanges {
+        let opened = (parent_account_count..self.get_account_count()).map(AccountId);
+        let commanded =
+            block.get_transactions().iter().filter_map(|executed| match &executed.transaction {
+                Transaction::Owner { command, .. } => Some(command.account),
+                _ => None,
+            });
+        let find_entry = |account| Some((account, self.accounts.get_credentials(account)?.clone()));
+        KeyChanges(opened.chain(commanded).filter_map(find_entry).collect())
+    }
+}

@@ -1,0 +1,48 @@
+//! The results of jobs.
+
+use bexley_types::client_protocol::Response;
+
+use crate::{
+    Caller,
+    chain::{Application, ChainCompletion},
+    matcher::{BatchesChecked, CertificateFormed, OrderLogApplication, RequestsChecked},
+    settlement::{CertificateChecked, SettlementApplication},
+    validator::SubmissionChecked,
+};
+
+pub(crate) enum Completion {
+    Settlement(ChainCompletion<SettlementApplication>),
+    OrderLog(ChainCompletion<OrderLogApplication>),
+    BalanceProofRead(Caller, Response),
+    Validator(ValidatorCompletion),
+    Matcher(MatcherCompletion),
+}
+
+pub(crate) enum ValidatorCompletion {
+    CertificateChecked(CertificateChecked),
+    SubmissionChecked(SubmissionChecked),
+}
+
+pub(crate) enum MatcherCompletion {
+    RequestsChecked(RequestsChecked),
+    BatchesChecked(BatchesChecked),
+    CertificateFormed(CertificateFormed),
+}
+
+impl<A: Application> From<ChainCompletion<A>> for Completion {
+    fn from(completion: ChainCompletion<A>) -> Self {
+        A::wrap_completion(completion)
+    }
+}
+
+impl From<ValidatorCompletion> for Completion {
+    fn from(completion: ValidatorCompletion) -> Self {
+        Self::Validator(completion)
+    }
+}
+
+impl From<MatcherCompletion> for Completion {
+    fn from(completion: MatcherCompletion) -> Self {
+        Self::Matcher(completion)
+    }
+}

@@ -1,0 +1,260 @@
+//! Owns a chain's state, and runs the commands that change it in order, off the replica's thread.
+//!
+//! The replica's thread never touches the state. It queues commands, and reads the immutable view
+//! that each command publishes. Every queued item has one job, which runs whichever item is next, so
+//! the executor needs no round trip between two items and no ordering from the driver.
+//!
+//! Invariants:
+//! - Commands run in the order of their submission, and their events arrive in that order.
+//! - A request runs after every earlier command. Later commands overtake it, so a block waits for
+//!   at most one request.
+//! - After a command fails, no command runs until a state is installed.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bexley_types::{
+    BlockHeader, BlockHeight,
+    client_protocol::{CallError, Response},
+};
+
+use crate::{Caller, JobPriority, completion::Completion, context::Context};
+
+pub(crate) struct CapturedState {
+    pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    /// About the total length of `chunks`. It only paces the scan.
+    pub estimated_bytes: u64,
+}
+
+pub(crate) trait StateMachine: Send + 'static {
+    /// The state that a snapshot holds.
+    type State: Send + 'static;
+    type Command: Send;
+    type Outcome: Send;
+    /// What the replica's thread may read at any time. It is cheap to create.
+    type View: Send;
+
+    /// An error means that the state contradicts a final block.
+    fn run_command(&mut self, command: Self::Command) -> Result<Self::Outcome, String>;
+
+    /// Replaces the state with the one after `header`.
+    fn install_state(&mut self, header: BlockHeader, state: Self::State) -> Self::Outcome;
+
+    /// Captures the finalized state without copying it.
+    fn capture_snapshot(&self) -> CapturedState;
+
+    fn create_view(&self) -> Self::View;
+
+    /// Returns the height of the last final block that `view` includes.
+    fn get_finalized_height(view: &Self::View) -> BlockHeight;
+}
+
+pub(crate) enum Command<M: StateMachine> {
+    Run(M::Command),
+    /// The finalized state is the one after this header.
+    Capture(Box<BlockHeader>),
+    Install(Box<(BlockHeader, M::State)>),
+}
+
+pub(crate) enum ExecutorEvent<M: StateMachine> {
+    Finished(M::Outcome),
+    /// A command failed for this reason.
+    Halted(String),
+    Captured(Box<BlockHeader>, CapturedState),
+    Answered(Caller, Response),
+}
+
+type Read<M> = Box<dyn FnOnce(&M) -> Response + Send>;
+type Task<M> = Box<dyn FnOnce(&mut M) -> <M as StateMachine>::Outcome + Send>;
+
+/// Work that changes no replicated state.
+enum Request<M: StateMachine> {
+    Read(Caller, Read<M>),
+    Task(Task<M>),
+}
+
+/// An event, with the view that replaces the last one.
+type Publication<M> = (ExecutorEvent<M>, Option<<M as StateMachine>::View>);
+
+/// The chain bounds the commands, and the driver's limit on pending queries bounds the requests.
+struct Queues<M: StateMachine> {
+    commands: VecDeque<Command<M>>,
+    requests: VecDeque<Request<M>>,
+    publications: VecDeque<Publication<M>>,
+}
+
+struct Worker<M> {
+    machine: M,
+    is_halted: bool,
+}
+
+impl<M: StateMachine> Worker<M> {
+    fn run_command(&mut self, command: Command<M>) -> Option<Publication<M>> {
+        let result = match command {
+            Command::Install(installed) => Ok(self.machine.install_state(installed.0, installed.1)),
+            _ if self.is_halted => return None,
+            Command::Run(command) => self.machine.run_command(command),
+            Command::Capture(header) => {
+                return Some((
+                    ExecutorEvent::Captured(header, self.machine.capture_snapshot()),
+                    None,
+                ));
+            }
+        };
+        self.is_halted = result.is_err();
+        Some(match result {
+            Ok(outcome) => self.publish_outcome(outcome),
+            Err(reason) => (ExecutorEvent::Halted(reason), None),
+        })
+    }
+
+    fn run_request(&mut self, request: Request<M>) -> Publication<M> {
+        match request {
+            Request::Read(caller, _) if self.is_halted => {
+                (ExecutorEvent::Answered(caller, Response::Error(CallError::Syncing)), None)
+            }
+            Request::Read(caller, read) => {
+                (ExecutorEvent::Answered(caller, read(&self.machine)), None)
+            }
+            Request::Task(task) => {
+                let outcome = task(&mut self.machine);
+                self.publish_outcome(outcome)
+            }
+        }
+    }
+
+    fn publish_outcome(&self, outcome: M::Outcome) -> Publication<M> {
+        (ExecutorEvent::Finished(outcome), Some(self.machine.create_view()))
+    }
+}
+
+/// `worker` is locked while an item runs, and `queues` only to push or pop.
+struct Shared<M: StateMachine> {
+    worker: Mutex<Worker<M>>,
+    queues: Mutex<Queues<M>>,
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a job that panics stops the node")
+}
+
+impl<M: StateMachine> Shared<M> {
+    fn run_next_item(&self) {
+        let mut worker = lock_mutex(&self.worker);
+        let mut queues = lock_mutex(&self.queues);
+        let publication = if let Some(command) = queues.commands.pop_front() {
+            drop(queues);
+            worker.run_command(command)
+        } else {
+            let request = queues.requests.pop_front();
+            drop(queues);
+            request.map(|request| worker.run_request(request))
+        };
+        lock_mutex(&self.queues).publications.extend(publication);
+    }
+
+    fn run_all_commands(&self) {
+        let mut worker = lock_mutex(&self.worker);
+        let commands = std::mem::take(&mut lock_mutex(&self.queues).commands);
+        for command in commands {
+            let publication = worker.run_command(command);
+            lock_mutex(&self.queues).publications.extend(publication);
+        }
+    }
+}
+
+pub(crate) struct Executor<M: StateMachine> {
+    shared: Arc<Shared<M>>,
+    view: M::View,
+    priority: JobPriority,
+    /// Creates the completion after which the owner calls `take_event`.
+    create_completion: fn() -> Completion,
+}
+
+impl<M: StateMachine> Executor<M> {
+    /// The driver runs the jobs of `priority` on one thread.
+    pub fn new(machine: M, priority: JobPriority, create_completion: fn() -> Completion) -> Self {
+        let view = machine.create_view();
+        let (commands, requests, publications) = Default::default();
+        let shared = Arc::new(Shared {
+            worker: Mutex::new(Worker { machine, is_halted: false }),
+            queues: Mutex::new(Queues { commands, requests, publications }),
+        });
+        Self { shared, view, priority, create_completion }
+    }
+
+    /// Returns the view as of the last event that `take_event` returned.
+    pub fn get_view(&self) -> &M::View {
+        &self.view
+    }
+
+    pub fn get_finalized_height(&self) -> BlockHeight {
+        M::get_finalized_height(&self.view)
+    }
+
+    /// No request runs between two of `commands`.
+    pub fn submit_commands(
+        &self,
+        context: &mut Context<'_>,
+        commands: impl IntoIterator<Item = Command<M>>,
+    ) {
+        let mut queues = lock_mutex(&self.shared.queues);
+        for command in commands {
+            queues.commands.push_back(command);
+            self.start_job(context);
+        }
+    }
+
+    /// Runs the queued commands and then `commands` on the caller's thread. It blocks, so it only
+    /// serves a replay or an installation, during which the node neither votes nor answers.
+    pub fn run_commands_now(&self, commands: impl IntoIterator<Item = Command<M>>) {
+        lock_mutex(&self.shared.queues).commands.extend(commands);
+        self.shared.run_all_commands();
+    }
+
+    /// Answers `caller` from the state.
+    pub fn submit_read(
+        &self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        read: impl FnOnce(&M) -> Response + Send + 'static,
+    ) {
+        self.submit_request(context, Request::Read(caller, Box::new(read)));
+    }
+
+    /// `task` changes no replicated state. It also runs after a command has failed.
+    pub fn submit_task(
+        &self,
+        context: &mut Context<'_>,
+        task: impl FnOnce(&mut M) -> M::Outcome + Send + 'static,
+    ) {
+        self.submit_request(context, Request::Task(Box::new(task)));
+    }
+
+    fn submit_request(&self, context: &mut Context<'_>, request: Request<M>) {
+        lock_mutex(&self.shared.queues).requests.push_back(request);
+        self.start_job(context);
+    }
+
+    fn start_job(&self, context: &mut Context<'_>) {
+        let (shared, create_completion) = (self.shared.clone(), self.create_completion);
+        context.run_job(self.priority, move |_| {
+            shared.run_next_item();
+            create_completion()
+        });
+    }
+
+    /// Returns the oldest event, and advances the view to it.
+    pub fn take_event(&mut self) -> Option<ExecutorEvent<M>> {
+        let (event, view) = lock_mutex(&self.shared.queues).publications.pop_front()?;
+        if let Some(view) = view {
+            self.view = view;
+        }
+        Some(event)
+    }
+}

@@ -1,0 +1,108 @@
+use bexley_types::{
+    BlockHeader, BlockHeight,
+    client_protocol::{CallError, Response},
+};
+
+use super::{CapturedState, Command, Executor, ExecutorEvent, StateMachine};
+use crate::{Caller, JobPriority, Output, completion::Completion, tests::Fixture};
+
+const CALLER: Caller = Caller { connection_id: 0, call_id: 0 };
+
+/// Accepts only the next height.
+struct Counter(u64);
+
+impl StateMachine for Counter {
+    type State = u64;
+    type Command = u64;
+    type Outcome = u64;
+    type View = u64;
+
+    fn run_command(&mut self, height: u64) -> Result<u64, String> {
+        if height != self.0 + 1 {
+            return Err(format!("height {height}"));
+        }
+        self.0 = height;
+        Ok(height)
+    }
+
+    fn install_state(&mut self, _: BlockHeader, height: u64) -> u64 {
+        self.0 = height;
+        height
+    }
+
+    fn capture_snapshot(&self) -> CapturedState {
+        CapturedState { chunks: Box::new(std::iter::empty()), estimated_bytes: self.0 }
+    }
+
+    fn create_view(&self) -> u64 {
+        self.0
+    }
+
+    fn get_finalized_height(view: &u64) -> BlockHeight {
+        BlockHeight(*view)
+    }
+}
+
+fn create_executor() -> Executor<Counter> {
+    let create_completion = || Completion::BalanceProofRead(CALLER, Response::BatchAccepted);
+    Executor::new(Counter(0), JobPriority::Execution, create_completion)
+}
+
+fn read_height(counter: &Counter) -> Response {
+    Response::Account { height: BlockHeight(counter.0), account: None }
+}
+
+/// Runs the jobs in reverse order, and describes each event with the view after it.
+fn list_events(fixture: &mut Fixture, executor: &mut Executor<Counter>) -> Vec<String> {
+    fixture.outputs.reverse();
+    fixture.run_jobs();
+    let describe_next_event = || {
+        let description = match executor.take_event()? {
+            ExecutorEvent::Finished(height) => format!("finished {height}"),
+            ExecutorEvent::Halted(reason) => format!("halted at {reason}"),
+            ExecutorEvent::Captured(_, state) => format!("captured {}", state.estimated_bytes),
+            ExecutorEvent::Answered(_, Response::Account { height, .. }) => {
+                format!("read {height}")
+            }
+            ExecutorEvent::Answered(_, response) => {
+                assert_eq!(response, Response::Error(CallError::Syncing));
+                "refused".into()
+            }
+        };
+        Some(format!("{description}; view {}", executor.get_view()))
+    };
+    std::iter::from_fn(describe_next_event).collect()
+}
+
+#[test]
+fn runs_commands_in_order_and_ahead_of_an_earlier_read() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    let header = Box::new(BlockHeader::from_genesis(&fixture.genesis.header));
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    let commands = [Command::Run(1), Command::Capture(header), Command::Run(2)];
+    executor.submit_commands(&mut fixture.create_context(), commands);
+    assert!(matches!(fixture.outputs[..], [Output::RunJob { .. }, _, _, _]));
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        ["finished 1; view 1", "captured 1; view 1", "finished 2; view 2", "read 2; view 2"]
+    );
+}
+
+#[test]
+fn runs_nothing_between_a_failure_and_an_installation() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    let header = BlockHeader::from_genesis(&fixture.genesis.header);
+    let commands = [Command::Run(5), Command::Run(1), Command::Capture(Box::new(header.clone()))];
+    executor.submit_commands(&mut fixture.create_context(), commands);
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        ["halted at height 5; view 0", "refused; view 0"]
+    );
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(1)]);
+    executor.run_commands_now([Command::Install(Box::new((header, 7))), Command::Run(8)]);
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        ["finished 7; view 7", "finished 8; view 8"]
+    );
+}

@@ -1,0 +1,181 @@
+//! The state that the order log's executor owns: the matching engine.
+
+use std::sync::Arc;
+
+use bexley_ledger::ReplayPosition;
+use bexley_matching::{AdmissionRule, BookEvent, MatchingEngine};
+use bexley_types::{
+    Block, BlockHeader, BlockHeight, Digest, MonotonicTime, OrderLogBlock, Payload, ReceiptBatch,
+    Request, RequestError, RequestResult, Timestamp, client_protocol::LogPosition,
+};
+
+use crate::executor::{CapturedState, StateMachine};
+
+/// A block with a settlement payload takes two commands, so that its acks leave between them.
+pub(crate) enum EngineCommand {
+    /// With `ends_block`, no `ApplySettlement` follows.
+    ExecuteRequests {
+        block: Arc<OrderLogBlock>,
+        committed_at: MonotonicTime,
+        ends_block: bool,
+    },
+    ApplySettlement(Arc<OrderLogBlock>),
+    /// Executes a whole stored block, whose results nobody awaits.
+    Replay(Arc<OrderLogBlock>),
+}
+
+pub(crate) enum EngineOutcome {
+    RequestsExecuted {
+        block: Block,
+        committed_at: MonotonicTime,
+        /// One list per payload.
+        results: Vec<Vec<RequestResult>>,
+        closed_batches: Vec<ReceiptBatch>,
+        /// `None` if the block has a second command.
+        book_events: Option<Vec<BookEvent>>,
+    },
+    /// `book_events` are those of both commands.
+    SettlementApplied {
+        block: Block,
+        book_events: Vec<BookEvent>,
+    },
+    Replayed(UnresolvedBatches),
+    Installed(UnresolvedBatches),
+    /// Each request's verdict, by its arrival sequence.
+    RequestsChecked(Vec<(u64, Result<(), RequestError>)>),
+}
+
+pub(crate) struct UnresolvedBatches {
+    pub batches: Vec<ReceiptBatch>,
+    pub next_batch_sequence: u64,
+}
+
+/// The engine's state after its last whole block.
+#[derive(Clone)]
+pub(crate) struct EngineView {
+    pub position: LogPosition,
+    pub unresolved_receipt_count: u64,
+    pub admission_rule: AdmissionRule,
+    pub next_due_time: Option<Timestamp>,
+    /// Present after a block that ends its epoch.
+    pub epoch_end: Option<EpochEnd>,
+}
+
+/// What a seal states about the batches.
+#[derive(Clone)]
+pub(crate) struct EpochEnd {
+    pub position: ReplayPosition,
+    pub unresolved_digests: Vec<Digest>,
+}
+
+impl EngineView {
+    fn new(engine: &MatchingEngine, header: &BlockHeader) -> Self {
+        let unresolved_digests = engine.get_unresolved_batches().iter().map(Payload::get_digest);
+        Self {
+            position: engine.get_position(),
+            unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            admission_rule: engine.get_admission_rule(),
+            next_due_time: engine.get_next_due_time(),
+            epoch_end: header.ends_epoch().then(|| EpochEnd {
+                position: engine.get_batch_position(),
+                unresolved_digests: unresolved_digests.collect(),
+            }),
+        }
+    }
+}
+
+pub(crate) struct EngineMachine {
+    engine: MatchingEngine,
+    view: EngineView,
+    /// Of the block in progress.
+    book_events: Vec<BookEvent>,
+    records_events: bool,
+}
+
+impl EngineMachine {
+    /// `engine` is the state after `header`.
+    pub fn new(header: &BlockHeader, mut engine: MatchingEngine, records_events: bool) -> Self {
+        engine.set_event_recording(records_events);
+        let view = EngineView::new(&engine, header);
+        Self { engine, view, book_events: Vec::new(), records_events }
+    }
+
+    pub fn get_engine(&self) -> &MatchingEngine {
+        &self.engine
+    }
+
+    pub fn list_unresolved_batches(&self) -> UnresolvedBatches {
+        UnresolvedBatches {
+            batches: self.engine.get_unresolved_batches().iter().cloned().collect(),
+            next_batch_sequence: self.engine.get_batch_position().next_batch_sequence,
+        }
+    }
+
+    pub fn check_requests(&self, requests: Vec<(u64, Request)>, now: Timestamp) -> EngineOutcome {
+        let check_request =
+            |(sequence, request)| (sequence, self.engine.check_request(&request, now));
+        EngineOutcome::RequestsChecked(requests.into_iter().map(check_request).collect())
+    }
+
+    /// Returns the events of the whole block.
+    fn finish_block(&mut self, block: &Block) -> Vec<BookEvent> {
+        self.view = EngineView::new(&self.engine, block.get_header());
+        std::mem::take(&mut self.book_events)
+    }
+}
+
+impl StateMachine for EngineMachine {
+    type State = MatchingEngine;
+    type Command = EngineCommand;
+    type Outcome = EngineOutcome;
+    type View = EngineView;
+
+    fn run_command(&mut self, command: EngineCommand) -> Result<EngineOutcome, String> {
+        Ok(match command {
+            EngineCommand::ExecuteRequests { block: finalized, committed_at, ends_block } => {
+                let block = finalized.block.clone();
+                let result = self.engine.execute_block_requests(&block, &finalized.payloads);
+                self.book_events = result.events;
+                EngineOutcome::RequestsExecuted {
+                    book_events: ends_block.then(|| self.finish_block(&block)),
+                    block,
+                    committed_at,
+                    results: result.results,
+                    closed_batches: result.closed_batches,
+                }
+            }
+            EngineCommand::ApplySettlement(finalized) => {
+                let events = self.engine.apply_block_settlement(&finalized.payloads);
+                self.book_events.extend(events.map_err(|error| error.to_string())?);
+                let block = finalized.block.clone();
+                EngineOutcome::SettlementApplied { book_events: self.finish_block(&block), block }
+            }
+            EngineCommand::Replay(finalized) => {
+                let result = self.engine.execute_block(&finalized.block, &finalized.payloads);
+                result.map_err(|error| error.to_string())?;
+                self.finish_block(&finalized.block);
+                EngineOutcome::Replayed(self.list_unresolved_batches())
+            }
+        })
+    }
+
+    fn install_state(&mut self, header: BlockHeader, engine: MatchingEngine) -> EngineOutcome {
+        *self = Self::new(&header, engine, self.records_events);
+        EngineOutcome::Installed(self.list_unresolved_batches())
+    }
+
+    fn capture_snapshot(&self) -> CapturedState {
+        CapturedState {
+            chunks: self.engine.capture_snapshot(),
+            estimated_bytes: self.engine.estimate_snapshot_bytes(),
+        }
+    }
+
+    fn create_view(&self) -> EngineView {
+        self.view.clone()
+    }
+
+    fn get_finalized_height(view: &EngineView) -> BlockHeight {
+        view.position.log_height
+    }
+}

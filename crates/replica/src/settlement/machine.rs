@@ -1,0 +1,350 @@
+//! The state that the settlement chain's executor owns: the ledger with its speculative blocks, and
+//! the transactions that wait for a block, whose every check reads the accounts.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_ledger::{
+    BlockError, BlockInput, KeyChanges, KeyDirectory, Ledger, LedgerHead, SignatureVerifier,
+};
+use bexley_types::{
+    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError,
+    View,
+    client_protocol::{EpochStart, Response},
+};
+
+use super::transaction_pool::{Responses, Submission, TransactionPool};
+use crate::{
+    chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
+    executor::{CapturedState, StateMachine},
+};
+
+pub(crate) enum LedgerCommand {
+    /// Makes these descendants of the finalized block the speculative blocks. It reverts the others.
+    Execute(Vec<CompleteBlock<ReceiptBatch>>),
+    Build(Box<BuildInput>),
+    /// Finalizes the first speculative block if it is this one, and otherwise reverts them all.
+    Finalize(Arc<SettlementBlock>, CommitSource),
+    DiscardAccounts,
+}
+
+pub(crate) struct BuildInput {
+    pub branch: Branch<ReceiptBatch>,
+    pub header: BlockHeader,
+    /// Its certificate is verified.
+    pub run: Option<(BatchRun, Vec<ReceiptBatch>)>,
+    pub allows_empty: bool,
+}
+
+/// The view and the parent of a block to build.
+pub(crate) type BuildKey = (View, Digest);
+
+pub(crate) enum LedgerOutcome {
+    /// `digest` is that of the block that was to be the newest.
+    Executed {
+        digest: Digest,
+        result: Result<(), BlockError>,
+    },
+    Built {
+        key: BuildKey,
+        result: Result<Option<CompleteBlock<ReceiptBatch>>, BlockError>,
+    },
+    Finalized(Box<FinalizedEffects>),
+    Installed {
+        book_start: Option<Box<BookStart>>,
+        keys: Option<KeyDirectory>,
+    },
+    AccountsDiscarded,
+    TransactionsChecked(CheckedTransactions),
+    TransactionsForwarded {
+        leader: Option<NodeKey>,
+        transactions: Vec<Transaction>,
+        expired: Responses,
+    },
+}
+
+pub(crate) struct FinalizedEffects {
+    pub block: Block,
+    pub source: CommitSource,
+    pub fill_count: u64,
+    /// Since the previous finalized block.
+    pub pairing_count: u64,
+    pub responses: Responses,
+    /// These two are only for a matcher.
+    pub book_start: Option<Box<BookStart>>,
+    pub key_changes: Option<KeyChanges>,
+}
+
+/// The state from which an epoch starts its order log with empty books.
+pub(crate) struct BookStart {
+    pub anchor: BlockHeader,
+    pub ledger: Ledger,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckedTransactions {
+    pub refused: Vec<(Submission, Response)>,
+    /// The submissions after an invalid signature, whose submitter may now be over its budget.
+    pub unchecked: Vec<Submission>,
+}
+
+pub(crate) struct SettlementView {
+    pub finalized: LedgerHead,
+    pub finalized_block: Block,
+    /// The state after the block `tip_digest`, which may be speculative.
+    pub tip: LedgerHead,
+    pub tip_digest: Digest,
+    pub has_transactions: bool,
+    pub has_unforwarded_transaction: bool,
+}
+
+pub(crate) struct LedgerMachine {
+    ledger: Ledger,
+    verifier: SignatureVerifier,
+    transactions: TransactionPool,
+    finalized_block: Block,
+    /// The ledger's speculative blocks, oldest first, with their fill counts.
+    speculative: VecDeque<(Block, u64)>,
+    reported_pairing_count: u64,
+    feeds_order_log: bool,
+}
+
+impl LedgerMachine {
+    /// `ledger` is the state after `header`. Also returns the outcome of its installation.
+    pub fn new(
+        header: BlockHeader,
+        ledger: Ledger,
+        verifier: SignatureVerifier,
+        feeds_order_log: bool,
+    ) -> (Self, LedgerOutcome) {
+        let machine = Self {
+            ledger,
+            verifier,
+            transactions: TransactionPool::new(),
+            finalized_block: Block::from_header(header),
+            speculative: VecDeque::new(),
+            reported_pairing_count: 0,
+            feeds_order_log,
+        };
+        let outcome = machine.describe_installation();
+        (machine, outcome)
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Adds `submissions` to the pool in order, up to the first with an invalid signature.
+    pub fn add_transactions(
+        &mut self,
+        now: MonotonicTime,
+        submissions: Vec<Submission>,
+    ) -> LedgerOutcome {
+        let (mut refused, mut submissions) = (Vec::new(), submissions.into_iter());
+        for submission in submissions.by_ref() {
+            let state = (&self.ledger, &mut self.verifier);
+            if let Err(refusal) = self.transactions.add_transaction(now, state, &submission) {
+                let stops = is_invalid_signature(&refusal);
+                refused.push((submission, refusal));
+                if stops {
+                    break;
+                }
+            }
+        }
+        let unchecked = submissions.collect();
+        LedgerOutcome::TransactionsChecked(CheckedTransactions { refused, unchecked })
+    }
+
+    /// Expires old transactions, and returns those for `leader`: all, or only the new ones.
+    pub fn forward_transactions(
+        &mut self,
+        now: MonotonicTime,
+        leader: Option<NodeKey>,
+        sends_all: bool,
+    ) -> LedgerOutcome {
+        let expired = if sends_all { self.transactions.expire_entries(now) } else { Vec::new() };
+        let transactions = self.transactions.list_for_forwarding(sends_all);
+        LedgerOutcome::TransactionsForwarded { leader, transactions, expired }
+    }
+
+    fn describe_installation(&self) -> LedgerOutcome {
+        let keys = self.feeds_order_log.then(|| self.ledger.create_key_directory());
+        LedgerOutcome::Installed { book_start: self.find_book_start(), keys }
+    }
+
+    fn find_book_start(&self) -> Option<Box<BookStart>> {
+        let (epoch, header) = (self.ledger.get_epochs().last()?, self.finalized_block.get_header());
+        let starts_books = matches!(epoch.start,
+            EpochStart::EmptyBooks { settlement_height, .. } if settlement_height == header.height);
+        (starts_books && self.feeds_order_log).then(|| {
+            let anchor = BlockHeader::create_order_log_anchor(header, epoch.matcher_set.epoch);
+            Box::new(BookStart { anchor, ledger: self.ledger.clone_finalized() })
+        })
+    }
+
+    fn get_tip_digest(&self) -> Digest {
+        self.speculative.back().map_or(&self.finalized_block, |(block, _)| block).get_digest()
+    }
+
+    fn revert_to_depth(&mut self, depth: usize) {
+        while self.speculative.len() > depth {
+            self.speculative.pop_back();
+            self.ledger.revert_block();
+        }
+    }
+
+    /// Makes `blocks` the ledger's speculative blocks, checking those that are not yet.
+    fn switch_to_branch(
+        &mut self,
+        blocks: &[CompleteBlock<ReceiptBatch>],
+    ) -> Result<(), BlockError> {
+        let shared_depth = (self.speculative.iter().zip(blocks))
+            .take_while(|((executed, _), next)| executed.get_digest() == next.block.get_digest())
+            .count();
+        self.revert_to_depth(shared_depth);
+        for CompleteBlock { block, payloads } in &blocks[shared_depth..] {
+            let fill_count = self.ledger.execute_proposal(block, payloads, &mut self.verifier)?;
+            self.speculative.push_back((block.clone(), fill_count));
+        }
+        Ok(())
+    }
+
+    /// Executes as much of the selection as forms a valid block, and completes the header with the
+    /// result. Returns `None` if there is nothing to propose.
+    fn build_block(
+        &mut self,
+        BuildInput { branch, mut header, run, allows_empty }: BuildInput,
+    ) -> Result<Option<CompleteBlock<ReceiptBatch>>, BlockError> {
+        self.switch_to_branch(&branch.ancestors)?;
+        let mut transactions = self.transactions.select_transactions(&self.ledger);
+        if transactions.is_empty() && run.is_none() && !allows_empty {
+            return Ok(None);
+        }
+        let (mut batch_runs, mut payloads) =
+            run.map(|(run, batches)| (vec![run], batches)).unwrap_or_default();
+        if let Some((run, last)) = batch_runs.first().zip(payloads.last()) {
+            let (set_digest, digest) = (&run.matcher_set_digest, &last.get_digest());
+            self.verifier.record_verified_certificate(set_digest, digest, &run.certificate);
+        }
+        let result = loop {
+            let input = BlockInput {
+                timestamp: header.timestamp,
+                transactions: &transactions,
+                batch_runs: &batch_runs,
+                batches: &payloads,
+            };
+            match self.ledger.execute_block(input, &mut self.verifier) {
+                Ok(result) => break result,
+                Err(BlockError::InvalidTransaction { index, error }) => {
+                    self.transactions.mark_invalid(&transactions.remove(index), error);
+                }
+                // A seal or a closure in this block excludes the batches.
+                Err(_) if !payloads.is_empty() => (batch_runs, payloads) = Default::default(),
+                Err(error) => return Err(error),
+            }
+        };
+        header.payload_digests = payloads.iter().map(Payload::get_digest).collect();
+        header.content = BlockContent::Settlement(result.content);
+        header.checkpoints =
+            apply_checkpoint_suspension(branch.parent.get_header(), &header, header.checkpoints);
+        let executed = (transactions.into_iter().zip(result.outcomes))
+            .map(|(transaction, outcome)| ExecutedTransaction { transaction, outcome });
+        let block = Block::new(header, executed.collect());
+        self.speculative.push_back((block.clone(), result.fill_count));
+        Ok(Some(CompleteBlock { block, payloads }))
+    }
+
+    fn finalize_block(
+        &mut self,
+        finalized: &SettlementBlock,
+        source: CommitSource,
+    ) -> Result<FinalizedEffects, BlockError> {
+        let (block, parent_account_count) = (&finalized.block, self.ledger.get_account_count());
+        let is_block = |(first, _): &mut (Block, u64)| first.get_digest() == block.get_digest();
+        let fill_count = if let Some((_, fill_count)) = self.speculative.pop_front_if(is_block) {
+            self.ledger.finalize_block();
+            fill_count
+        } else {
+            self.revert_to_depth(0);
+            self.ledger.apply_finalized_block(finalized)?
+        };
+        self.finalized_block = block.clone();
+        let is_state_final =
+            self.speculative.iter().all(|(it, _)| it.get_transactions().is_empty());
+        let pairing_count = self.verifier.get_pairing_count();
+        let reported_count = std::mem::replace(&mut self.reported_pairing_count, pairing_count);
+        Ok(FinalizedEffects {
+            block: block.clone(),
+            source,
+            fill_count,
+            pairing_count: pairing_count - reported_count,
+            responses: self.transactions.resolve_transactions(block, &self.ledger, is_state_final),
+            book_start: self.find_book_start(),
+            // A matcher does not vote on this chain, so `block` is the newest.
+            key_changes: (self.feeds_order_log)
+                .then(|| self.ledger.collect_key_changes(block, parent_account_count)),
+        })
+    }
+}
+
+pub(crate) fn is_invalid_signature(response: &Response) -> bool {
+    matches!(
+        response,
+        Response::Transaction { outcome: Err(TransactionError::InvalidSignature), .. }
+    )
+}
+
+impl StateMachine for LedgerMachine {
+    type State = Ledger;
+    type Command = LedgerCommand;
+    type Outcome = LedgerOutcome;
+    type View = SettlementView;
+
+    fn run_command(&mut self, command: LedgerCommand) -> Result<LedgerOutcome, String> {
+        Ok(match command {
+            LedgerCommand::Execute(blocks) => {
+                let digest =
+                    blocks.last().map_or(&self.finalized_block, |it| &it.block).get_digest();
+                LedgerOutcome::Executed { digest, result: self.switch_to_branch(&blocks) }
+            }
+            LedgerCommand::Build(input) => {
+                let key = (input.header.view, input.header.parent_digest);
+                LedgerOutcome::Built { key, result: self.build_block(*input) }
+            }
+            LedgerCommand::Finalize(finalized, source) => {
+                let effects = self.finalize_block(&finalized, source);
+                LedgerOutcome::Finalized(Box::new(effects.map_err(|error| error.to_string())?))
+            }
+            LedgerCommand::DiscardAccounts => {
+                self.ledger.discard_accounts();
+                LedgerOutcome::AccountsDiscarded
+            }
+        })
+    }
+
+    fn install_state(&mut self, header: BlockHeader, ledger: Ledger) -> LedgerOutcome {
+        (self.ledger, self.finalized_block) = (ledger, Block::from_header(header));
+        self.speculative.clear();
+        self.describe_installation()
+    }
+
+    fn capture_snapshot(&self) -> CapturedState {
+        let chunks = Box::new(self.ledger.clone().into_chunks());
+        CapturedState { chunks, estimated_bytes: self.ledger.estimate_snapshot_bytes() }
+    }
+
+    fn create_view(&self) -> SettlementView {
+        SettlementView {
+            finalized: self.ledger.create_finalized_head(),
+            finalized_block: self.finalized_block.clone(),
+            tip: self.ledger.create_head(),
+            tip_digest: self.get_tip_digest(),
+            has_transactions: !self.transactions.is_empty(),
+            has_unforwarded_transaction: self.transactions.has_unforwarded_entry(),
+        }
+    }
+
+    fn get_finalized_height(view: &SettlementView) -> BlockHeight {
+        view.finalized_block.get_header().height
+    }
+}
