@@ -49,6 +49,8 @@ fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
         simulation.advance_time(SECOND_US);
         FIRST_SET.into_iter().for_each(|node| simulation.retire_node(node));
         simulation.close_active_epoch();
+        // The simulated operator may have restarted the set while it was still active.
+        FIRST_SET.into_iter().for_each(|node| simulation.retire_node(node));
         let new_set = simulation.add_matchers();
         simulation.activate_members(&new_set);
         simulation.deploy_node(ARCHIVE);
