@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bexley_client::{Client, Trader};
+use bexley_client::{AccountCredentials, Client, ClientOptions, Trader};
 use bexley_cluster::{
     Cluster, DIRECTORY_VARIABLE, connect_client,
     keys::load_signer,
@@ -77,8 +77,11 @@ impl ChainOptions {
         }
     }
 
+    /// A command sends one request, so it takes no ack on one matcher's word.
     pub async fn connect_client(&self) -> Result<Client> {
-        connect_client(self.read_genesis()?).await
+        let options = ClientOptions { requires_ack_quorum: true, ..ClientOptions::default() };
+        let client = Client::connect_with_options(self.read_genesis()?, options).await;
+        client.context("cannot reach the chain")
     }
 
     pub fn get_generated_issuer_key_path(&self) -> Option<PathBuf> {
@@ -102,7 +105,18 @@ pub struct AccountOptions {
 impl AccountOptions {
     /// It needs no key if `--account` is set.
     pub async fn read_account(&self, client: &Client) -> Result<AccountView> {
-        let (selector, description) = match (self.account, &self.key) {
+        let (selector, description) = self.select_account()?;
+        client.get_account(selector).await?.context(description)
+    }
+
+    async fn read_credentials(&self, client: &Client) -> Result<AccountCredentials> {
+        let (selector, description) = self.select_account()?;
+        client.get_account_credentials(selector).await?.context(description)
+    }
+
+    /// Also returns the error message for an account that does not exist.
+    fn select_account(&self) -> Result<(AccountSelector, String)> {
+        Ok(match (self.account, &self.key) {
             (Some(account), _) => {
                 (AccountSelector::Id(account), format!("account {account} does not exist"))
             }
@@ -114,22 +128,21 @@ impl AccountOptions {
                 (AccountSelector::OwnerKey(key), description)
             }
             (None, None) => bail!("set --key or --account"),
-        };
-        client.get_account(selector).await?.context(description)
+        })
     }
 
     /// The account need not exist unless `--account` names it.
     pub async fn find_owner_key(&self, client: &Client) -> Result<Ed25519PublicKey> {
         match (self.account, &self.key) {
             (None, Some(path)) => Ok(load_signer(path)?.get_public_key()),
-            _ => Ok(self.read_account(client).await?.owner_key),
+            _ => Ok(self.read_credentials(client).await?.owner_key),
         }
     }
 
     pub async fn find_account_id(&self, client: &Client) -> Result<AccountId> {
         match self.account {
             Some(account) => Ok(account),
-            None => Ok(self.read_account(client).await?.account),
+            None => Ok(self.read_credentials(client).await?.account),
         }
     }
 

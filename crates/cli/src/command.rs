@@ -15,7 +15,10 @@ use crate::{
     governance::GovernanceCommand,
     keys::KeyCommand,
     operator::AdminCommand,
-    trader::{AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand},
+    trader::{
+        AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand,
+        TransactionCommand,
+    },
 };
 
 /// An order-book exchange settled by certified execution receipts
@@ -44,6 +47,8 @@ enum Command {
     Market(MarketCommand),
     /// Show the assets, markets and matcher epochs
     Ledger(LedgerCommand),
+    /// Look up a ledger transaction by its digest
+    Transaction(TransactionCommand),
     /// Fetch and verify proofs of fills and balances
     Proof(ProofCommand),
     /// Serve a local Binance-spot-compatible API for one account
@@ -80,6 +85,7 @@ impl Arguments {
             Command::Order(command) => block_on(command.run_command(output)),
             Command::Market(command) => block_on(command.run_command(output)),
             Command::Ledger(command) => block_on(command.run_command(output)),
+            Command::Transaction(command) => block_on(command.run_command(output)),
             Command::Proof(command) => block_on(command.run_command(output)),
             Command::Adapter(command) => block_on(command.run_command(output)),
             Command::Node(command) => {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use bexley_types::{BookGeneration, ChainId, GenesisHeader, MatcherSet, RequestAck, SignedRequest};
+use bexley_types::{
+    BookGeneration, ChainId, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SignedRequest,
+};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -63,6 +65,11 @@ impl Client {
     /// Returns the newest generation that the client has read from the ledger.
     pub fn get_book_generation(&self) -> BookGeneration {
         self.directory.get_cached_ledger().book_generation
+    }
+
+    /// Returns the ledger clock of a recent verified header. It does not count from 1970.
+    pub fn get_ledger_time(&self) -> LedgerTime {
+        self.directory.get_cached_ledger().ledger_clock
     }
 
     /// Queues `request` without waiting, from any thread. The same bytes are retried until

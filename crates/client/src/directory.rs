@@ -3,7 +3,7 @@
 //! `evidence.rs` holds the rules by which it changes.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use bexley_types::{
-    ChainId, GenesisHeader, MatcherSet, Member,
+    Block, BlockHeight, ChainId, GenesisHeader, MatcherSet, Member,
     client_protocol::{LedgerView, Query, Response},
 };
 use parking_lot::Mutex;
@@ -49,6 +49,8 @@ pub(crate) struct Directory {
     pub ledger: Mutex<Option<Arc<LedgerView>>>,
     /// The newest timestamp of a header that proved a `ledger`, in microseconds.
     pub ledger_timestamp: AtomicU64,
+    /// The newest verified blocks that held this client's transactions.
+    pub recent_blocks: Mutex<BTreeMap<BlockHeight, Block>>,
     /// Spreads clients over the nodes.
     node_offset: usize,
     /// The current index of each `NodeGroup`.
@@ -70,6 +72,7 @@ impl Directory {
             ledger_timestamp: AtomicU64::new(0),
             refresh_signal: Notify::new(),
             ledger: Mutex::default(),
+            recent_blocks: Mutex::default(),
             node_offset: rand::random::<u16>().into(),
             cursors: Default::default(),
             connections: Mutex::default(),

@@ -62,11 +62,20 @@ pub enum ClientError {
     Submit(#[from] SubmitError),
     #[error("the action was rejected: {0}")]
     Action(#[from] ActionError),
-    /// `height` is `None` if the transaction was refused without entering a block.
+    /// `height` is that of the verified block, or `None` if this client refused to send it.
     #[error("the transaction failed: {error}")]
     TransactionFailed { height: Option<BlockHeight>, error: TransactionError },
-    #[error("transaction {digest} may have executed; check the ledger before replacing it")]
-    TransactionOutcomeUnknown { digest: Digest },
+    /// Submit the same transaction again, or pass `digest` and `from_height` to `find_transaction`.
+    #[error(
+        "transaction {digest} may have executed, at or after height {from_height}{}",
+        refusal.as_ref().map(|error| format!("; a validator refused it: {error}")).unwrap_or_default()
+    )]
+    TransactionOutcomeUnknown {
+        digest: Digest,
+        from_height: BlockHeight,
+        /// A validator's claim, which no block confirms.
+        refusal: Option<TransactionError>,
+    },
     #[error("{0} was not found")]
     NotFound(String),
 }

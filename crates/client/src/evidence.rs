@@ -9,7 +9,7 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeader, BlockHeight, SECOND_US, Tier,
+    BlockHeader, BlockHeight, SECOND_US, SettlementContent, Tier,
     client_protocol::{CallError, LedgerView, Query, Response},
     compute_fault_limit, hash_matcher_sets,
 };
@@ -31,7 +31,7 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HEADER_AGE_US: u64 = 5 * SECOND_US;
 /// The validators in a sample. They exceed f up to n = 48. Beyond that,
 /// all are Byzantine with odds below 3^-16.
-const SAMPLE_SIZE: usize = 16;
+pub(crate) const SAMPLE_SIZE: usize = 16;
 
 /// A node may not answer below the call's `min_height`.
 pub(crate) fn check_min_height(
@@ -103,13 +103,15 @@ impl Directory {
         min_height: BlockHeight,
     ) -> Result<Arc<LedgerView>, ClientError> {
         let response = self.query_node(&node, Query::GetLedger { min_height }).await?;
-        let view: Arc<LedgerView> = match_response!(response, Response::Ledger(v) => v.into())?;
+        let view = match_response!(response, Response::Ledger(view) => *view)?;
         check_min_height(view.height, min_height)?;
         let header = match view.height {
             BlockHeight(0) => BlockHeader::from_genesis(&self.genesis),
             height => self.fetch_final_header(&node, Tier::Settlement, height).await?,
         };
-        check_ledger_view(&view, &header)?;
+        let ledger_clock = check_ledger_view(&view, &header)?.ledger_clock;
+        // Lock deadlines are computed from these two, so they are the header's.
+        let view = Arc::new(LedgerView { timestamp: header.timestamp, ledger_clock, ..view });
         self.ledger_timestamp.fetch_max(header.timestamp.0, Relaxed);
         self.adopt_ledger(&view);
         Ok(view)
@@ -207,13 +209,14 @@ impl Directory {
 }
 
 /// If the sets changed between the view and the header, the read is repeated.
-fn check_ledger_view(view: &LedgerView, header: &BlockHeader) -> Result<(), VerificationError> {
+fn check_ledger_view<'a>(
+    view: &LedgerView,
+    header: &'a BlockHeader,
+) -> Result<&'a SettlementContent, VerificationError> {
     let sets_digest = hash_matcher_sets(view.epochs.iter().map(|epoch| &epoch.matcher_set));
-    let is_committed = header.as_settlement().is_some_and(|content| {
+    let content = header.as_settlement().filter(|content| {
         content.matcher_sets_digest == sets_digest
             && content.book_generation == view.book_generation
     });
-    is_committed
-        .then_some(())
-        .ok_or(VerificationError::LedgerViewMismatch { height: header.height })
+    content.ok_or(VerificationError::LedgerViewMismatch { height: header.height })
 }

@@ -1,10 +1,11 @@
 //! The Rust SDK. It needs only a genesis header and a Tokio runtime; see `docs/sdk.md`.
 //!
-//! Blocks, final fills and proofs are verified from the genesis header. Acks and views are claims
-//! of the nodes that sent them.
+//! Blocks, transaction outcomes, final fills and proofs are verified from the genesis header.
+//! `docs/sdk.md` lists what each other answer rests on.
 
 mod channel;
 mod client;
+mod confirmation;
 mod connection;
 mod directory;
 mod error;
@@ -21,13 +22,14 @@ mod verification;
 
 pub use channel::NodeEndpoint;
 pub use client::Client;
+pub use confirmation::{AccountCredentials, IssuerCredentials};
 pub use connection::{NodeConnection, ResponseStream};
 pub use error::*;
 pub use options::*;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
-pub use transactions::FinalTransaction;
+pub use transactions::{FinalTransaction, TransactionRecord};
 pub use verification::*;
 
 /// Compiles the manual's examples.

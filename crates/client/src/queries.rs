@@ -30,6 +30,7 @@ impl Client {
         self.directory.read_ledger().await
     }
 
+    /// The view is one node's claim. `None` is that of f + 1 validators.
     pub async fn get_account(
         &self,
         selector: AccountSelector,
@@ -43,6 +44,9 @@ impl Client {
             )?;
             check_min_height(height, min_height)?;
             self.directory.confirm_height(&node, Tier::Settlement, height).await?;
+            if account.is_none() && self.get_account_credentials(selector).await?.is_some() {
+                return Err(ClientError::UnexpectedResponse { expected: "an existing account" });
+            }
             Ok(account.map(|view| *view))
         };
         self.directory.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
@@ -60,20 +64,23 @@ impl Client {
         .await
     }
 
-    /// `None` is definite for a request once the position's `log_time` is past its `expires_at`,
-    /// and until `result_retention_us` after that.
+    /// Returns what f + 1 matchers report. `None` is definite for a request once the position's
+    /// `log_time` is past its `expires_at`, and until `result_retention_us` after that.
     pub async fn get_order(
         &self,
         account: AccountId,
         client_order_id: ClientOrderId,
     ) -> LogRead<OrderView> {
-        self.read_log(
-            |min_log_height| Query::GetOrder { account, client_order_id, min_log_height },
-            |response| {
-                match_response!(response, Response::Order { position, order } => (position, order))
-            },
-        )
-        .await
+        let create_query =
+            |min_log_height| Query::GetOrder { account, client_order_id, min_log_height };
+        let parse = |response| match_response!(response, Response::Order { position, order } => (position, order));
+        let (position, _) = self.read_log(create_query, parse).await?;
+        let query = create_query(position.log_height);
+        let answers =
+            self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a.1 == b.1).await?;
+        // The earliest time is at most that of the honest answer.
+        let log_time = answers.iter().fold(position.log_time, |time, it| time.min(it.0.log_time));
+        Ok((LogPosition { log_time, ..position }, answers[0].1.as_deref().copied()))
     }
 
     pub async fn get_order_book(

@@ -4,34 +4,42 @@ use std::{sync::Arc, time::Duration};
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    AccountId, Action, ActionEffect, Amount, AssetId, ClientOrderId, LedgerTime, MarketId,
-    NewOrder, OrderEffect, OwnerCommand, OwnerOperation, Request, RequestAck, SelfTradeMode, Side,
-    SignedRequest, TimeInForce, Timestamp,
-    client_protocol::{AccountSelector, OrderView},
+    AccountId, Action, ActionEffect, Amount, AssetId, ClientOrderId, MarketId, NewOrder,
+    OrderEffect, Request, RequestAck, SelfTradeMode, Side, SignedRequest, TimeInForce, Timestamp,
+    client_protocol::OrderView,
 };
 use tokio::sync::Mutex;
 
 use crate::{
-    Client, ClientError, FinalTransaction, SubmitError, error::match_response, get_wall_time,
-    sign_owner_command, sign_request,
+    AccountCredentials, Client, ClientError, SubmitError, error::match_response, get_wall_time,
+    sign_request, transactions::PendingCommands,
 };
 
 const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 
 pub struct Trader {
-    client: Client,
-    account: AccountId,
-    signer: Arc<dyn Ed25519Signer>,
+    pub(crate) client: Client,
+    pub(crate) account: AccountId,
+    pub(crate) signer: Arc<dyn Ed25519Signer>,
     request_lifetime: Duration,
     /// Serializes ledger operations, each of which reads the account's nonce.
-    operation_lock: Mutex<()>,
+    pub(crate) pending_commands: Mutex<PendingCommands>,
+    /// As of this trader's last successful ledger operation.
+    pub(crate) expected_credentials: parking_lot::Mutex<Option<AccountCredentials>>,
 }
 
 impl Trader {
     /// `signer` holds the owner key or a trading key. Unlocks and ledger operations need the former.
     pub fn new(client: Client, account: AccountId, signer: Arc<dyn Ed25519Signer>) -> Self {
         let request_lifetime = DEFAULT_REQUEST_LIFETIME;
-        Self { client, account, signer, request_lifetime, operation_lock: Mutex::new(()) }
+        Self {
+            client,
+            account,
+            signer,
+            request_lifetime,
+            pending_commands: Mutex::default(),
+            expected_credentials: Default::default(),
+        }
     }
 
     /// Sets how long each request is valid and retried. Matchers reject more than 60 s.
@@ -142,31 +150,5 @@ impl Trader {
         client_order_id: ClientOrderId,
     ) -> Result<Option<OrderView>, ClientError> {
         Ok(self.client.get_order(self.account, client_order_id).await?.1)
-    }
-
-    /// Signs `operation` with the account's next nonce, and waits until it is final.
-    pub async fn execute_operation(
-        &self,
-        operation: OwnerOperation,
-    ) -> Result<FinalTransaction, ClientError> {
-        let (account, _guard) = (self.account, self.operation_lock.lock().await);
-        let view = self.client.get_account(AccountSelector::Id(account)).await?;
-        let view = view.ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
-        let command = OwnerCommand { account, nonce: view.next_nonce, operation };
-        let signed = sign_owner_command(self.signer.as_ref(), self.client.get_chain_id(), command);
-        self.client.submit_transaction(signed).await
-    }
-
-    /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final.
-    pub async fn lock_funds(
-        &self,
-        asset: AssetId,
-        amount: Amount,
-        lock_deadline: LedgerTime,
-    ) -> Result<FinalTransaction, ClientError> {
-        let operation = OwnerOperation::Lock { asset, amount, lock_deadline };
-        let transaction = self.execute_operation(operation).await?;
-        self.client.wait_for_settlement_height(transaction.height).await?;
-        Ok(transaction)
     }
 }

@@ -28,7 +28,7 @@ use bexley_types::{
 use clap::Args;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::trader::{VerifiedProof, deposit_funds};
+use crate::trader::{VerifiedProof, sign_next_deposit};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const MARKET: MarketId = MarketId(0);
@@ -157,8 +157,9 @@ async fn fund_trader(
     let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
     let mut trader = None;
     for (asset, amount) in deposits {
-        let deposit =
-            deposit_funds(client, &*issuer, owner.get_public_key(), (asset, amount), None).await?;
+        let signed =
+            sign_next_deposit(client, &*issuer, owner.get_public_key(), (asset, amount), None);
+        let deposit = client.submit_transaction(signed.await?).await?;
         let TransactionEffect::Deposited { account } = deposit.effect else {
             anyhow::bail!("the deposit's effect is {:?}", deposit.effect);
         };

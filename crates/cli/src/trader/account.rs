@@ -2,22 +2,27 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, bail};
-use bexley_client::{Client, FinalTransaction, Trader, get_wall_time, sign_deposit};
+use anyhow::{Context, Result, ensure};
+use bexley_client::{Client, Trader, get_wall_time, sign_deposit};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, BlockHeight, Deposit, Ed25519PublicKey, LedgerTime, MarketId,
-    OwnerOperation, Receipt, ReceiptOutcome, SECOND_US, TradingKey,
+    AccountId, Amount, AssetId, Deposit, Ed25519PublicKey, LedgerTime, OwnerOperation, SECOND_US,
+    TradingKey, Transaction,
 };
 use clap::{Args, Subcommand};
+use serde::Serialize;
 use serde_json::json;
 
-use super::text::{format_account, format_trading_account, format_transaction};
+use super::{
+    journal::RepeatOptions,
+    text::{format_account, format_trading_account, format_transaction},
+    transaction::{TransactionReport, submit_once},
+    unlock::unlock_once,
+};
 use crate::chain::AccountOptions;
 
-const UNLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// Balances are shown even when no matcher answers.
 const TRADING_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -36,12 +41,19 @@ enum AccountAction {
     /// As an asset's issuer: credit an owner key, and open its account if it has none
     Deposit(DepositOptions),
     /// Release locked funds that no order reserves, and wait until they are available
-    Unlock(Funds),
+    Unlock {
+        #[command(flatten)]
+        funds: Funds,
+        #[command(flatten)]
+        repeat: RepeatOptions,
+    },
     #[command(flatten)]
     Owner(OwnerAction),
 }
 
-#[derive(Subcommand)]
+/// Its JSON identifies a payment in the journal.
+#[derive(Subcommand, Serialize)]
+#[serde(rename_all = "snake_case")]
 enum OwnerAction {
     /// Burn available funds, which the issuer then pays out
     Withdraw {
@@ -50,6 +62,8 @@ enum OwnerAction {
         /// Where the issuer pays
         #[arg(long)]
         destination: String,
+        #[command(flatten)]
+        payment: PaymentOptions,
     },
     /// Move available funds to another account
     Transfer {
@@ -58,6 +72,8 @@ enum OwnerAction {
         /// The receiving account's ID
         #[arg(long)]
         recipient: AccountId,
+        #[command(flatten)]
+        payment: PaymentOptions,
     },
     /// Lock available funds for trading, and wait until orders can spend them
     Lock {
@@ -66,6 +82,8 @@ enum OwnerAction {
         /// Raise the account's lock deadline to at least this far ahead
         #[arg(long, default_value_t = 86_400)]
         duration_s: u32,
+        #[command(flatten)]
+        payment: PaymentOptions,
     },
     /// Set when all locked funds return by themselves. Trading ends one receipt TTL earlier
     SetLockDeadline {
@@ -78,9 +96,12 @@ enum OwnerAction {
         /// The trading key
         #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
         public_key: Ed25519PublicKey,
-        /// The time after which the key expires [default: never]
-        #[arg(long)]
-        lifetime_s: Option<u32>,
+        /// The time after which the key expires. Add the key again to renew it
+        #[arg(long, default_value_t = Trader::DEFAULT_KEY_LIFETIME.as_secs() as u32)]
+        lifetime_s: u32,
+        /// Keep the key valid until it is revoked
+        #[arg(long, conflicts_with = "lifetime_s")]
+        no_expiry: bool,
     },
     /// Revoke a trading key
     RevokeKey {
@@ -90,7 +111,17 @@ enum OwnerAction {
     },
 }
 
-#[derive(Args, Clone, Copy)]
+#[derive(Args, Serialize)]
+struct PaymentOptions {
+    /// Set it so that the command pays once even from several machines [default: the account's next]
+    #[arg(long)]
+    nonce: Option<u64>,
+    #[command(flatten)]
+    #[serde(skip)]
+    repeat: RepeatOptions,
+}
+
+#[derive(Args, Clone, Copy, Serialize)]
 struct Funds {
     /// The asset's ID
     #[arg(long)]
@@ -110,19 +141,24 @@ struct DepositOptions {
     /// The issuer's key file [default: the generated one, with --directory]
     #[arg(long, value_name = "FILE")]
     issuer_key: Option<PathBuf>,
-    /// Set it so that a repeated command cannot deposit twice [default: the asset's next]
+    /// Set it so that the command credits once even from several machines [default: the asset's next]
     #[arg(long)]
     deposit_sequence: Option<u64>,
+    #[command(flatten)]
+    repeat: RepeatOptions,
 }
 
 impl AccountCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let (options, client) = (&self.options, &self.options.chain.connect_client().await?);
-        let transaction = match self.action {
+        let report = match self.action {
             AccountAction::Show => return show_account(options, client, output).await,
-            AccountAction::Unlock(funds) => {
+            AccountAction::Unlock { funds, repeat } => {
+                let trader = options.create_trader(client).await?;
+                let (payer, command) = (json!(trader.get_account_id()), json!({ "unlock": funds }));
+                let journal = repeat.open_journal(client.get_chain_id(), payer, command)?;
                 let height =
-                    unlock_funds(client, &options.create_trader(client).await?, funds).await?;
+                    unlock_once(client, &trader, journal, (funds.asset, funds.amount)).await?;
                 return output.print_result(
                     &json!({ "height": height }),
                     format!("Unlocked at height {height}"),
@@ -131,7 +167,8 @@ impl AccountCommand {
             AccountAction::Deposit(deposit) => deposit.submit_deposit(options, client).await?,
             AccountAction::Owner(action) => action.execute_action(options, client).await?,
         };
-        output.print_result(&transaction, format_transaction(&transaction))
+        let summary = format_transaction(&report.transaction);
+        output.print_result(&report, format!("{summary}\nTransaction {}", report.digest))
     }
 }
 
@@ -140,29 +177,46 @@ impl OwnerAction {
         self,
         options: &AccountOptions,
         client: &Client,
-    ) -> Result<FinalTransaction> {
-        let enables_trading = matches!(self, Self::Lock { .. } | Self::AddKey { .. });
-        let operation = self.into_operation(client.get_ledger().await?.ledger_clock);
-        let transaction = options.create_trader(client).await?.execute_operation(operation).await?;
+    ) -> Result<TransactionReport> {
+        let trader = options.create_trader(client).await?;
+        let operation = self.create_operation(client.get_ledger_time());
+        let report = match &self {
+            Self::Withdraw { payment, .. }
+            | Self::Transfer { payment, .. }
+            | Self::Lock { payment, .. } => {
+                let payer = json!(trader.get_account_id());
+                let journal =
+                    payment.repeat.open_journal(client.get_chain_id(), payer, json!(self))?;
+                let sign =
+                    async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
+                submit_once(client, journal, sign).await?
+            }
+            // A repetition of these moves no funds.
+            Self::SetLockDeadline { .. } | Self::AddKey { .. } | Self::RevokeKey { .. } => {
+                let signed = trader.sign_operation(operation, None).await?;
+                let digest = signed.compute_digest();
+                TransactionReport { transaction: client.submit_transaction(signed).await?, digest }
+            }
+        };
         // The transaction is final, so a failure here must not suggest that it be repeated.
-        if enables_trading
-            && let Err(error) = client.wait_for_settlement_height(transaction.height).await
+        if matches!(self, Self::Lock { .. } | Self::AddKey { .. })
+            && let Err(error) = client.wait_for_settlement_height(report.transaction.height).await
         {
             eprintln!("warning: the transaction is final, but orders cannot use it yet: {error}");
         }
-        Ok(transaction)
+        Ok(report)
     }
 
-    fn into_operation(self, clock: LedgerTime) -> OwnerOperation {
+    fn create_operation(&self, clock: LedgerTime) -> OwnerOperation {
         let convert_to_us = |duration_s: u32| u64::from(duration_s) * SECOND_US;
-        match self {
-            Self::Withdraw { funds: Funds { asset, amount }, destination } => {
-                OwnerOperation::Withdraw { asset, amount, destination }
+        match *self {
+            Self::Withdraw { funds: Funds { asset, amount }, ref destination, .. } => {
+                OwnerOperation::Withdraw { asset, amount, destination: destination.clone() }
             }
-            Self::Transfer { funds: Funds { asset, amount }, recipient } => {
+            Self::Transfer { funds: Funds { asset, amount }, recipient, .. } => {
                 OwnerOperation::Transfer { recipient, asset, amount }
             }
-            Self::Lock { funds: Funds { asset, amount }, duration_s } => OwnerOperation::Lock {
+            Self::Lock { funds: Funds { asset, amount }, duration_s, .. } => OwnerOperation::Lock {
                 asset,
                 amount,
                 lock_deadline: clock.add_us(convert_to_us(duration_s)),
@@ -170,11 +224,11 @@ impl OwnerAction {
             Self::SetLockDeadline { duration_s } => OwnerOperation::SetLockDeadline {
                 lock_deadline: clock.add_us(convert_to_us(duration_s)),
             },
-            Self::AddKey { public_key, lifetime_s } => OwnerOperation::AddTradingKey(TradingKey {
-                public_key,
-                expires_at: lifetime_s
-                    .map(|lifetime_s| get_wall_time().add_us(convert_to_us(lifetime_s))),
-            }),
+            Self::AddKey { public_key, lifetime_s, no_expiry } => {
+                let expires_at = get_wall_time().add_us(convert_to_us(lifetime_s));
+                let expires_at = (!no_expiry).then_some(expires_at);
+                OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at })
+            }
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }
     }
@@ -185,58 +239,44 @@ impl DepositOptions {
         self,
         options: &AccountOptions,
         client: &Client,
-    ) -> Result<FinalTransaction> {
-        let issuer_path = self.issuer_key.or(options.chain.get_generated_issuer_key_path());
+    ) -> Result<TransactionReport> {
+        let Self { funds, owner, issuer_key, deposit_sequence, repeat } = self;
+        let issuer_path = issuer_key.or(options.chain.get_generated_issuer_key_path());
         let issuer = load_signer(&issuer_path.context("set --issuer-key")?)?;
-        let owner_key = match self.owner {
+        let owner_key = match owner {
             Some(owner_key) => owner_key,
             None => options.find_owner_key(client).await?,
         };
-        let Funds { asset, amount } = self.funds;
-        deposit_funds(client, &*issuer, owner_key, (asset, amount), self.deposit_sequence).await
+        let command = json!({
+            "deposit": { "funds": funds, "owner": owner_key, "deposit_sequence": deposit_sequence },
+        });
+        let payer = json!(issuer.get_public_key());
+        let journal = repeat.open_journal(client.get_chain_id(), payer, command)?;
+        let funds = (funds.asset, funds.amount);
+        let sign =
+            async || sign_next_deposit(client, &*issuer, owner_key, funds, deposit_sequence).await;
+        submit_once(client, journal, sign).await
     }
 }
 
 /// `deposit_sequence` defaults to the asset's next.
-pub async fn deposit_funds(
+pub async fn sign_next_deposit(
     client: &Client,
     issuer: &dyn Ed25519Signer,
     owner_key: Ed25519PublicKey,
     (asset, amount): (AssetId, Amount),
     deposit_sequence: Option<u64>,
-) -> Result<FinalTransaction> {
-    let ledger = client.get_ledger().await?;
-    let view = (ledger.assets.get(usize::from(asset.0)))
+) -> Result<Transaction> {
+    let credentials = (client.get_issuer_credentials(asset).await?)
         .with_context(|| format!("asset {asset} is not listed"))?;
-    let deposit_sequence = deposit_sequence.unwrap_or(view.next_deposit_sequence);
+    ensure!(
+        credentials.issuer_key == issuer.get_public_key(),
+        "the signer is not authorized: the issuer_key of asset {asset} is {}",
+        credentials.issuer_key
+    );
+    let deposit_sequence = deposit_sequence.unwrap_or(credentials.next_deposit_sequence);
     let deposit = Deposit { asset, deposit_sequence, owner_key, amount };
-    let transaction = sign_deposit(issuer, client.get_chain_id(), deposit);
-    (client.submit_transaction(transaction).await)
-        .with_context(|| format!("deposit_sequence {deposit_sequence} of asset {asset}"))
-}
-
-/// Returns the height at which the unlock's receipt settled.
-async fn unlock_funds(client: &Client, trader: &Trader, funds: Funds) -> Result<BlockHeight> {
-    let mut blocks = client.stream_blocks(client.get_ledger().await?.height);
-    let sequence = trader.unlock_funds(funds.asset, funds.amount).await?;
-    let find_outcome = async {
-        loop {
-            let block = blocks.recv().await;
-            let is_unlock = |receipt: &Receipt| {
-                (receipt.market, receipt.sequence) == (MarketId::UNLOCK, sequence)
-            };
-            if let Some((_, _, outcome)) = block.iter_receipts().find(|entry| is_unlock(&entry.1)) {
-                return (block.block.get_header().height, outcome);
-            }
-        }
-    };
-    match tokio::time::timeout(UNLOCK_TIMEOUT, find_outcome).await {
-        Ok((height, ReceiptOutcome::Settled)) => Ok(height),
-        Ok((_, outcome)) => bail!("unlock receipt {sequence} did not settle: {outcome:?}"),
-        Err(_) => bail!(
-            "unlock receipt {sequence} is not final after {UNLOCK_TIMEOUT:?}; it may still settle"
-        ),
-    }
+    Ok(sign_deposit(issuer, client.get_chain_id(), deposit))
 }
 
 async fn show_account(options: &AccountOptions, client: &Client, output: Output) -> Result<()> {
@@ -247,6 +287,8 @@ async fn show_account(options: &AccountOptions, client: &Client, output: Output)
     let remaining_us = account.lock_deadline.get_us_since(ledger.ledger_clock);
     let report = json!({
         "account": account,
+        "lock_deadline_ledger_us": account.lock_deadline,
+        "ledger_clock_us": ledger.ledger_clock,
         "estimated_lock_expiry": ledger.timestamp.add_us(remaining_us),
         "trading": trading,
     });

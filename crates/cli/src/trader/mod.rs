@@ -1,13 +1,17 @@
 //! The commands of a trader. Amounts are in atoms, prices in ticks and quantities in lots.
 
 mod account;
+mod journal;
 mod market;
 mod order;
 mod proof;
 mod text;
+mod transaction;
+mod unlock;
 
-pub use account::{AccountCommand, deposit_funds};
+pub use account::{AccountCommand, sign_next_deposit};
 pub use market::{LedgerCommand, MarketCommand};
 pub use order::OrderCommand;
 pub use proof::{ProofCommand, VerifiedProof};
 pub(crate) use text::format_transaction;
+pub use transaction::TransactionCommand;

@@ -3,7 +3,7 @@
 use bexley_client::FinalTransaction;
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
-    Fill, FillId, TransactionEffect,
+    Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{AccountView, LedgerView, OrderBookView, OrderView, TradingAccountView},
 };
 use serde::Serialize;
@@ -38,7 +38,12 @@ pub fn format_account(account: &AccountView) -> String {
     let rows = (account.balances.iter())
         .map(|balance| list_cells![balance.asset, balance.available, balance.locked]);
     let mut lines = vec![format!("Account {}, owner key {}", account.account, account.owner_key)];
-    lines.extend(account.trading_keys.iter().map(|key| format!("Trading key {}", key.public_key)));
+    lines.extend(account.trading_keys.iter().map(|key| match key.expires_at {
+        Some(time) => {
+            format!("Trading key {}, until Unix time {} s", key.public_key, time.0 / SECOND_US)
+        }
+        None => format!("Trading key {}, with no expiry", key.public_key),
+    }));
     lines.push(format_table(["ASSET", "AVAILABLE", "LOCKED"], rows));
     lines.join("\n")
 }

@@ -13,6 +13,17 @@ const PREAMBLE: &str = "\
 With `--json`, a command prints one JSON object on stdout. Progress and logs go to stderr. A failure
 exits non-zero with a message that names the cause. Amounts are in atoms, and are decimal strings in
 JSON. A subcommand also takes the options of the commands above it.
+
+A `deposit`, `withdraw`, `transfer`, `lock` or `unlock` is safe to repeat. It records what it signed under
+`bexley/payments` in the user's data directory (`$XDG_DATA_HOME`, or `~/.local/share`) before it sends anything.
+
+| The earlier command | A repetition |
+|---|---|
+| Ended without an outcome | Resends the same bytes, and prints their outcome |
+| Succeeded | Fails and sends nothing, for 12 hours. With the same `--idempotency-key`, it always prints the first result. |
+| Failed | Signs a new attempt |
+
+To make the same payment twice, give each its own `--idempotency-key`.
 ";
 
 fn render_command(command: &Command, path: &str, text: &mut String) {

@@ -10,6 +10,7 @@ mod gateway;
 mod generation;
 mod hosts;
 mod operators;
+mod payments;
 mod processes;
 mod releases;
 mod rolling_restart;

@@ -35,7 +35,7 @@ impl Workspace {
     pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(arguments.split_whitespace()).current_dir(&self.0).env_clear();
-        command.env("TMPDIR", self.0.path());
+        command.env("TMPDIR", self.0.path()).env("HOME", self.0.path());
         command
     }
 

@@ -1,9 +1,40 @@
 //! Builds a fill's proof from a market's verified extracts.
 
-use bexley_types::{BlockExtract, BlockHeight, FillId, FillProof, PROOF_FORMAT_VERSION};
+use bexley_types::{
+    BatchExtract, BlockExtract, BlockHeight, FillId, FillProof, MarketId, PROOF_FORMAT_VERSION,
+    ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock,
+};
 
-use super::{FillCursor, fill_tracker::FillTracker, fills::MarketReader};
+use super::{FillCursor, blocks::FIRST_HEIGHT, fill_tracker::FillTracker, fills::MarketReader};
 use crate::{Client, ClientError, verification::iter_final_receipts};
+
+/// Why a market's extracts held no such fill.
+enum Absence {
+    /// The market's receipts pass the fill with no gap in their sequences.
+    Proven,
+    /// The fill's generation closed, but a node may have omitted a receipt at or after this height.
+    Claimed { from_height: BlockHeight },
+}
+
+fn has_closed_generation(block: &BlockExtract, fill_id: FillId) -> bool {
+    let content = block.header.as_settlement();
+    content.is_some_and(|content| content.book_generation > fill_id.book_generation)
+}
+
+fn extract_market(block: &SettlementBlock, market: MarketId) -> BlockExtract {
+    let extract_batch = |batch: &ReceiptBatch| {
+        let tree = batch.get_body().build_tree();
+        let receipts = (batch.get_body().iter().zip(0..))
+            .filter(|(bytes, _)| Receipt::decode_id(bytes).is_some_and(|id| id.0 == market))
+            .map(|(bytes, index)| ProvenReceipt {
+                receipt: bytes.into(),
+                path: tree.create_path(index),
+            });
+        BatchExtract { header: *batch.get_header(), receipts: receipts.collect() }
+    };
+    let batches = block.payloads.iter().map(extract_batch).collect();
+    BlockExtract { header: block.block.get_header().clone(), proof: block.proof.clone(), batches }
+}
 
 impl Client {
     /// Waits until the fill's receipt is in a final block, and returns its verified proof, whatever
@@ -22,11 +53,17 @@ impl Client {
             if height_hint.is_some() {
                 tokio::time::sleep(self.directory.options.attempt_timeout).await;
             }
-            search_from(None).await
+            match search_from(None).await {
+                Ok(proof) => Some(proof),
+                Err(Absence::Proven) => None,
+                Err(Absence::Claimed { from_height }) => {
+                    self.search_whole_blocks(fill_id, from_height).await
+                }
+            }
         };
         let search = async {
             tokio::select! {
-                Some(proof) = forward => Some(proof),
+                Ok(proof) = forward => Some(proof),
                 proof = backward => proof,
             }
         };
@@ -34,20 +71,38 @@ impl Client {
         proof.ok_or_else(|| ClientError::NotFound(format!("{fill_id:?}")))
     }
 
-    async fn search_fill_proof(&self, cursor: FillCursor) -> Option<FillProof> {
+    async fn search_fill_proof(&self, cursor: FillCursor) -> Result<FillProof, Absence> {
         let fill_id = cursor.next_fill;
         let mut reader = MarketReader::open(self, cursor).await;
         let mut tracker = FillTracker::new(fill_id);
         loop {
             let block = reader.read_block().await;
             if let Some(proof) = self.create_fill_proof(fill_id, &block) {
-                return Some(proof);
+                return Ok(proof);
             }
-            let generation = block.header.as_settlement()?.book_generation;
             if tracker.apply_block(&block).is_err() {
                 reader.rewind(fill_id, tracker.anchor_height).await;
-            } else if !tracker.events.is_empty() || generation > fill_id.book_generation {
-                return None;
+            } else if !tracker.events.is_empty() {
+                return Err(Absence::Proven);
+            } else if has_closed_generation(&block, fill_id) {
+                let from_height = tracker.anchor_height.unwrap_or(FIRST_HEIGHT);
+                return Err(Absence::Claimed { from_height });
+            }
+        }
+    }
+
+    /// Reads until the fill's generation closes. Unlike an extract, a block can omit no receipt.
+    async fn search_whole_blocks(
+        &self,
+        fill_id: FillId,
+        from_height: BlockHeight,
+    ) -> Option<FillProof> {
+        let mut blocks = self.stream_blocks(from_height);
+        loop {
+            let block = extract_market(&*blocks.recv().await, fill_id.market);
+            let proof = self.create_fill_proof(fill_id, &block);
+            if proof.is_some() || has_closed_generation(&block, fill_id) {
+                return proof;
             }
         }
     }

@@ -12,6 +12,7 @@ use bexley_types::{
     Fill, FillId, Receipt, ReceiptBody, ReceiptOutcome, RejectionReason, Timestamp,
 };
 
+use super::blocks::FIRST_HEIGHT;
 use crate::verification::{FinalReceipt, iter_final_receipts};
 
 /// Further certified fills wait until some are final.
@@ -122,6 +123,9 @@ pub struct FillTracker {
     /// The newest generation and batch in the blocks applied so far.
     book_generation: BookGeneration,
     last_batch_sequence: Option<u64>,
+    /// The first batch in the blocks applied so far, and the first with a certified fill.
+    first_final_batch_sequence: Option<u64>,
+    first_certified_batch_sequence: Option<u64>,
     /// A certified fill's batch was in a block that came without its receipt.
     has_missed_receipt: bool,
     /// The last block with a receipt. No omitted receipt is before it.
@@ -139,6 +143,8 @@ impl FillTracker {
             unresolved: VecDeque::new(),
             book_generation: next_fill.book_generation,
             last_batch_sequence: None,
+            first_final_batch_sequence: None,
+            first_certified_batch_sequence: None,
             has_missed_receipt: false,
             anchor_height: None,
             events: Vec::new(),
@@ -169,6 +175,7 @@ impl FillTracker {
             }
             let Ok(events) = result else { return false };
             self.certified_position = position;
+            self.first_certified_batch_sequence.get_or_insert(header.batch_sequence);
             self.unresolved.extend(events.iter().map(|event| (digest, *event)));
             self.events.extend(events);
         }
@@ -196,13 +203,26 @@ impl FillTracker {
         }
         let last_sequence = block.batches.last().map(|batch| batch.header.batch_sequence);
         self.last_batch_sequence = self.last_batch_sequence.max(last_sequence);
+        let first_sequence = block.batches.first().map(|batch| batch.header.batch_sequence);
+        self.first_final_batch_sequence = self.first_final_batch_sequence.or(first_sequence);
         let generation = block.header.as_settlement().map(|content| content.book_generation);
         if let Some(generation) = generation.filter(|new| *new > self.book_generation) {
+            if self.may_have_started_late() {
+                self.anchor_height = Some(FIRST_HEIGHT);
+                return Err(MissingReceipt);
+            }
             self.book_generation = generation;
             self.void_unresolved_fills(height);
             self.certified_position = self.final_position;
         }
         Ok(())
+    }
+
+    /// Returns whether an unresolved fill may have settled before the first applied block.
+    fn may_have_started_late(&self) -> bool {
+        let has_earlier_batch = (self.first_final_batch_sequence)
+            .is_some_and(|first| Some(first) <= self.first_certified_batch_sequence);
+        !self.unresolved.is_empty() && self.anchor_height.is_none() && !has_earlier_batch
     }
 
     fn apply_final_receipt(

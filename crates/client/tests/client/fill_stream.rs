@@ -178,3 +178,32 @@ async fn gets_a_proof_with_any_height_hint_and_waits_for_a_new_fill() {
     let commit = async { commit_fill_pairs(&cluster, 2..3, 1) };
     assert_eq!(tokio::join!(verify_proof(5, None), commit).0, 141);
 }
+
+#[tokio::test]
+async fn proves_a_closed_generations_last_fill_although_extracts_omit_it() {
+    for (fill_sequence, omitted_height) in [(1, 1), (3, 2)] {
+        let cluster = MockCluster::start().await;
+        commit_fill_pairs(&cluster, 0..omitted_height, 1);
+        close_epoch_by_force(&cluster);
+        cluster.set_fault(ALL_NODES, Fault::OmitsReceiptsAt(omitted_height));
+        let client = cluster.connect().await;
+        let proof = client.get_fill_proof(create_fill_id(0, fill_sequence), None).await.unwrap();
+        let verified = client.get_verifier().verify_fill_proof(&proof).unwrap();
+        assert_eq!(
+            (verified.height.0, verified.outcome),
+            (omitted_height, ReceiptOutcome::Settled)
+        );
+    }
+}
+
+#[tokio::test]
+async fn does_not_void_a_fill_that_settled_before_the_stream_opened() {
+    let cluster = MockCluster::start().await;
+    commit_fill_pairs(&cluster, 0..1, 3);
+    cluster.set_fault(ALL_NODES, Fault::ReplaysSettledBatches);
+    let mut stream = open_stream(&cluster.connect().await, 1, Some(3));
+    expect_events(&mut stream, 1..3, FillStatus::Certified).await;
+    cluster.set_fault(ALL_NODES, Fault::None);
+    close_epoch_by_force(&cluster);
+    expect_events(&mut stream, 1..3, FillStatus::Settled).await;
+}

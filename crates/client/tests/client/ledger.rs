@@ -11,13 +11,13 @@ use bexley_types::{
 
 use crate::mock::*;
 
-fn create_transfer(cluster: &MockCluster, atoms: u64) -> Transaction {
+pub fn create_transfer(cluster: &MockCluster, atoms: u64) -> Transaction {
     let (recipient, asset, amount) = (AccountId(2), AssetId(0), Amount(atoms));
     let operation = OwnerOperation::Transfer { recipient, asset, amount };
     cluster.read(|state| state.chain.create_command(AccountId(1), operation))
 }
 
-fn create_short_timeout_options() -> ClientOptions {
+pub fn create_short_timeout_options() -> ClientOptions {
     ClientOptions { operation_timeout: Duration::from_secs(3), ..ClientOptions::default() }
 }
 
@@ -100,7 +100,11 @@ async fn reports_an_unanswered_transaction_as_unknown() {
     let client = cluster.connect_with(create_short_timeout_options()).await;
     cluster.set_fault(VALIDATORS, Fault::IgnoresCalls);
     let transaction = create_transfer(&cluster, 5);
-    let expected = ClientError::TransactionOutcomeUnknown { digest: transaction.compute_digest() };
+    let expected = ClientError::TransactionOutcomeUnknown {
+        digest: transaction.compute_digest(),
+        from_height: BlockHeight(1),
+        refusal: None,
+    };
     assert_eq!(client.submit_transaction(transaction).await, Err(expected));
 }
 

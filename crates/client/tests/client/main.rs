@@ -5,6 +5,7 @@ mod evidence;
 mod fill_stream;
 mod ledger;
 mod mock;
+mod outcomes;
 mod protocol_vectors;
 mod submission;
 mod verification;

@@ -1,6 +1,9 @@
 //! The false answers of Byzantine mock nodes.
 
-use bexley_types::client_protocol::{CallError, Response};
+use bexley_types::{
+    Ed25519PublicKey, LedgerTime, Timestamp, TransactionError,
+    client_protocol::{CallError, Response},
+};
 
 use super::{ClusterState, FALSE_HEIGHT, Fault};
 
@@ -19,6 +22,15 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::HidesRotation, Response::Ledger(view)) => {
             **view = state.chain.genesis.create_ledger().get_view();
         }
+        (
+            Fault::InventsRefusal | Fault::InventsFailure,
+            Response::Transaction { height, outcome },
+        ) => {
+            *height = height.filter(|_| fault == Fault::InventsFailure);
+            *outcome = Err(TransactionError::SupplyOverflow);
+        }
+        (Fault::HidesAccounts, Response::Account { account, .. }) => *account = None,
+        (Fault::ForgesViews, response) => forge_view(response),
         _ => {}
     }
 }
@@ -33,6 +45,19 @@ fn inflate_heights(response: &mut Response) {
         Response::Order { position, .. } => {
             (position.log_height, position.settlement_height) = (FALSE_HEIGHT, FALSE_HEIGHT);
         }
+        _ => {}
+    }
+}
+
+fn forge_view(response: &mut Response) {
+    match response {
+        Response::Account { account: Some(view), .. } => {
+            (view.owner_key, view.next_nonce) = (Ed25519PublicKey::ZERO, 9);
+        }
+        Response::Ledger(view) => {
+            (view.ledger_clock, view.assets[0].next_deposit_sequence) = (LedgerTime::MAX, 9);
+        }
+        Response::Order { position, .. } => position.log_time = Timestamp::MAX,
         _ => {}
     }
 }

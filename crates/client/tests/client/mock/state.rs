@@ -50,6 +50,17 @@ pub enum Fault {
     AbandonsRequests,
     /// Follows each response with acks for the first few call IDs.
     SendsUnsolicitedAcks,
+    /// Executes no transaction, and reports each as applied in the newest block.
+    InventsSuccess,
+    /// Executes a transaction, and reports a failure with no block.
+    InventsRefusal,
+    /// Executes a transaction, and reports a failure in its block.
+    InventsFailure,
+    /// Reports a false owner key, nonce, ledger clock, deposit sequence and log time.
+    ForgesViews,
+    HidesAccounts,
+    /// Also sends the certified batches that have settled, and omits every receipt from blocks.
+    ReplaysSettledBatches,
 }
 
 pub struct ClusterState {
@@ -246,6 +257,10 @@ impl ClusterState {
     }
 
     fn execute_transaction(&mut self, node: usize, transaction: Transaction) -> Option<Response> {
+        if self.faults[node] == Fault::InventsSuccess {
+            let outcome = Ok(bexley_types::TransactionEffect::Applied);
+            return Some(Response::Transaction { height: Some(self.chain.header.height), outcome });
+        }
         let will_crash = self.faults[node] == Fault::CrashesAfterTransaction;
         let (height, outcome) = match self.chain.ledger.check_transaction(&transaction) {
             Err(error) => (None, Err(error)),
@@ -270,7 +285,7 @@ impl ClusterState {
             Subscription::Blocks { from_height } => (None, from_height),
             Subscription::MarketBlocks { market, from_height } => (Some(market), from_height),
             Subscription::CertifiedReceipts { market } => {
-                return self.list_certified_extracts(market, item_count);
+                return self.list_certified_extracts(node, market, item_count);
             }
             Subscription::OrderLog { .. } => return vec![Response::Error(CallError::Unsupported)],
         };
@@ -281,8 +296,16 @@ impl ClusterState {
         items
     }
 
-    fn list_certified_extracts(&self, market: MarketId, batch_count: &mut usize) -> Vec<Response> {
-        let resolved_count = self.chain.ledger.get_replay_position().next_batch_sequence as usize;
+    fn list_certified_extracts(
+        &self,
+        node: usize,
+        market: MarketId,
+        batch_count: &mut usize,
+    ) -> Vec<Response> {
+        let resolved_count = match self.faults[node] {
+            Fault::ReplaysSettledBatches => 0,
+            _ => self.chain.ledger.get_replay_position().next_batch_sequence as usize,
+        };
         let batches = self.chain.batches.iter().skip(resolved_count.max(*batch_count));
         *batch_count = self.chain.batches.len();
         let extracts = batches.map(|batch| CertifiedExtract {
@@ -305,6 +328,7 @@ impl ClusterState {
                 return Response::Error(CallError::Pruned { first_height: BlockHeight(first) });
             }
             Fault::OmitsReceiptsAt(omitted) if height == omitted => selected_market = None,
+            Fault::ReplaysSettledBatches => selected_market = None,
             Fault::ForgesBlocks => {
                 let mut header = block.block.get_header().clone();
                 header.timestamp = header.timestamp.next();

@@ -1,0 +1,145 @@
+//! Makes a command that moves funds safe to repeat (journal/repeatable-payments.md).
+//!
+//! The command stores what it signed before it sends anything. A repetition then resends those
+//! bytes, which execute at most once, instead of signing new ones.
+
+use std::{
+    fs::File,
+    io::{ErrorKind, Read, Write},
+    os::unix::fs::{OpenOptionsExt, symlink},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bexley_client::get_wall_time;
+use bexley_terminal::files::create_directory;
+use bexley_types::{BlockHeight, ChainId, Digest, SECOND_US, Timestamp};
+use clap::{Args, builder::NonEmptyStringValueParser};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+
+/// An identical command counts as a repetition for this long after it has executed. It is below a
+/// day, so that a daily job needs no key.
+const REPETITION_WINDOW_HOURS: u64 = 12;
+
+#[derive(Args, Default)]
+pub struct RepeatOptions {
+    /// Names this payment: a command with a used name only prints the first result. Set a new one
+    /// to repeat a payment on purpose [default: an identical command is refused for 12 hours]
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    idempotency_key: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage<Signed, Outcome> {
+    /// Nothing that this command signed can still execute.
+    Unsigned,
+    /// It may have been sent.
+    Pending(Signed),
+    Executed {
+        height: BlockHeight,
+        outcome: Outcome,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record<S> {
+    command: Value,
+    recorded_at: Timestamp,
+    stage: S,
+}
+
+/// One command's file of JSON lines, of which the last counts. It is locked while it is open.
+pub struct Journal {
+    path: PathBuf,
+    file: File,
+    command: Value,
+    has_key: bool,
+}
+
+impl RepeatOptions {
+    /// `payer` scopes the key, and `command` holds every argument that affects the payment.
+    pub fn open_journal(
+        &self,
+        chain_id: &ChainId,
+        payer: Value,
+        command: Value,
+    ) -> Result<Journal> {
+        let directory = dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?;
+        let directory = directory.join("bexley/payments").join(chain_id.to_string());
+        let identity = match &self.idempotency_key {
+            Some(key) => json!([payer, key]),
+            None => json!([payer, command]),
+        };
+        let path =
+            directory.join(format!("{}.jsonl", blake3::hash(identity.to_string().as_bytes())));
+        create_directory(&directory).context("set XDG_DATA_HOME to a writable directory")?;
+        let open_file = || {
+            let file =
+                File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
+            file.lock()?;
+            directory.ancestors().take(4).try_for_each(|path| File::open(path)?.sync_all())?;
+            std::io::Result::Ok(file)
+        };
+        let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Journal { path, file, command, has_key: self.idempotency_key.is_some() })
+    }
+}
+
+impl Journal {
+    /// Fails if the command repeats an executed one without an idempotency key.
+    pub fn read_stage<S: DeserializeOwned, O: DeserializeOwned>(&mut self) -> Result<Stage<S, O>> {
+        let mut bytes = Vec::new();
+        let describe_error = || format!("cannot read {}", self.path.display());
+        self.file.read_to_end(&mut bytes).with_context(describe_error)?;
+        // A crash can truncate a line, but nothing is sent before its line is durable.
+        let mut lines = bytes.rsplit(|byte| *byte == b'\n');
+        let Some(line) = lines.find_map(|line| serde_json::from_slice::<Value>(line).ok()) else {
+            return Ok(Stage::Unsigned);
+        };
+        let Record { command, recorded_at, stage } =
+            serde_json::from_value(line).with_context(describe_error)?;
+        ensure!(
+            command == self.command || matches!(stage, Stage::Unsigned),
+            "--idempotency-key already names another command: {command}"
+        );
+        let age_s = get_wall_time().get_us_since(recorded_at) / SECOND_US;
+        match stage {
+            Stage::Unsigned => {}
+            Stage::Pending(_) => eprintln!("Resuming the same command from {age_s} s ago"),
+            Stage::Executed { .. } if self.has_key => {
+                eprintln!("The command with this --idempotency-key has already executed");
+            }
+            Stage::Executed { .. } if age_s >= REPETITION_WINDOW_HOURS * 3_600 => {
+                return Ok(Stage::Unsigned);
+            }
+            Stage::Executed { height, .. } => bail!(
+                "these arguments were already used: the same command executed at height {height}, \
+                 {age_s} s ago, so nothing was sent; set a new --idempotency-key to execute it again"
+            ),
+        }
+        Ok(stage)
+    }
+
+    /// Returns whether `token` is the first to claim the transaction `digest`. Two identical payments
+    /// that read the same nonce sign the same bytes, which are only one of them.
+    pub fn claim_digest(&self, digest: Digest, token: u64) -> Result<bool> {
+        let path = self.path.with_file_name(format!("{digest}.claim"));
+        let token = PathBuf::from(token.to_string());
+        // A symbolic link appears atomically with its content.
+        match symlink(&token, &path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => path.read_link().map(|first_token| first_token == token),
+        }
+        .with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    /// Returns once `stage` is durable.
+    pub fn write_stage<S: Serialize, O: Serialize>(&mut self, stage: Stage<S, O>) -> Result<()> {
+        let record = Record { command: self.command.clone(), recorded_at: get_wall_time(), stage };
+        let line = format!("\n{}", serde_json::to_string(&record)?);
+        (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_all()))
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}

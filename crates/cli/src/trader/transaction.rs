@@ -1,0 +1,133 @@
+//! Submits a ledger transaction through the journal, and `bexley transaction`, which finds one.
+
+use anyhow::{Context, Result, ensure};
+use bexley_client::{Client, ClientError, FinalTransaction, TransactionRecord};
+use bexley_terminal::output::Output;
+use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect};
+use clap::{Args, Subcommand};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{
+    journal::{Journal, Stage},
+    text::format_transaction,
+};
+use crate::chain::ChainOptions;
+
+#[derive(Args)]
+pub struct TransactionCommand {
+    #[command(subcommand)]
+    action: TransactionAction,
+    #[command(flatten)]
+    chain: ChainOptions,
+}
+
+#[derive(Subcommand)]
+enum TransactionAction {
+    /// Find a transaction in verified blocks, and print its outcome
+    Show {
+        /// The transaction's digest in hexadecimal
+        digest: Digest,
+        /// The first height to search [default: search backward from the newest block]
+        #[arg(long)]
+        from_height: Option<BlockHeight>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct PendingTransaction {
+    transaction: Transaction,
+    from_height: BlockHeight,
+    claim_token: u64,
+}
+
+/// A successful transaction, as a command prints it.
+#[derive(Serialize)]
+pub struct TransactionReport {
+    #[serde(flatten)]
+    pub transaction: FinalTransaction,
+    pub digest: Digest,
+}
+
+type TransactionStage = Stage<PendingTransaction, (TransactionEffect, Digest)>;
+
+impl TransactionCommand {
+    pub async fn run_command(self, output: Output) -> Result<()> {
+        let TransactionAction::Show { digest, from_height } = self.action;
+        let client = self.chain.connect_client().await?;
+        let record = client.find_transaction(digest, from_height).await?.with_context(|| {
+            format!(
+                "no searched block holds transaction {digest}; it can still execute, until its \
+                 nonce or deposit_sequence is used"
+            )
+        })?;
+        let TransactionRecord { height, transaction, outcome } = record;
+        let report = json!({
+            "digest": digest,
+            "height": height,
+            "effect": outcome.as_ref().ok(),
+            "error": outcome.as_ref().err(),
+            "transaction": transaction,
+        });
+        let summary = match outcome {
+            Ok(effect) => format_transaction(&FinalTransaction { height, effect }),
+            Err(error) => format!("Failed at height {height}: {error}"),
+        };
+        output.print_result(&report, format!("{summary}\n{:#}", report["transaction"]))
+    }
+}
+
+/// Calls `sign_transaction` only if `journal` holds no transaction that may execute or has.
+pub async fn submit_once(
+    client: &Client,
+    mut journal: Journal,
+    sign_transaction: impl AsyncFn() -> Result<Transaction>,
+) -> Result<TransactionReport> {
+    let (mut stage, mut foreign_digest) = (journal.read_stage()?, None);
+    loop {
+        let pending = match std::mem::replace(&mut stage, TransactionStage::Unsigned) {
+            Stage::Executed { height, outcome: (effect, digest) } => {
+                let transaction = FinalTransaction { height, effect };
+                return Ok(TransactionReport { transaction, digest });
+            }
+            Stage::Pending(pending) => pending,
+            Stage::Unsigned => {
+                let (from_height, claim_token) = (client.get_next_height(), rand::random());
+                let transaction = sign_transaction().await?;
+                let pending = PendingTransaction { transaction, from_height, claim_token };
+                journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
+                pending
+            }
+        };
+        let PendingTransaction { transaction, from_height, claim_token } = pending;
+        let digest = transaction.compute_digest();
+        let is_own = journal.claim_digest(digest, claim_token)?;
+        let outcome = match client.resubmit_transaction(transaction, from_height).await {
+            outcome @ (Ok(_) | Err(ClientError::TransactionFailed { .. })) => outcome,
+            Err(error) => {
+                return Err(error).context(format!(
+                    "the outcome is unknown; repeat the same command, which cannot pay twice, or \
+                     run `bexley transaction show {digest} --from-height {from_height}`"
+                ));
+            }
+        };
+        match outcome {
+            Ok(transaction @ FinalTransaction { height, effect }) if is_own => {
+                // If this write fails, a repetition still finds the pending transaction's outcome.
+                let stage = TransactionStage::Executed { height, outcome: (effect, digest) };
+                journal.write_stage(stage).ok();
+                return Ok(TransactionReport { transaction, digest });
+            }
+            // It was another command's payment, so this one needs the next nonce.
+            Ok(_) => journal.write_stage(TransactionStage::Unsigned)?,
+            Err(error) => {
+                journal.write_stage(TransactionStage::Unsigned)?;
+                return Err(error.into());
+            }
+        }
+        ensure!(
+            foreign_digest.replace(digest) != Some(digest),
+            "the nonce or deposit_sequence was already used by transaction {digest}"
+        );
+    }
+}

@@ -1,0 +1,134 @@
+//! Requests an unlock through the journal, and takes its outcome from verified blocks.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bexley_client::{Client, ClientError, SubmitError, Trader};
+use bexley_types::{
+    Action, ActionEffect, Amount, AssetId, BlockHeight, LedgerTime, Receipt, ReceiptBody,
+    ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
+};
+use serde::{Deserialize, Serialize};
+
+use super::journal::{Journal, Stage};
+
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(60);
+/// Covers the difference between the matchers' and the validators' clocks.
+const CLOCK_MARGIN_US: u64 = 60 * SECOND_US;
+
+#[derive(Serialize, Deserialize)]
+struct PendingUnlock {
+    signed: SignedRequest,
+    /// No earlier block holds the receipt.
+    next_height: BlockHeight,
+    /// Known after an ack.
+    receipt_sequence: Option<u64>,
+    /// The receipt cannot settle after this. It is known once the request has expired.
+    settlement_deadline: Option<LedgerTime>,
+}
+
+type UnlockStage = Stage<PendingUnlock, ()>;
+
+/// Returns the height at which the unlock's receipt settled.
+pub async fn unlock_once(
+    client: &Client,
+    trader: &Trader,
+    mut journal: Journal,
+    (asset, amount): (AssetId, Amount),
+) -> Result<BlockHeight> {
+    let (mut pending, is_resumed) = match journal.read_stage()? {
+        UnlockStage::Executed { height, .. } => return Ok(height),
+        Stage::Pending(pending) => (pending, true),
+        Stage::Unsigned => {
+            let pending = PendingUnlock {
+                signed: trader.sign_actions(vec![Action::Unlock { asset, amount }]),
+                next_height: client.get_next_height(),
+                receipt_sequence: None,
+                settlement_deadline: None,
+            };
+            journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
+            (pending, false)
+        }
+    };
+    if let Err(error) = pending.submit_request(client, is_resumed).await {
+        journal.write_stage(UnlockStage::Unsigned)?;
+        return Err(error.into());
+    }
+    let body = ReceiptBody::Unlock { account: trader.get_account_id(), asset, atoms: amount.0 };
+    match tokio::time::timeout(UNLOCK_TIMEOUT, pending.find_outcome(client, &body)).await {
+        Ok(ReceiptOutcome::Settled) => {
+            let height = pending.next_height;
+            // If this write fails, a repetition still finds the receipt of the pending request.
+            journal.write_stage(UnlockStage::Executed { height, outcome: () }).ok();
+            Ok(height)
+        }
+        Ok(outcome) => {
+            journal.write_stage(UnlockStage::Unsigned)?;
+            bail!("the unlock did not settle: {outcome:?}")
+        }
+        Err(_) => {
+            journal.write_stage(UnlockStage::Pending(pending))?;
+            bail!(
+                "the unlock is not final after {UNLOCK_TIMEOUT:?}, and may still settle; repeat \
+                 the same command, which cannot unlock twice"
+            )
+        }
+    }
+}
+
+impl PendingUnlock {
+    /// Fails only if the request issues no receipt.
+    async fn submit_request(
+        &mut self,
+        client: &Client,
+        is_resumed: bool,
+    ) -> Result<(), ClientError> {
+        match client.submit_request(self.signed.clone()).await {
+            Ok(ack) => {
+                for result in ack.results {
+                    if let ActionEffect::UnlockIssued { receipt_sequence } = result? {
+                        self.receipt_sequence = Some(receipt_sequence);
+                    }
+                }
+                Ok(())
+            }
+            Err(error @ SubmitError::Rejected(_)) if !is_resumed => Err(error.into()),
+            // A matcher that refused the request may have relayed it.
+            Err(error) => {
+                eprintln!("warning: {error}; searching the blocks for the unlock's receipt");
+                Ok(())
+            }
+        }
+    }
+
+    /// Advances `next_height` to the block that determines the outcome.
+    async fn find_outcome(&mut self, client: &Client, body: &ReceiptBody) -> ReceiptOutcome {
+        const NOT_CONSUMED: ReceiptOutcome =
+            ReceiptOutcome::Rejected(RejectionReason::UnexpectedSequence);
+        let mut blocks = client.stream_blocks(self.next_height);
+        let expires_at = self.signed.request.expires_at.add_us(CLOCK_MARGIN_US);
+        let receipt_ttl_us = client.get_genesis().parameters.receipt_ttl_us;
+        loop {
+            let block = blocks.recv().await;
+            let is_own = |receipt: &Receipt| {
+                receipt.body == *body
+                    && self.receipt_sequence.is_none_or(|sequence| sequence == receipt.sequence)
+            };
+            let mut receipts = block.iter_receipts().filter(|entry| entry.2 != NOT_CONSUMED);
+            if let Some((_, _, outcome)) = receipts.find(|entry| is_own(&entry.1)) {
+                return outcome;
+            }
+            let header = block.block.get_header();
+            let content = header.as_settlement().expect("the block is verified");
+            if header.timestamp > expires_at {
+                self.settlement_deadline.get_or_insert(content.ledger_clock.add_us(receipt_ttl_us));
+            }
+            if content.book_generation > self.signed.request.book_generation
+                || self.settlement_deadline.is_some_and(|deadline| content.ledger_clock > deadline)
+            {
+                return ReceiptOutcome::Expired;
+            }
+            self.next_height = header.height.next();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Commands that move funds are safe to repeat, and their defaults lose nothing.
+
+use std::{fs, process::Stdio};
+
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, wait_until};
+
+fn start_with_account() -> TestCluster {
+    let test = TestCluster::start("");
+    test.create_key("alice.key");
+    test.call("account deposit --key alice.key --asset 0 --amount 1000");
+    test
+}
+
+fn get_account(test: &TestCluster) -> Value {
+    test.call("account show --key alice.key")["account"].clone()
+}
+
+fn wait_for_balance(test: &TestCluster, available: u64, locked: u64) {
+    let (available, locked) = (available.to_string(), locked.to_string());
+    let expected = json!([{ "asset": 0, "available": available, "locked": locked }]);
+    wait_until("the balance is the expected one", || get_account(test)["balances"] == expected);
+}
+
+fn list_journals(test: &TestCluster) -> Vec<std::path::PathBuf> {
+    let chain_id = test.cluster.genesis.compute_chain_id();
+    let directory = test.get_path(&format!(".local/share/bexley/payments/{chain_id}"));
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| !path.is_symlink()).collect()
+}
+
+const PAYMENTS: [&str; 5] = [
+    "deposit --amount 100",
+    "withdraw --amount 1 --destination bank",
+    "transfer --amount 10 --recipient 0",
+    "lock --amount 50",
+    "unlock --amount 20",
+];
+
+#[test]
+fn repeats_a_payment_only_under_a_new_idempotency_key() {
+    let test = start_with_account();
+    for payment in PAYMENTS {
+        let command = format!("account {payment} --asset 0 --key alice.key");
+        test.call(&command);
+        test.assert_call_failure(&command, "the same command executed at height");
+        let second = format!("{command} --idempotency-key {}", &payment[..4]);
+        assert_eq!(test.call(&second), test.call(&second));
+    }
+    wait_for_balance(&test, 1000 + 2 * (100 - 1 - 10 - 50 + 20), 2 * (50 - 20));
+    test.assert_call_failure(
+        "account lock --amount 51 --asset 0 --key alice.key --idempotency-key lock",
+        "already names another command",
+    );
+}
+
+#[test]
+fn resumes_a_payment_that_was_killed_before_its_outcome() {
+    let test = start_with_account();
+    for payment in PAYMENTS {
+        let (command, old_paths) =
+            (format!("account {payment} --asset 0 --key alice.key"), list_journals(&test));
+        let result = test.call(&command);
+        // Truncating the last line leaves what a crash during its write would.
+        let path = list_journals(&test).into_iter().find(|path| !old_paths.contains(path)).unwrap();
+        let text = fs::read(&path).unwrap();
+        fs::write(&path, &text[..text.len() - 5]).unwrap();
+        assert_eq!(test.call(&command), result, "{payment}");
+    }
+    wait_for_balance(&test, 1000 + 100 - 1 - 10 - 50 + 20, 50 - 20);
+}
+
+#[test]
+fn withdraws_once_across_an_outage_and_finds_the_transaction() {
+    let test = start_with_account();
+    let withdraw = "account withdraw --asset 0 --amount 7 --destination bank --key alice.key";
+    test.call("cluster stop --node validator-0,validator-1");
+    let old_paths = list_journals(&test);
+    let mut command = test.create_command(&format!("{withdraw} --directory net"));
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the withdrawal is signed", || {
+        let mut paths = list_journals(&test).into_iter().filter(|path| !old_paths.contains(path));
+        paths.any(|path| fs::read_to_string(path).unwrap().contains("pending"))
+    });
+    process.kill().and_then(|()| process.wait()).unwrap();
+    test.start_nodes(None);
+    let result = test.call(withdraw);
+    wait_for_balance(&test, 993, 0);
+
+    let digest = result["digest"].as_str().unwrap();
+    let found = test.call(&format!("transaction show {digest}"));
+    assert_eq!((&found["height"], &found["effect"]), (&result["height"], &json!("applied")));
+    let missing = format!("transaction show {} --from-height {}", "00".repeat(32), found["height"]);
+    test.assert_call_failure(&missing, "no searched block holds");
+}
+
+#[test]
+fn refuses_unsafe_arguments_and_expires_keys() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 1 --key alice.key --duration-s 1800000000";
+    test.assert_call_failure(lock, "not from 1970");
+    let withdraw = "account withdraw --asset 0 --key alice.key";
+    test.assert_call_failure(&format!("{withdraw} --amount 1 --destination="), "is empty");
+    // A payment that failed is not a repetition.
+    for _ in 0..2 {
+        let command = format!("{withdraw} --amount 1001 --destination bank");
+        test.assert_call_failure(&command, "1001 atoms are required");
+    }
+    wait_for_balance(&test, 1000, 0);
+    let add_key =
+        format!("account add-key --key alice.key --public-key {}", test.create_key("bot.key"));
+    test.call(&add_key);
+    wait_until("the key expires", || get_account(&test)["trading_keys"][0]["expires_at"].is_u64());
+    test.call(&format!("{add_key} --no-expiry"));
+    wait_until("the key has no expiry", || {
+        get_account(&test)["trading_keys"][0]["expires_at"].is_null()
+    });
+}
+
+#[test]
+fn makes_each_of_several_concurrent_identical_payments() {
+    let test = start_with_account();
+    let transfer = "account transfer --asset 0 --amount 10 --recipient 0 --key alice.key";
+    std::thread::scope(|scope| {
+        for key in ["a", "b", "c", "c"] {
+            let test = &test;
+            scope.spawn(move || test.call(&format!("{transfer} --idempotency-key {key}")));
+        }
+    });
+    wait_for_balance(&test, 970, 0);
+    test.assert_call_failure(&format!("{transfer} --nonce 0"), "already used");
+}

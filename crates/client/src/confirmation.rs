@@ -1,0 +1,163 @@
+//! Reads that no proof covers, but that money depends on. Each needs equal answers from f + 1
+//! members of a committee, of which at least one is honest.
+
+use std::pin::pin;
+
+use bexley_types::{
+    AccountId, AssetId, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, Tier,
+    client_protocol::{AccountSelector, AccountView, CallError, Query, Response},
+    compute_fault_limit,
+};
+use futures_util::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Client, ClientError, NodeConnection, NodeEndpoint, directory::Directory, error::match_response,
+    options::compute_failover_delay,
+};
+
+/// A larger committee is read over temporary connections, this many at a time.
+const MAX_CONCURRENT_READ_COUNT: usize = MAX_MATCHER_COUNT;
+
+/// The part of an account that a transaction is signed against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountCredentials {
+    pub account: AccountId,
+    pub owner_key: Ed25519PublicKey,
+    pub next_nonce: u64,
+}
+
+impl From<AccountView> for AccountCredentials {
+    fn from(AccountView { account, owner_key, next_nonce, .. }: AccountView) -> Self {
+        Self { account, owner_key, next_nonce }
+    }
+}
+
+/// The part of an asset that a deposit is signed against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IssuerCredentials {
+    pub issuer_key: Ed25519PublicKey,
+    pub next_deposit_sequence: u64,
+}
+
+impl Client {
+    /// Returns what f + 1 validators report, or `None` if they report no such account.
+    pub async fn get_account_credentials(
+        &self,
+        selector: AccountSelector,
+    ) -> Result<Option<AccountCredentials>, ClientError> {
+        let min_height = self.directory.settlement_height.get();
+        self.read_from_validators(Query::GetAccount { selector, min_height }, |response| {
+            let view = match_response!(response, Response::Account { account, .. } => account)?;
+            Ok(view.map(|view| (*view).into()))
+        })
+        .await
+    }
+
+    /// Returns what f + 1 validators report, or `None` if they report that `asset` is not listed.
+    pub async fn get_issuer_credentials(
+        &self,
+        asset: AssetId,
+    ) -> Result<Option<IssuerCredentials>, ClientError> {
+        let min_height = self.directory.settlement_height.get();
+        self.read_from_validators(Query::GetLedger { min_height }, |response| {
+            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
+            Ok(ledger.assets.get(usize::from(asset.0)).map(|view| IssuerCredentials {
+                issuer_key: view.asset.issuer_key,
+                next_deposit_sequence: view.next_deposit_sequence,
+            }))
+        })
+        .await
+    }
+
+    async fn read_from_validators<T: PartialEq>(
+        &self,
+        query: Query,
+        parse: impl Fn(Response) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let answers = self.directory.read_confirmed(Tier::Settlement, query, parse, T::eq).await?;
+        Ok(answers.into_iter().next().expect("f + 1 is at least 1"))
+    }
+}
+
+impl Directory {
+    /// Sends `query` to the members of `tier`, and returns f + 1 answers that satisfy `is_equal`.
+    pub async fn read_confirmed<T>(
+        &self,
+        tier: Tier,
+        query: Query,
+        parse: impl Fn(Response) -> Result<T, ClientError>,
+        is_equal: fn(&T, &T) -> bool,
+    ) -> Result<Vec<T>, ClientError> {
+        let mut last_error = ClientError::UnexpectedResponse { expected: "equal on f + 1 nodes" };
+        let read_rounds = async {
+            let mut round_count = 0;
+            loop {
+                let endpoints = self.list_shuffled_members(tier);
+                let member_count = endpoints.len();
+                let reads = stream::iter(endpoints)
+                    .map(|endpoint| self.query_member(endpoint, &query, member_count));
+                let mut responses = pin!(reads.buffer_unordered(MAX_CONCURRENT_READ_COUNT));
+                let mut answers = Vec::new();
+                while let Some(response) = responses.next().await {
+                    match response.and_then(&parse) {
+                        Ok(answer) => {
+                            let is_confirming = |other: &T| is_equal(other, &answer);
+                            let count = answers.iter().filter(|other| is_confirming(other)).count();
+                            if count == compute_fault_limit(member_count) {
+                                answers.retain(is_confirming);
+                                answers.push(answer);
+                                return answers;
+                            }
+                            answers.push(answer);
+                        }
+                        Err(error) => last_error = error,
+                    }
+                }
+                sleep(compute_failover_delay(round_count)).await;
+                round_count += 1;
+            }
+        };
+        let result = timeout(self.options.operation_timeout, read_rounds).await;
+        result.map_err(|_| ClientError::Unavailable {
+            timeout: self.options.operation_timeout,
+            last_error: Box::new(last_error),
+        })
+    }
+
+    fn list_shuffled_members(&self, tier: Tier) -> Vec<NodeEndpoint> {
+        let list_endpoints = |members: &[Member]| members.iter().map(Into::into).collect();
+        let mut endpoints: Vec<_> = match tier {
+            Tier::Settlement => list_endpoints(&self.genesis.validators),
+            Tier::OrderLog => list_endpoints(&self.get_matcher_set().members),
+        };
+        endpoints.shuffle(&mut rand::rng());
+        endpoints
+    }
+
+    /// Waits for a member that is below the query's minimum height.
+    async fn query_member(
+        &self,
+        endpoint: NodeEndpoint,
+        query: &Query,
+        member_count: usize,
+    ) -> Result<Response, ClientError> {
+        let node = match member_count <= MAX_CONCURRENT_READ_COUNT {
+            true => self.get_connection(endpoint),
+            false => NodeConnection::open(endpoint, self.chain_id),
+        };
+        let query_until_current = async {
+            let mut retry_count = 0;
+            loop {
+                match node.query(query.clone()).await {
+                    Err(ClientError::Call(CallError::Behind { .. })) => retry_count += 1,
+                    result => return result,
+                }
+                sleep(compute_failover_delay(retry_count)).await;
+            }
+        };
+        let result = node.run_with_timeout(self.options.attempt_timeout, query_until_current).await;
+        result.inspect_err(|_| self.discard_connection(&node))
+    }
+}

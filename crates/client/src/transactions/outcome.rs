@@ -1,0 +1,63 @@
+//! What a final block says about a transaction.
+
+use bexley_types::{
+    Block, BlockHeight, ErrorCode, ExecutedTransaction, Transaction, TransactionError,
+    TransactionOutcome,
+};
+
+/// An outcome, after the height of the block that determined it.
+pub type FinalOutcome = (BlockHeight, TransactionOutcome);
+
+/// Returns the outcome of `transaction`, if `block` consumed its sequence.
+pub fn find_outcome(transaction: &Transaction, block: &Block) -> Option<FinalOutcome> {
+    let mut consumers = block.get_transactions().iter().filter(|it| has_consumed_sequence(it));
+    let outcome = consumers.find_map(|executed| infer_outcome(transaction, executed))?;
+    Some((block.get_header().height, outcome))
+}
+
+/// A leader can include a transaction before it is valid, or again after it has executed. Such a
+/// copy fails, and says nothing about the copy that counts.
+pub fn has_consumed_sequence(executed: &ExecutedTransaction) -> bool {
+    use TransactionError::*;
+    let Err(error) = &executed.outcome else { return true };
+    match (error, &executed.transaction) {
+        (UnknownAccount { account }, Transaction::Owner { command, .. }) => {
+            *account != command.account
+        }
+        (Unauthorized | SequenceUsed { .. } | SequenceAhead { .. }, _)
+        | (Rejected { code: ErrorCode::ProposalExpired }, _)
+        | (UnknownAsset { .. }, Transaction::Deposit { .. })
+        | (_, Transaction::Seal { .. }) => false,
+        _ => true,
+    }
+}
+
+/// Signatures do not count: anyone can resubmit a proposal with a subset of its approvals.
+fn infer_outcome(
+    transaction: &Transaction,
+    executed: &ExecutedTransaction,
+) -> Option<TransactionOutcome> {
+    use Transaction::{Deposit, Governance, Owner, Seal};
+    let (is_equal, is_same_sequence, sequence) = match (transaction, &executed.transaction) {
+        (Deposit { deposit, .. }, Deposit { deposit: other, .. }) => (
+            deposit == other,
+            (deposit.asset, deposit.deposit_sequence) == (other.asset, other.deposit_sequence),
+            deposit.deposit_sequence,
+        ),
+        (Owner { command, .. }, Owner { command: other, .. }) => (
+            command == other,
+            (command.account, command.nonce) == (other.account, other.nonce),
+            command.nonce,
+        ),
+        (Governance { proposal, .. }, Governance { proposal: other, .. }) => {
+            (proposal == other, proposal.nonce == other.nonce, proposal.nonce)
+        }
+        (Seal { seal, .. }, Seal { seal: other, .. }) => (seal == other, false, 0),
+        _ => return None,
+    };
+    if is_equal {
+        return Some(executed.outcome.clone());
+    }
+    let expected = sequence.saturating_add(1);
+    is_same_sequence.then_some(Err(TransactionError::SequenceUsed { expected }))
+}

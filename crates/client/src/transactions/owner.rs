@@ -1,0 +1,124 @@
+//! A trader's ledger operations. One that is repeated after an unknown outcome executes once.
+
+use std::time::Duration;
+
+use bexley_types::{
+    Amount, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation,
+    TradingKey, Transaction, TransactionError, client_protocol::AccountSelector,
+};
+
+use crate::{
+    AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
+};
+
+/// The commands that may have executed, each with the first height that can hold it.
+#[derive(Default)]
+pub struct PendingCommands(Vec<(OwnerOperation, Transaction, BlockHeight)>);
+
+/// A caller computes a new lock deadline for each attempt.
+fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
+    let mut operation = operation.clone();
+    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
+        *lock_deadline = LedgerTime(0);
+    }
+    operation
+}
+
+impl Trader {
+    pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
+
+    /// Signs `operation` with `nonce`, or with the account's next. It sends nothing, so a caller
+    /// can store the result first.
+    pub async fn sign_operation(
+        &self,
+        operation: OwnerOperation,
+        nonce: Option<u64>,
+    ) -> Result<Transaction, ClientError> {
+        let (account, client) = (self.account, &self.client);
+        let refuse = |error| ClientError::TransactionFailed { height: None, error };
+        operation.check_arguments(client.get_ledger_time()).map_err(|code| refuse(code.into()))?;
+        if let OwnerOperation::AddTradingKey(TradingKey { expires_at: Some(time), .. }) = operation
+            && time < get_wall_time()
+        {
+            let reason = format!("expires_at {time} is a Unix time in the past");
+            return Err(refuse(TransactionError::InvalidArgument { reason }));
+        }
+        let credentials = (self.read_credentials().await?)
+            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        if credentials.owner_key != self.signer.get_public_key() {
+            return Err(refuse(TransactionError::Unauthorized));
+        }
+        let nonce = nonce.unwrap_or(credentials.next_nonce);
+        let command = OwnerCommand { account, nonce, operation };
+        Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
+    }
+
+    /// One node suffices if it reports the credentials that this trader expects.
+    async fn read_credentials(&self) -> Result<Option<AccountCredentials>, ClientError> {
+        let (selector, expected) =
+            (AccountSelector::Id(self.account), *self.expected_credentials.lock());
+        if expected.is_some()
+            && self.client.get_account(selector).await?.map(Into::into) == expected
+        {
+            return Ok(expected);
+        }
+        self.client.get_account_credentials(selector).await
+    }
+
+    /// Signs `operation` with the account's next nonce, and waits until it is final. If an earlier
+    /// call with the same operation ended without an outcome, it resends that transaction instead.
+    pub async fn execute_operation(
+        &self,
+        operation: OwnerOperation,
+    ) -> Result<FinalTransaction, ClientError> {
+        let (key, PendingCommands(pending)) =
+            (remove_times(&operation), &mut *self.pending_commands.lock().await);
+        if !pending.iter().any(|entry| entry.0 == key) {
+            let from_height = self.client.get_next_height();
+            pending.push((key.clone(), self.sign_operation(operation, None).await?, from_height));
+        }
+        let (_, transaction, from_height) =
+            pending.iter().find(|entry| entry.0 == key).expect("the entry was added above");
+        let result = self.client.resubmit_transaction(transaction.clone(), *from_height).await;
+        if let (Ok(_), Transaction::Owner { command, owner_key, .. }) = (&result, transaction) {
+            let (account, owner_key, next_nonce) = (self.account, *owner_key, command.nonce + 1);
+            *self.expected_credentials.lock() =
+                Some(AccountCredentials { account, owner_key, next_nonce });
+        }
+        if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
+            pending.retain(|entry| entry.0 != key);
+        }
+        result
+    }
+
+    /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final.
+    pub async fn lock_funds(
+        &self,
+        asset: AssetId,
+        amount: Amount,
+        lock_deadline: LedgerTime,
+    ) -> Result<FinalTransaction, ClientError> {
+        self.enable_trading(OwnerOperation::Lock { asset, amount, lock_deadline }).await
+    }
+
+    /// Adds a key for [`Self::DEFAULT_KEY_LIFETIME`], and waits until it can trade. Adding it again
+    /// renews it.
+    pub async fn add_trading_key(
+        &self,
+        public_key: Ed25519PublicKey,
+    ) -> Result<FinalTransaction, ClientError> {
+        let expires_at =
+            Some(get_wall_time().add_us(Self::DEFAULT_KEY_LIFETIME.as_micros() as u64));
+        let key = TradingKey { public_key, expires_at };
+        self.enable_trading(OwnerOperation::AddTradingKey(key)).await
+    }
+
+    async fn enable_trading(
+        &self,
+        operation: OwnerOperation,
+    ) -> Result<FinalTransaction, ClientError> {
+        let transaction = self.execute_operation(operation).await?;
+        self.client.wait_for_settlement_height(transaction.height).await?;
+        Ok(transaction)
+    }
+}

@@ -1,0 +1,156 @@
+//! Transaction outcomes and the values that transactions are signed against, with lying nodes.
+
+use bexley_client::{Client, ClientError, Trader, get_wall_time};
+use bexley_types::{
+    AccountId, Amount, AssetId, BlockHeight, ClientOrderId, Digest, Ed25519PublicKey, ErrorCode,
+    GovernanceOperation, LedgerTime, MarketId, MarketStatus, OwnerOperation, Timestamp, TradingKey,
+    Transaction, TransactionError, client_protocol::AccountSelector,
+};
+
+use crate::{
+    ledger::{create_short_timeout_options, create_transfer},
+    mock::*,
+};
+
+const ACCOUNT: AccountSelector = AccountSelector::Id(AccountId(1));
+
+fn create_trader(cluster: &MockCluster, client: Client) -> Trader {
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    Trader::new(client, AccountId(1), signer)
+}
+
+fn get_next_nonce(cluster: &MockCluster) -> u64 {
+    cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap().next_nonce)
+}
+
+fn create_withdrawal(destination: &str) -> OwnerOperation {
+    OwnerOperation::Withdraw {
+        asset: AssetId(0),
+        amount: Amount(1),
+        destination: destination.into(),
+    }
+}
+
+#[tokio::test]
+async fn reports_the_true_outcome_whichever_validator_lies() {
+    for fault in [Fault::InventsSuccess, Fault::InventsRefusal, Fault::InventsFailure] {
+        let cluster = MockCluster::start().await;
+        cluster.update(|state| state.commit_empty_blocks(1));
+        let client = cluster.connect().await;
+        for (liar, height) in VALIDATORS.zip(2..) {
+            cluster.set_fault(VALIDATORS, Fault::None);
+            cluster.set_fault([liar], fault);
+            let result = client.submit_transaction(create_transfer(&cluster, 5)).await;
+            assert_eq!(result.unwrap().height, BlockHeight(height), "{fault:?}");
+            assert_eq!(get_next_nonce(&cluster), height - 1, "{fault:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn reports_a_claim_without_a_block_as_unknown() {
+    for (fault, refusal) in [
+        (Fault::InventsSuccess, None),
+        (Fault::InventsRefusal, Some(TransactionError::SupplyOverflow)),
+    ] {
+        let cluster = MockCluster::start().await;
+        cluster.update(|state| state.commit_empty_blocks(1));
+        let client = cluster.connect_with(create_short_timeout_options()).await;
+        cluster.set_fault(VALIDATORS, fault);
+        let transaction = create_transfer(&cluster, 5);
+        let (digest, from_height) = (transaction.compute_digest(), BlockHeight(2));
+        let expected = ClientError::TransactionOutcomeUnknown { digest, from_height, refusal };
+        assert_eq!(client.submit_transaction(transaction).await, Err(expected));
+    }
+}
+
+#[tokio::test]
+async fn finds_an_old_transaction_by_its_digest_or_by_resubmission() {
+    let cluster = MockCluster::start().await;
+    let transaction = create_transfer(&cluster, 5);
+    cluster.update(|state| {
+        state.commit_empty_blocks(2);
+        state.commit_transaction(transaction.clone()).unwrap();
+        // A second copy fails, and must not hide the first.
+        state.commit_empty_blocks(70);
+        state.commit_transaction(transaction.clone()).unwrap_err();
+    });
+    let (client, digest) = (cluster.connect().await, transaction.compute_digest());
+    for from_height in [None, Some(BlockHeight(0)), Some(BlockHeight(3))] {
+        let record = client.find_transaction(digest, from_height).await.unwrap().unwrap();
+        assert_eq!((record.height, record.outcome.is_ok()), (BlockHeight(3), true));
+    }
+    assert_eq!(client.find_transaction(digest, Some(BlockHeight(4))).await, Ok(None));
+    assert_eq!(client.find_transaction(Digest::ZERO, None).await, Ok(None));
+    assert_eq!(client.submit_transaction(transaction).await.unwrap().height, BlockHeight(3));
+}
+
+#[tokio::test]
+async fn reports_a_proposal_that_executed_with_other_approvals_as_applied() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let (market, status) = (MarketId(0), MarketStatus::Halted);
+    let operation = GovernanceOperation::SetMarketStatus { market, status };
+    let transaction = cluster.read(|state| state.chain.create_proposal(operation));
+    let mut copy = transaction.clone();
+    let Transaction::Governance { approvals, .. } = &mut copy else { unreachable!() };
+    approvals.reverse();
+    assert_ne!(copy, transaction);
+    cluster.update(|state| state.commit_transaction(copy)).unwrap();
+    assert_eq!(client.submit_transaction(transaction).await.unwrap().height, BlockHeight(1));
+}
+
+#[tokio::test]
+async fn executes_an_operation_once_if_it_is_repeated_after_an_unknown_outcome() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+    let result = trader.execute_operation(create_withdrawal("bank")).await;
+    assert!(matches!(result, Err(ClientError::TransactionOutcomeUnknown { .. })), "{result:?}");
+    cluster.set_fault(VALIDATORS, Fault::None);
+    for expected_nonce in [1, 2] {
+        trader.execute_operation(create_withdrawal("bank")).await.unwrap();
+        assert_eq!(get_next_nonce(&cluster), expected_nonce);
+    }
+}
+
+#[tokio::test]
+async fn sends_no_operation_with_an_unsafe_argument() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let lock_deadline = LedgerTime(get_wall_time().0);
+    for (operation, code) in [
+        (create_withdrawal(" "), ErrorCode::EmptyDestination),
+        (OwnerOperation::SetLockDeadline { lock_deadline }, ErrorCode::LockDeadlineTooLate),
+    ] {
+        let expected = ClientError::TransactionFailed { height: None, error: code.into() };
+        assert_eq!(trader.execute_operation(operation).await, Err(expected));
+    }
+    let key = TradingKey { public_key: Ed25519PublicKey::ZERO, expires_at: Some(Timestamp(9)) };
+    let error = trader.execute_operation(OwnerOperation::AddTradingKey(key)).await.unwrap_err();
+    assert!(error.to_string().contains("in the past"), "{error}");
+    assert_eq!(get_next_nonce(&cluster), 0);
+}
+
+#[tokio::test]
+async fn takes_no_signed_value_and_no_absence_from_one_node() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.commit_empty_blocks(1));
+    let client = cluster.connect().await;
+    let (account, ledger) = cluster.read(|state| {
+        (state.chain.ledger.get_account_view(ACCOUNT).unwrap(), state.chain.ledger.get_view())
+    });
+    for liars in MATCHERS.zip(VALIDATORS).map(<[usize; 2]>::from) {
+        cluster.set_fault(ALL_NODES, Fault::None);
+        cluster.set_fault(liars, Fault::ForgesViews);
+        let credentials = client.get_account_credentials(ACCOUNT).await.unwrap().unwrap();
+        assert_eq!((credentials.owner_key, credentials.next_nonce), (account.owner_key, 0));
+        let issuer = client.get_issuer_credentials(AssetId(0)).await.unwrap().unwrap();
+        assert_eq!(issuer.next_deposit_sequence, 0);
+        assert_eq!(client.get_ledger().await.unwrap().ledger_clock, ledger.ledger_clock);
+        let (position, _) = client.get_order(AccountId(1), ClientOrderId(0)).await.unwrap();
+        assert_eq!(position.log_time, ledger.timestamp);
+        cluster.set_fault(liars, Fault::HidesAccounts);
+        assert_eq!(client.get_account(ACCOUNT).await, Ok(Some(account.clone())));
+    }
+}
