@@ -4,6 +4,7 @@ import copy
 from dataclasses import replace
 
 import pytest
+from py_arkworks_bls12381 import G2Point, Scalar
 
 from bexley import Fill, FillId, ProofError, Verifier
 from bexley.codec import decode_borsh, decode_json, encode_borsh
@@ -87,7 +88,7 @@ def test_tampered_proof_is_refused(vectors, vector_genesis, path, update, messag
 
 def test_proof_of_another_chain_is_refused(vectors, vector_genesis):
     with pytest.raises(ProofError, match="chain_id"):
-        Verifier(replace(vector_genesis, chain_name="b")).verify_fill_proof(read_proof(vectors, 0))
+        Verifier(replace(vector_genesis, timestamp=1)).verify_fill_proof(read_proof(vectors, 0))
 
 
 def test_truncated_or_extended_proof_is_refused(vectors, vector_genesis):
@@ -95,3 +96,25 @@ def test_truncated_or_extended_proof_is_refused(vectors, vector_genesis):
     for data in [proof + b"\0", *(proof[:size] for size in range(0, len(proof), 7))]:
         with pytest.raises(ProofError):
             verifier.verify_fill_proof(data)
+
+
+@pytest.mark.parametrize("members_path", ["validators", "matchers.members"])
+def test_genesis_with_a_cancelling_key_is_refused(vector_genesis, members_path):
+    def replace_last_key(members):
+        others = [G2Point.from_compressed_bytes(member.bls_key) for member in members[:-1]]
+        key = G2Point() * Scalar(7) - sum(others, G2Point.identity())
+        return [*members[:-1], replace(members[-1], bls_key=key.to_compressed_bytes())]
+
+    with pytest.raises(ProofError, match="proof_of_possession"):
+        Verifier(replace_field(vector_genesis, members_path, replace_last_key))
+
+
+def test_genesis_with_cancelling_proofs_or_a_repeated_key_is_refused(vector_genesis):
+    first, second, *others = vector_genesis.validators
+    swapped = [
+        replace(first, proof_of_possession=second.proof_of_possession),
+        replace(second, proof_of_possession=first.proof_of_possession),
+    ]
+    for members, message in [(swapped, "proof_of_possession"), ([first, first], "repeats")]:
+        with pytest.raises(ProofError, match=message):
+            Verifier(replace(vector_genesis, validators=members + others))

@@ -8,6 +8,7 @@ import bexley
 from bexley import CodecError, SelfTradeMode, Side, SigningKey
 from bexley.actions import Request
 from bexley.codec import decode_borsh, decode_json, decode_postcard, encode_borsh
+from bexley.executed import AnyTransaction, ExecutedTransaction
 from bexley.hashes import MerklePath
 from bexley.receipts import FeeRates
 from bexley.signing import SigningDomain, create_message
@@ -90,3 +91,29 @@ def test_key_file_is_private_and_never_overwritten(tmp_path):
     path.chmod(0o644)
     with pytest.raises(PermissionError, match="0644"):
         SigningKey.read_file(path)
+
+
+def test_every_transaction_vector_decodes(vectors):
+    for vector in vectors["transactions"]:
+        data = bytes.fromhex(vector["transaction"]["borsh"])
+        executed = decode_borsh(ExecutedTransaction, data + b"\1\0")
+        assert encode_borsh(executed.transaction, AnyTransaction) == data
+
+
+def test_each_clock_refuses_the_other():
+    ledger_time, unix_time = bexley.LedgerTime(5) + 1, 1 + bexley.UnixTime.now()
+    assert encode_borsh(bexley.Lock(0, 1, ledger_time)) == encode_borsh(bexley.Lock(0, 1, 6))
+    for value in [
+        bexley.Lock(0, 1, unix_time),
+        bexley.SetLockDeadline(unix_time),
+        bexley.GoodTillTime(ledger_time),
+        bexley.ScheduleCancelAll(ledger_time),
+        bexley.TradingKey(bytes(32), ledger_time),
+    ]:
+        with pytest.raises(CodecError, match="Time"):
+            encode_borsh(value)
+
+
+def test_trading_key_expires_by_default():
+    lifetime_us = bexley.TradingKey(bytes(32)).expires_at - bexley.UnixTime.now()
+    assert 89 * bexley.DAY_US < lifetime_us <= 90 * bexley.DAY_US

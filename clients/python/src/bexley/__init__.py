@@ -17,11 +17,19 @@ from .actions import (
     Unlock,
 )
 from .client import Client
-from .errors import ActionError, BexleyError, CodecError, GatewayError, ProofError
+from .errors import (
+    ActionError,
+    BexleyError,
+    CodecError,
+    GatewayError,
+    ProofError,
+    TransactionOutcomeUnknownError,
+)
 from .genesis import GenesisHeader
 from .receipts import Fill, FillId
 from .signing import SigningKey
 from .stream import Message, Subscription
+from .times import DAY_US, LedgerTime, UnixTime
 from .trader import PlacedOrder, Trader
 from .transactions import (
     Deposit,
@@ -31,10 +39,12 @@ from .transactions import (
     TradingKey,
     Transfer,
     Withdraw,
+    compute_transaction_digest,
 )
-from .verifier import VerifiedFill, Verifier
+from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 __all__ = [
+    "DAY_US",
     "Action",
     "ActionError",
     "Amend",
@@ -52,6 +62,7 @@ __all__ = [
     "GoodTillTime",
     "Gtc",
     "Ioc",
+    "LedgerTime",
     "Lock",
     "Message",
     "Place",
@@ -67,9 +78,13 @@ __all__ = [
     "Subscription",
     "Trader",
     "TradingKey",
+    "TransactionOutcomeUnknownError",
     "Transfer",
+    "UnixTime",
     "Unlock",
     "VerifiedFill",
+    "VerifiedTransaction",
     "Verifier",
     "Withdraw",
+    "compute_transaction_digest",
 ]

@@ -1,10 +1,10 @@
-"""Trading requests and their actions. Times are microseconds since the Unix epoch."""
+"""Trading requests and their actions."""
 
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import ClassVar
 
-from .codec import U16, U32, U64, Bytes32, Bytes64
+from .codec import U16, U32, U64, Bytes32, Bytes64, UnixTime64
 
 
 class Side(IntEnum):
@@ -30,7 +30,7 @@ class GoodTillTime:
     """Rests until log time passes `expires_at`."""
 
     VARIANT_INDEX: ClassVar[int] = 1
-    expires_at: U64
+    expires_at: UnixTime64
 
 
 @dataclass(frozen=True)
@@ -100,7 +100,7 @@ class ScheduleCancelAll:
     """Replaces the scheduled cancel-all. A `trigger_at` of `None` removes it."""
 
     VARIANT_INDEX: ClassVar[int] = 4
-    trigger_at: U64 | None
+    trigger_at: UnixTime64 | None
 
 
 @dataclass(frozen=True)
@@ -121,7 +121,7 @@ class Request:
     account: U32
     public_key: Bytes32
     request_id: U64
-    expires_at: U64
+    expires_at: UnixTime64
     actions: list[Action]
 
 

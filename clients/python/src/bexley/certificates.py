@@ -1,26 +1,26 @@
-"""Aggregate BLS certificates, on the pure-Python `py_ecc`.
-
-Signatures are in G1 and keys in G2, so the ciphersuite classes of `py_ecc` do not apply. Member
-keys are not checked for subgroup membership: genesis or a final block authenticates them.
-"""
+"""Aggregate BLS certificates and proofs of possession. Signatures are in G1, and keys in G2."""
 
 import functools
-import hashlib
+import operator
+import secrets
 from dataclasses import dataclass
-from typing import Any
+from typing import TypeVar
 
-from py_ecc import optimized_bls12_381 as curve
-from py_ecc.bls.g2_primitives import pubkey_to_G1 as decode_g1_point
-from py_ecc.bls.g2_primitives import signature_to_G2 as decode_g2_point
-from py_ecc.bls.hash_to_curve import hash_to_G1
+from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
 
-from .codec import Bytes48
+from .codec import U16, U64, Bytes48, encode_borsh
 from .errors import ProofError
-from .genesis import Member
+from .genesis import GenesisHeader, Member
+from .hashes import HashDomain, hash_bytes
+from .signing import SigningDomain, create_message
 
+SETTLEMENT_TIER = b"\0"
+_ORDER_LOG_TIER = b"\1"
 _SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+_POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+_MIN_COMMITTEE_SIZE = 4
 
-_decode_public_key = functools.lru_cache(maxsize=4096)(decode_g2_point)
+_Point = TypeVar("_Point", G1Point, G2Point)
 
 
 @dataclass(frozen=True)
@@ -37,27 +37,63 @@ def verify_certificate(
     bitmap = int.from_bytes(certificate.signers, "little")
     if len(certificate.signers) != (member_count + 7) // 8 or bitmap >> member_count:
         raise ProofError(f"the signer bitmap does not match {member_count} members")
-    keys = tuple(member.bls_key for index, member in enumerate(members) if bitmap >> index & 1)
+    keys = [member.bls_key for index, member in enumerate(members) if bitmap >> index & 1]
     quorum_size = member_count - (member_count - 1) // 3
     if len(keys) < quorum_size:
         raise ProofError(f"the certificate has {len(keys)} signers; the quorum is {quorum_size}")
-    _verify_aggregate(keys, message, certificate.signature)
+    signature = _decode_point(G1Point, certificate.signature)
+    key = functools.reduce(operator.add, map(_decode_key, keys))
+    if key == G2Point.identity():
+        raise ProofError("the aggregate key is the point at infinity")
+    message_point = G1Point.hash_to_curve(message, _SIGNATURE_TAG)
+    if not GT.pairing_check([-signature, message_point], [G2Point(), key]):
+        raise ProofError("the aggregate signature is invalid")
     return len(keys)
 
 
-@functools.lru_cache(maxsize=1024)  # The fills of one block share their certificates.
-def _verify_aggregate(keys: tuple[Any, ...], message: bytes, signature: Any) -> None:
+def verify_genesis_members(genesis: GenesisHeader) -> None:
+    """Raises `ProofError` unless each member proves possession of a distinct BLS key.
+
+    Otherwise one member could choose a key that cancels the others, and sign for all.
+    """
+    name = encode_borsh(0, U16) + encode_borsh(genesis.chain_name)
+    registration_id = hash_bytes(HashDomain.GENESIS, name)
+    for role, tier, members in [
+        ("validator", SETTLEMENT_TIER, genesis.validators),
+        ("matcher", _ORDER_LOG_TIER, genesis.matchers.members),
+    ]:
+        if len({member.bls_key for member in members}) < max(len(members), _MIN_COMMITTEE_SIZE):
+            raise ProofError(f"the genesis has under 4 {role}s, or repeats a {role}'s bls_key")
+        if not _verify_possession(registration_id, tier, tuple(members)):
+            raise ProofError(f"a genesis {role} has an invalid bls_key or proof_of_possession")
+
+
+@functools.lru_cache(maxsize=16)
+def _verify_possession(registration_id: bytes, tier: bytes, members: tuple[Member, ...]) -> bool:
+    """Checks all proofs in one product. Random weights keep their errors from cancelling."""
+    message_points, proof_sum = [], G1Point.identity()
+    for member in members:
+        payload = tier + encode_borsh(0, U64) + member.node_key + member.bls_key
+        message = create_message(SigningDomain.PROOF_OF_POSSESSION, registration_id, payload)
+        weight = Scalar(secrets.randbits(128) + 1)
+        message_points.append(G1Point.hash_to_curve(message, _POSSESSION_TAG) * weight)
+        proof_sum += _decode_point(G1Point, member.proof_of_possession) * weight
+    keys = [_decode_key(member.bls_key) for member in members]
+    return GT.pairing_check([-proof_sum, *message_points], [G2Point(), *keys])
+
+
+@functools.lru_cache(maxsize=4096)
+def _decode_key(data: bytes) -> G2Point:
+    return _decode_point(G2Point, data)
+
+
+def _decode_point(group: type[_Point], data: bytes) -> _Point:
     try:
-        point = decode_g1_point(signature)
-        key = functools.reduce(curve.add, map(_decode_public_key, keys), curve.Z2)
+        point = group.from_compressed_bytes_unchecked(data)
     except ValueError as error:
-        raise ProofError(f"the signature or a key is not a curve point: {error}") from error
-    if curve.is_inf(point) or curve.is_inf(key):
-        raise ProofError("the signature or the aggregate key is the point at infinity")
-    if not curve.is_inf(curve.multiply(point, curve.curve_order)):
-        raise ProofError("the signature is outside the G1 subgroup")
-    message_point = hash_to_G1(message, _SIGNATURE_TAG, hashlib.sha256)
-    product = curve.pairing(curve.G2, curve.neg(point), final_exponentiate=False)
-    product *= curve.pairing(key, message_point, final_exponentiate=False)
-    if curve.final_exponentiate(product) != curve.FQ12.one():
-        raise ProofError("the aggregate signature is invalid")
+        raise ProofError(f"a signature or a key is not a curve point: {error}") from error
+    if point == group.identity():
+        raise ProofError("a signature or a key is the point at infinity")
+    if not point.is_in_subgroup():
+        raise ProofError("a signature or a key is outside its subgroup")
+    return point

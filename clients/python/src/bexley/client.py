@@ -1,4 +1,4 @@
-"""A blocking client of one gateway. Only `get_verified_fill` returns verified data."""
+"""A blocking client of one gateway. It verifies fills and transaction outcomes."""
 
 import http.client
 import json
@@ -12,15 +12,25 @@ from typing import Any
 from . import views
 from .actions import SignedRequest
 from .codec import decode_json, encode_borsh
-from .errors import GatewayError, ProofError
+from .errors import BexleyError, GatewayError, ProofError, TransactionOutcomeUnknownError
 from .genesis import GenesisHeader
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription, decode_error
-from .transactions import Deposit, SignedDeposit, Transaction
-from .verifier import VerifiedFill, Verifier
+from .times import LedgerTime, UnixTime
+from .transactions import (
+    Deposit,
+    SignedDeposit,
+    SignedOwnerCommand,
+    Transaction,
+    check_operation,
+    compute_transaction_digest,
+)
+from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 _MAX_RESPONSE_BYTES = 32 << 20
+# The gateway can learn of a failure before it has indexed the block.
+_FAILURE_PROOF_TIMEOUT_S = 5
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
 
 
@@ -33,7 +43,7 @@ class Client:
         self._url = gateway_url.rstrip("/") + "/v1"
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
-        self._verifier = Verifier(genesis)
+        self._genesis, self._verifier = genesis, Verifier(genesis)
         self.chain_id = self._verifier.chain_id
         if (chain_id := self.get_status().chain_id) != self.chain_id:
             message = f"the gateway has chain ID {chain_id.hex()}; expected {self.chain_id.hex()}"
@@ -41,10 +51,14 @@ class Client:
 
     def get_json(self, path: str, **parameters: int | str) -> Any:
         """Returns the JSON of any `GET` under `/v1`, such as `/markets/0/candles`."""
-        return self._get_with_retries(path + "?" + urllib.parse.urlencode(parameters))
+        return self._call_with_retries(path + "?" + urllib.parse.urlencode(parameters))
 
     def get_status(self) -> views.Status:
         return decode_json(views.Status, self.get_json("/status"))
+
+    def get_ledger_time(self) -> LedgerTime:
+        """Returns the ledger clock, from which a lock deadline is computed."""
+        return self.get_status().ledger_clock_us
 
     def list_assets(self) -> list[views.Asset]:
         return decode_json(list[views.Asset], self.get_json("/assets"))
@@ -82,7 +96,7 @@ class Client:
 
     def get_fill_proof(self, fill_id: FillId) -> bytes:
         """Waits until the fill is final, and returns its Borsh proof without verifying it."""
-        body = self._get_with_retries(f"/fills/{fill_id}/proof", ["not_found"])
+        body = self._call_with_retries(f"/fills/{fill_id}/proof", ["not_found"])
         return decode_json(views.Encoded, body).borsh
 
     def get_verified_fill(self, fill_id: FillId) -> VerifiedFill:
@@ -100,7 +114,7 @@ class Client:
                 ack = decode_json(views.RequestAck, self._call("/requests", encode_borsh(signed)))
             except GatewayError as error:
                 may_have_executed |= error.code in _AMBIGUOUS_ERROR_CODES
-                is_expired = time.time_ns() // 1000 > signed.request.expires_at
+                is_expired = UnixTime.now() > signed.request.expires_at
                 if is_expired or error.code not in TEMPORARY_ERROR_CODES:
                     if may_have_executed:
                         raise GatewayError("outcome_unknown", str(error)) from error
@@ -110,21 +124,47 @@ class Client:
                 self._min_log_height = max(self._min_log_height, ack.log_height)
                 return ack
 
-    def submit_transaction(self, transaction: Transaction) -> views.TransactionResult:
-        """Sends a transaction once, and returns when it is final."""
+    def submit_transaction(self, transaction: Transaction) -> VerifiedTransaction:
+        """Returns once a verified block holds the transaction, which executes at most once."""
+        if isinstance(transaction, SignedOwnerCommand):
+            check_operation(transaction.command.operation, self._genesis)
+        digest, refusal = compute_transaction_digest(transaction), None
         try:
-            body = self._call("/transactions", encode_borsh(transaction, Transaction))
+            self._call_with_retries("/transactions", borsh=encode_borsh(transaction, Transaction))
         except GatewayError as error:
-            if error.code == "connection_failed":
-                raise GatewayError("outcome_unknown", str(error)) from error
-            raise
-        result = decode_json(views.TransactionResult, body)
-        self._min_height = max(self._min_height, result.height)
-        return result
+            refusal = error
+        timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s
+        try:
+            verified = self._get_verified_transaction(digest, ["not_found"], timeout_s)
+        except BexleyError as error:
+            raise TransactionOutcomeUnknownError(digest, refusal or error) from error
+        if reason := verified.failure_reason:
+            detail = f" ({refusal})" if refusal else ""
+            message = f"{reason} in block {verified.height}{detail}"
+            raise GatewayError("transaction_failed", message, reason)
+        return verified
 
-    def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> views.TransactionResult:
+    def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
+        """`None` is the gateway's claim, and the transaction can still execute after it."""
+        try:
+            return self._get_verified_transaction(digest, [], self._timeout_s)
+        except GatewayError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
         signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
         return self.submit_transaction(SignedDeposit(deposit, issuer_key.public_key, signature))
+
+    def _get_verified_transaction(
+        self, digest: bytes, extra_codes: Collection[str], timeout_s: float
+    ) -> VerifiedTransaction:
+        body = self._call_with_retries(f"/transactions/{digest.hex()}", extra_codes, timeout_s)
+        proof = decode_json(views.TransactionLookup, body).proof
+        verified = self._verifier.verify_transaction_proof(digest, proof)
+        self._min_height = max(self._min_height, verified.height)
+        return verified
 
     def _get_newest_cursor(self, topic: str) -> str | None:
         """Without a cursor, a disconnection before the first message would leave a gap."""
@@ -143,11 +183,17 @@ class Client:
     def _read(self, path: str, **parameters: int) -> Any:
         return self.get_json(path, min_log_height=self._min_log_height, **parameters)
 
-    def _get_with_retries(self, path: str, extra_codes: Collection[str] = ()) -> Any:
-        deadline = time.monotonic() + self._timeout_s
+    def _call_with_retries(
+        self,
+        path: str,
+        extra_codes: Collection[str] = (),
+        timeout_s: float | None = None,
+        borsh: bytes | None = None,
+    ) -> Any:
+        deadline = time.monotonic() + (timeout_s or self._timeout_s)
         while True:
             try:
-                return self._call(path)
+                return self._call(path, borsh)
             except GatewayError as error:
                 is_temporary = error.code in TEMPORARY_ERROR_CODES or error.code in extra_codes
                 if not is_temporary or time.monotonic() > deadline:

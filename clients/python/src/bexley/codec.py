@@ -12,6 +12,7 @@ import typing
 from typing import Annotated, Any, TypeVar, cast
 
 from .errors import CodecError
+from .times import LedgerTime, UnixTime
 
 T = TypeVar("T")
 
@@ -20,6 +21,8 @@ U8 = Annotated[int, 1]
 U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
+UnixTime64 = Annotated[UnixTime, 8]
+LedgerTime64 = Annotated[LedgerTime, 8]
 Bytes8 = Annotated[bytes, 8]
 Bytes32 = Annotated[bytes, 32]
 Bytes48 = Annotated[bytes, 48]
@@ -34,12 +37,12 @@ def _get_field_types(struct: Any) -> dict[str, Any]:
 
 
 def _classify_type(schema: Any) -> tuple[str, Any]:
-    """Returns the kind of `schema`, and its size, item type, variants or fields."""
+    """Returns the kind of `schema`, and its class and size, size, item type, variants or fields."""
     if schema is Any:
         return "any", None
     origin, arguments = typing.get_origin(schema), typing.get_args(schema)
     if origin is Annotated:
-        return ("integer" if arguments[0] is int else "array"), arguments[1]
+        return ("integer", arguments) if issubclass(arguments[0], int) else ("array", arguments[1])
     if origin is list:
         return "list", arguments[0]
     if origin in (typing.Union, types.UnionType):
@@ -55,8 +58,8 @@ def encode_borsh(value: Any, schema: Any = None) -> bytes:
     """Encodes `value` as `schema`, which defaults to the value's class."""
     schema = schema or type(value)
     match _classify_type(schema):
-        case "integer", size if type(value) is int and 0 <= value < 256**size:
-            return value.to_bytes(size, "little")
+        case "integer", (kind, size) if type(value) in (int, kind) and 0 <= value < 256**size:
+            return int(value).to_bytes(size, "little")
         case "array", size if isinstance(value, bytes) and len(value) == size:
             return value
         case "bytes", _ if isinstance(value, bytes):
@@ -74,7 +77,7 @@ def encode_borsh(value: Any, schema: Any = None) -> bytes:
             return bytes([value.VARIANT_INDEX]) + encode_borsh(value)
         case "struct", fields if isinstance(value, schema):
             return b"".join(encode_borsh(getattr(value, name), fields[name]) for name in fields)
-    raise CodecError(f"{value!r} is not a valid {schema}")
+    raise CodecError(f"the {type(value).__name__} {value!r} is not a valid {schema}")
 
 
 class _BorshReader:
@@ -96,8 +99,8 @@ class _BorshReader:
 
     def read_value(self, schema: Any) -> Any:
         match _classify_type(schema):
-            case "integer", size:
-                return self.read_integer(size)
+            case "integer", (kind, size):
+                return kind(self.read_integer(size))
             case "array", size:
                 return self.read_bytes(size)
             case "bytes", _:
@@ -163,7 +166,9 @@ def _convert_json(schema: Any, value: Any) -> Any:
     match _classify_type(schema):
         case "any", _:
             return value
-        case "integer" | "int", _:
+        case "integer", (kind, _):
+            return kind(str(value))
+        case "int", _:
             return int(str(value))
         case "array" | "bytes", _:
             return bytes.fromhex(value)

@@ -22,6 +22,19 @@ class GatewayError(BexleyError):
         self.reason = reason
 
 
+class TransactionOutcomeUnknownError(GatewayError):
+    """No verified block holds the transaction, which may still execute.
+
+    `reason` is that of the gateway's refusal, if any.
+    """
+
+    def __init__(self, digest: bytes, cause: BexleyError) -> None:
+        reason = cause.reason if isinstance(cause, GatewayError) else None
+        message = f"transaction {digest.hex()} may have executed: {cause}"
+        super().__init__("outcome_unknown", message, reason)
+        self.digest = digest
+
+
 class ActionError(BexleyError):
     """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
 

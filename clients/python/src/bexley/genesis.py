@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-from .codec import U16, U32, U64, Bytes32, Bytes48, Bytes96, decode_json
+from .codec import U16, U32, U64, Bytes32, Bytes48, Bytes96, UnixTime64, decode_json
 from .errors import CodecError
 from .hashes import HashDomain, hash_value
 from .signing import PROTOCOL_VERSION
@@ -50,7 +50,7 @@ class MatcherSet:
 class GenesisHeader:
     protocol_version: U16
     chain_name: str
-    timestamp: U64
+    timestamp: UnixTime64
     parameters: ChainParameters
     governance: GovernanceKeys
     validators: list[Member]

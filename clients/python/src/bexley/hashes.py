@@ -15,6 +15,8 @@ class HashDomain(IntEnum):
     GENESIS = 2
     BLOCK = 3
     BATCH = 4
+    TRANSACTION = 6
+    TRANSACTION_LIST = 7
     MATCHER_SET = 8
     MERKLE_ROOT = 11
 

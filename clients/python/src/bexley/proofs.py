@@ -5,6 +5,7 @@ from typing import ClassVar
 
 from .certificates import AggregateCertificate
 from .codec import U8, U16, U32, U64, Bytes32, Bytes64
+from .executed import ExecutedTransaction
 from .genesis import MatcherSet
 from .hashes import MerklePath
 from .receipts import BatchHeader, FillId, ReceiptOutcome
@@ -150,3 +151,10 @@ class FillProof:
     fill_id: FillId
     block: BlockExtract
     matcher_set: MatcherSet
+
+
+@dataclass(frozen=True)
+class TransactionProof:
+    header: BlockHeader
+    transactions: list[ExecutedTransaction]
+    proof: FinalityProof

@@ -19,6 +19,7 @@ class SigningDomain(IntEnum):
     DEPOSIT = 2
     BATCH = 4
     VOTE = 6
+    PROOF_OF_POSSESSION = 9
 
 
 def create_message(domain: SigningDomain, chain_id: bytes, payload: bytes) -> bytes:

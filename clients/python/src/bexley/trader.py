@@ -2,8 +2,7 @@
 
 import contextlib
 import secrets
-import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from . import views
 from .actions import (
@@ -20,7 +19,9 @@ from .client import Client
 from .errors import ActionError, GatewayError
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
-from .transactions import OwnerCommand, OwnerOperation, SignedOwnerCommand
+from .times import LedgerTime, UnixTime
+from .transactions import Lock, OwnerCommand, OwnerOperation, SignedOwnerCommand
+from .verifier import VerifiedTransaction
 
 _REQUEST_LIFETIME_US = 10_000_000
 
@@ -42,6 +43,7 @@ class Trader:
         self.account = account
         self._client, self._key = client, key
         self._book_generation = client.get_status().book_generation
+        self._pending_commands: dict[OwnerOperation, SignedOwnerCommand] = {}
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
         """Signs 1 to 256 actions, with a random `request_id` and an expiry by the local clock."""
@@ -50,7 +52,7 @@ class Trader:
             account=self.account,
             public_key=self._key.public_key,
             request_id=secrets.randbits(64),
-            expires_at=time.time_ns() // 1000 + _REQUEST_LIFETIME_US,
+            expires_at=UnixTime.now() + _REQUEST_LIFETIME_US,
             actions=actions,
         )
         signature = self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
@@ -98,17 +100,41 @@ class Trader:
 
     def execute_operation(
         self, operation: OwnerOperation, nonce: int | None = None
-    ) -> views.TransactionResult:
-        """Needs the owner key. To retry, pass the same `nonce`; it defaults to the gateway's."""
+    ) -> VerifiedTransaction:
+        """Needs the owner key. `nonce` defaults to the account's next.
+
+        After an unknown outcome, the same operation without `nonce` resends the same transaction.
+        """
+        # A caller computes a new lock deadline for each attempt.
+        key = operation
+        if isinstance(key, Lock):
+            key = replace(key, lock_deadline=LedgerTime(0))
+        if nonce is not None or key not in self._pending_commands:
+            self._pending_commands[key] = self.sign_operation(operation, nonce)
+        try:
+            verified = self._client.submit_transaction(self._pending_commands[key])
+        except GatewayError as error:
+            if error.code == "transaction_failed":
+                del self._pending_commands[key]
+            raise
+        del self._pending_commands[key]
+        return verified
+
+    def sign_operation(
+        self, operation: OwnerOperation, nonce: int | None = None
+    ) -> SignedOwnerCommand:
+        """Sends nothing, so a caller can store the result before `Client.submit_transaction`."""
         if nonce is None:
-            nonce = self._client.get_account(self.account).next_nonce
+            account = self._client.get_account(self.account)
+            if account.owner_key != self._key.public_key:
+                message = f"the key is not the owner key of account {self.account}"
+                raise GatewayError("transaction_failed", message, "unauthorized")
+            nonce = account.next_nonce
         command = OwnerCommand(self.account, nonce, operation)
         signature = self._key.sign_value(
             SigningDomain.OWNER_COMMAND, self._client.chain_id, command
         )
-        return self._client.submit_transaction(
-            SignedOwnerCommand(command, self._key.public_key, signature)
-        )
+        return SignedOwnerCommand(command, self._key.public_key, signature)
 
     def _refresh_book_generation(self) -> None:
         """Follows a restart of the books. A failure must not hide the error being handled."""

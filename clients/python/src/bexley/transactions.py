@@ -1,9 +1,17 @@
 """The ledger transactions of owners and issuers. Amounts are atoms."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar
 
-from .codec import U16, U32, U64, Bytes32, Bytes64
+from .codec import U16, U32, U64, Bytes32, Bytes64, LedgerTime64, UnixTime64, encode_borsh
+from .errors import GatewayError
+from .genesis import GenesisHeader
+from .hashes import HashDomain, hash_bytes
+from .times import DAY_US, UnixTime
+
+_KEY_LIFETIME_US = 90 * DAY_US
+_MAX_LOCK_DURATION_US = 20 * 365 * DAY_US
+_MAX_DESTINATION_BYTES = 128
 
 
 @dataclass(frozen=True)
@@ -24,27 +32,30 @@ class Transfer:
 
 @dataclass(frozen=True)
 class Lock:
-    """`lock_deadline` is in microseconds on the ledger clock."""
+    """Add a duration to `Client.get_ledger_time()` for `lock_deadline`."""
 
     VARIANT_INDEX: ClassVar[int] = 2
     asset: U16
     amount: U64
-    lock_deadline: U64
+    lock_deadline: LedgerTime64
 
 
 @dataclass(frozen=True)
 class SetLockDeadline:
     VARIANT_INDEX: ClassVar[int] = 3
-    lock_deadline: U64
+    lock_deadline: LedgerTime64
 
 
 @dataclass(frozen=True)
 class TradingKey:
-    """A key that can trade but not move funds. As an operation, it adds the key."""
+    """A key that can trade but not move funds. As an operation, it adds or renews the key.
+
+    `expires_at` defaults to 90 days from now. `None` never expires.
+    """
 
     VARIANT_INDEX: ClassVar[int] = 4
     public_key: Bytes32
-    expires_at: U64 | None = None
+    expires_at: UnixTime64 | None = field(default_factory=lambda: UnixTime.now() + _KEY_LIFETIME_US)
 
 
 @dataclass(frozen=True)
@@ -88,3 +99,31 @@ class SignedOwnerCommand:
 
 
 Transaction = SignedDeposit | SignedOwnerCommand
+
+
+def compute_transaction_digest(transaction: Transaction) -> bytes:
+    return hash_bytes(HashDomain.TRANSACTION, encode_borsh(transaction, Transaction))
+
+
+def check_operation(operation: OwnerOperation, genesis: GenesisHeader) -> None:
+    """Raises the error `transaction_failed` for an operation that must not be sent."""
+    now = UnixTime.now()
+    # The ledger clock is at most the time since genesis.
+    max_deadline = max(now - genesis.timestamp, 0) + _MAX_LOCK_DURATION_US
+    match operation:
+        case Withdraw(_, _, destination) if not destination.strip():
+            message = "destination is empty, so the issuer could not pay the withdrawal"
+        case Withdraw(_, _, destination) if len(destination.encode()) > _MAX_DESTINATION_BYTES:
+            message = f"destination exceeds {_MAX_DESTINATION_BYTES} bytes"
+        case Withdraw(amount=0) | Transfer(amount=0):
+            message = "amount is 0"
+        case Lock(_, _, deadline) | SetLockDeadline(deadline) if deadline > max_deadline:
+            message = (
+                f"lock_deadline {deadline} is over 20 years ahead; it is a LedgerTime, which does"
+                " not count from 1970, so add a duration to Client.get_ledger_time()"
+            )
+        case TradingKey(_, int(expires_at)) if expires_at < now:
+            message = f"expires_at {expires_at} is in the past; it is a UnixTime in microseconds"
+        case _:
+            return
+    raise GatewayError("transaction_failed", message, "invalid_argument")

@@ -1,4 +1,4 @@
-"""Offline verification of fill proofs against a genesis header.
+"""Offline verification of fills and transactions against a genesis header.
 
 The step numbers are those of "Verifying proofs" in docs/protocol.md.
 """
@@ -7,11 +7,12 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .certificates import verify_certificate
+from .certificates import SETTLEMENT_TIER, verify_certificate, verify_genesis_members
 from .codec import U64, decode_borsh, decode_postcard, encode_borsh
 from .errors import CodecError, ProofError
+from .executed import AnyTransaction, ExecutedTransaction, Failure
 from .genesis import GenesisHeader
-from .hashes import HashDomain, hash_value
+from .hashes import HashDomain, hash_bytes, hash_value
 from .proofs import (
     AggregateSignature,
     BatchExtract,
@@ -20,6 +21,7 @@ from .proofs import (
     FillProof,
     Finalize,
     SettlementContent,
+    TransactionProof,
     Vote,
 )
 from .receipts import (
@@ -34,8 +36,6 @@ from .receipts import (
     Settled,
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
-
-_SETTLEMENT_TIER = b"\0"
 
 
 @dataclass(frozen=True)
@@ -56,6 +56,16 @@ class VerifiedFill:
         return self.outcome == Settled()
 
 
+@dataclass(frozen=True)
+class VerifiedTransaction:
+    """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed."""
+
+    height: int
+    account: int | None
+    digest: bytes
+    failure_reason: str | None
+
+
 def _require(condition: bool, message: str) -> None:
     if not condition:
         raise ProofError(message)
@@ -63,6 +73,8 @@ def _require(condition: bool, message: str) -> None:
 
 class Verifier:
     def __init__(self, genesis: GenesisHeader) -> None:
+        """Raises `ProofError` if a member of `genesis` lacks a valid proof of possession."""
+        verify_genesis_members(genesis)
         self._validators = genesis.validators
         self.chain_id = genesis.compute_chain_id()
 
@@ -102,7 +114,29 @@ class Verifier:
             validator_signer_count=validator_signer_count,
         )
 
-    def _verify_finality(self, block: BlockExtract) -> int:
+    def verify_transaction_proof(self, digest: bytes, proof_bytes: bytes) -> VerifiedTransaction:
+        """Verifies the `proof` of `/v1/transactions/{digest}`, or raises `ProofError`."""
+        try:
+            block = decode_borsh(TransactionProof, proof_bytes)
+        except CodecError as error:
+            raise ProofError(str(error)) from error
+        encoded_list = encode_borsh(block.transactions, list[ExecutedTransaction])
+        list_digest = hash_bytes(HashDomain.TRANSACTION_LIST, encoded_list)
+        _require(
+            list_digest == block.header.transactions_digest,
+            "the transactions differ from transactions_digest",
+        )
+        self._verify_finality(block)
+        for executed in block.transactions:
+            encoded, outcome = encode_borsh(executed.transaction, AnyTransaction), executed.outcome
+            is_match = hash_bytes(HashDomain.TRANSACTION, encoded) == digest
+            if is_match and executed.has_consumed_sequence():
+                reason = outcome.get_reason() if isinstance(outcome, Failure) else None
+                account = executed.get_credited_account()
+                return VerifiedTransaction(block.header.height, account, digest, reason)
+        raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
+
+    def _verify_finality(self, block: BlockExtract | TransactionProof) -> int:
         """Step 1. Returns the count of validators that signed."""
         digest = hash_value(HashDomain.BLOCK, block.header)
         for header in block.proof.descendants:
@@ -117,7 +151,7 @@ class Verifier:
         _require(block.header.epoch == certificate.epoch == 0, "the validators' epoch is not 0")
         if not isinstance(certificate.signature, AggregateSignature):
             raise ProofError("the finality certificate is not an aggregate")
-        payload = _SETTLEMENT_TIER + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
+        payload = SETTLEMENT_TIER + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
         message = create_message(SigningDomain.VOTE, self.chain_id, payload)
         return verify_certificate(self._validators, message, certificate.signature.certificate)
 

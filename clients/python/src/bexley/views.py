@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from .actions import SelfTradeMode, Side
+from .codec import LedgerTime64, UnixTime64
 
 
 @dataclass(frozen=True)
@@ -14,7 +15,8 @@ class Status:
     indexed_height: int
     log_height: int
     log_settlement_height: int
-    server_time_us: int
+    server_time_us: UnixTime64
+    ledger_clock_us: LedgerTime64
 
 
 @dataclass(frozen=True)
@@ -62,9 +64,9 @@ class Account:
     account: int
     owner_key: bytes
     next_nonce: int
-    lock_deadline_us: int
+    lock_deadline_us: LedgerTime64
     balances: list[Balance]
-    cancel_all_time_us: int | None
+    cancel_all_time_us: UnixTime64 | None
 
 
 @dataclass(frozen=True)
@@ -91,7 +93,7 @@ class OrderLookup:
     """`time_us` is the log time of the answer."""
 
     order: Order | None
-    time_us: int
+    time_us: UnixTime64
 
 
 @dataclass(frozen=True)
@@ -116,16 +118,13 @@ class RequestAck:
 
 
 @dataclass(frozen=True)
-class TransactionResult:
-    """`account` is set for a deposit."""
-
-    height: int
-    account: int | None
+class Encoded:
+    borsh: bytes
 
 
 @dataclass(frozen=True)
-class Encoded:
-    borsh: bytes
+class TransactionLookup:
+    proof: bytes
 
 
 @dataclass(frozen=True)

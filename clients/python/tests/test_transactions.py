@@ -1,0 +1,113 @@
+"""Transaction outcomes with a gateway that lies or loses replies."""
+
+import time
+from dataclasses import replace
+
+import pytest
+
+import bexley
+from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError
+from bexley.codec import decode_borsh, encode_borsh
+from bexley.proofs import TransactionProof
+
+WITHDRAWAL = bexley.Withdraw(0, 100, "bank")
+
+
+class FaultyClient(Client):
+    """Passes each call under `/transactions` through `intercept(path, body, call)`."""
+
+    intercept = None
+
+    def _call(self, path, borsh=None):
+        if self.intercept and path.startswith("/transactions"):
+            return self.intercept(path, borsh, super()._call)
+        return super()._call(path, borsh)
+
+
+@pytest.fixture
+def client(cluster):
+    return FaultyClient(cluster.gateway_url, cluster.genesis)
+
+
+@pytest.fixture
+def trader(cluster, client):
+    key = SigningKey.generate()
+    issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+    deposit = bexley.Deposit(0, client.list_assets()[0].next_deposit_sequence, key.public_key, 1000)
+    result = client.submit_deposit(issuer_key, deposit)
+    assert client.submit_deposit(issuer_key, deposit) == result
+    return Trader(client, result.account, key)
+
+
+def get_available(client, trader):
+    return client.get_account(trader.account).balances[0].available
+
+
+def test_invented_success_is_unknown(client, trader):
+    earlier = trader.execute_operation(WITHDRAWAL)
+    proof = client.get_json(f"/transactions/{earlier.digest.hex()}")
+    client.intercept = lambda path, body, call: {"height": earlier.height} if body else proof
+    with pytest.raises(TransactionOutcomeUnknownError, match="did not execute") as failure:
+        trader.execute_operation(WITHDRAWAL)
+    client.intercept = None
+    assert client.find_transaction(failure.value.digest) is None
+    assert client.find_transaction(earlier.digest) == earlier
+    assert get_available(client, trader) == 900
+
+
+def test_invented_failure_is_overruled(client, trader):
+    def report_failure(path, body, call):
+        answer = call(path, body)
+        if body:
+            raise GatewayError("transaction_failed", "invented", "insufficient_funds")
+        return answer
+
+    client.intercept = report_failure
+    assert trader.execute_operation(WITHDRAWAL).failure_reason is None
+    assert get_available(client, trader) == 900
+
+
+@pytest.mark.parametrize("field", ["header", "transactions"])
+def test_repetition_after_a_tampered_proof_pays_once(client, trader, field):
+    def tamper(path, body, call):
+        answer = call(path, body)
+        if not body:
+            proof = decode_borsh(TransactionProof, bytes.fromhex(answer["proof"]))
+            forged = replace(proof, header=replace(proof.header, timestamp=0))
+            if field == "transactions":
+                forged = replace(proof, transactions=proof.transactions * 2)
+            answer["proof"] = encode_borsh(forged).hex()
+        return answer
+
+    client.intercept = tamper
+    with pytest.raises(TransactionOutcomeUnknownError):
+        trader.execute_operation(WITHDRAWAL)
+    client.intercept = None
+    for expected_available in (900, 800):
+        trader.execute_operation(WITHDRAWAL)
+        assert get_available(client, trader) == expected_available
+
+
+def test_failure_comes_from_a_block(client, trader):
+    with pytest.raises(GatewayError, match="in block") as failure:
+        trader.execute_operation(bexley.Withdraw(0, 1001, "bank"))
+    assert (failure.value.code, failure.value.reason) == (
+        "transaction_failed",
+        "insufficient_funds",
+    )
+
+
+def test_unsafe_arguments_are_not_sent(client, trader):
+    client.intercept = lambda *_: pytest.fail("the transaction was sent")
+    for operation, message in [
+        (bexley.Withdraw(0, 1, " "), "destination is empty"),
+        (bexley.Lock(0, 1, time.time_ns() // 1000), "does not count from 1970"),
+        (bexley.SetLockDeadline(time.time_ns() // 1000), "does not count from 1970"),
+        (bexley.TradingKey(bytes(32), int(time.time()) + 60), "in the past"),
+    ]:
+        with pytest.raises(GatewayError, match=message):
+            trader.execute_operation(operation)
+    client.intercept = None
+    deadline = client.get_ledger_time() + bexley.DAY_US
+    trader.execute_operation(bexley.Lock(0, 1, deadline))
+    assert client.get_account(trader.account).lock_deadline_us == deadline
