@@ -24,8 +24,6 @@ order", an unlock's receipt sequence, and `Void` in a stream that opened after t
 | A marker beside `genesis.json` | The author of a false genesis can supply the marker too. |
 | **A marker in the user's cache, named by chain ID** | Chosen. `cluster init` or `cluster start` pays once for every node and command on the machine. |
 
-MEASUREMENT
-
 Python has no cache on disk. It checks all proofs in one product with random weights. That needed a native
 library: `py_ecc` took 0.7 to 1.1 s for the two certificates of one fill proof (journal/adapter.md).
 

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{AccountCredentials, Client, ClientOptions, Trader};
 use bexley_cluster::{
-    Cluster, DIRECTORY_VARIABLE, connect_client,
+    Cluster, DIRECTORY_VARIABLE,
     keys::load_signer,
     manifest::{GENESIS_FILE, get_issuer_key_path},
 };

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bexley_client::get_wall_time;
 use bexley_cluster::{connect_client, keys::load_signer, operator::ProposalFile};
 use bexley_terminal::{
@@ -120,8 +120,15 @@ impl GovernanceCommand {
                 let transaction =
                     file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
                 let client = connect_client(genesis).await?;
-                file.check_against_ledger(&*client.get_ledger().await?)?;
+                let ledger = client.get_ledger().await?;
+                file.check_against_ledger(&ledger)?;
                 let result = client.submit_transaction(transaction).await?;
+                // A later proposal may have undone it, so a repetition is no success.
+                ensure!(
+                    result.height > ledger.height,
+                    "the nonce was already used: this proposal executed at height {}",
+                    result.height
+                );
                 return output.print_result(&result, format_transaction(&result));
             }
         };
