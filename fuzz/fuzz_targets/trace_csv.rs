@@ -15,8 +15,8 @@ time_us,account,action,client_order_id,market,side,time_in_force,price_ticks,qua
 ";
 
 fn run_input(input: &[u8]) {
-    let markets = [TestConfig::default().market; 2];
-    _ = compute_trace_funding(create_input_file(input).path(), 8, &markets);
+    let mut markets = [TestConfig::default().market; 2];
+    _ = compute_trace_funding(create_input_file(input).path(), 8, &mut markets);
 }
 
 bexley_fuzz::define_target!(run_input, || vec![SEED.into()]);

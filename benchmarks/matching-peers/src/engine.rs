@@ -28,9 +28,9 @@ fn create_owner_key(account: AccountId) -> Ed25519PublicKey {
 pub fn create_genesis(trace: &GenerateArguments) -> Result<TestGenesis> {
     let crypto = FakeCrypto::new_shared();
     let mut config = TestConfig { market_count: trace.markets, ..TestConfig::default() };
-    let markets: Vec<_> =
+    let mut markets: Vec<_> =
         (1..=trace.markets).map(|id| Market { base_asset: AssetId(id), ..config.market }).collect();
-    let funding = compute_trace_funding(&trace.output, trace.accounts, &markets)?;
+    let funding = compute_trace_funding(&trace.output, trace.accounts, &mut markets)?;
     config.parameters.max_open_orders_per_account = funding.max_open_orders_per_account;
     let mut builder = config.create_builder(&crypto);
     let mut amounts = funding.locked_amounts.into_iter().peekable();

@@ -29,8 +29,8 @@ pub struct TestLedger {
 
 impl TestLedger {
     pub fn new(account_count: u32, market_count: u16, trace: Option<&Path>) -> Result<Self> {
-        let markets: Vec<_> = (1..=market_count).map(AssetId).map(create_market).collect();
-        let funding = trace.map(|path| compute_trace_funding(path, account_count, &markets));
+        let mut markets: Vec<_> = (1..=market_count).map(AssetId).map(create_market).collect();
+        let funding = trace.map(|path| compute_trace_funding(path, account_count, &mut markets));
         Ok(Self { account_count, funding: funding.transpose()?.unwrap_or_default(), markets })
     }
 

@@ -131,10 +131,11 @@ fn measure_shape(arguments: GenerateArguments) -> Shape {
 fn create_funded_genesis(arguments: &GenerateArguments) -> TestGenesis {
     let crypto = FakeCrypto::new_shared();
     let mut config = TestConfig { market_count: arguments.markets, ..TestConfig::default() };
-    let markets: Vec<_> = (1..=arguments.markets)
+    let mut markets: Vec<_> = (1..=arguments.markets)
         .map(|asset| Market { base_asset: AssetId(asset), ..config.market })
         .collect();
-    let funding = compute_trace_funding(&arguments.output, arguments.accounts, &markets).unwrap();
+    let funding =
+        compute_trace_funding(&arguments.output, arguments.accounts, &mut markets).unwrap();
     config.parameters.max_open_orders_per_account = funding.max_open_orders_per_account;
     let mut balances = vec![Vec::new(); arguments.accounts as usize];
     for (account, asset, locked) in funding.locked_amounts {

@@ -19,11 +19,12 @@ pub struct TraceFunding {
     pub duration_us: u64,
 }
 
-/// `markets` is indexed by `MarketId`. A row with an unknown account or market is an error.
+/// `markets` is indexed by `MarketId`; their price and quantity limits are raised to the trace's
+/// maxima. A row that no cluster with these accounts and markets can admit is an error.
 pub fn compute_trace_funding(
     path: &Path,
     account_count: u32,
-    markets: &[Market],
+    markets: &mut [Market],
 ) -> Result<TraceFunding> {
     let mut reader = TraceReader::open(path)?;
     let progress = create_progress_bar("Reading the trace", reader.get_byte_count());
@@ -53,12 +54,18 @@ pub fn compute_trace_funding(
 }
 
 struct FundingTotals<'a> {
-    markets: &'a [Market],
+    markets: &'a mut [Market],
     amounts: HashMap<(AccountId, AssetId), u64>,
     /// Indexed by `AssetId`.
     supplies: Vec<u64>,
     /// Indexed by `AccountId`.
     resting_order_counts: Vec<u32>,
+}
+
+fn find_market(markets: &mut [Market], id: MarketId) -> Result<&mut Market> {
+    let market_count = markets.len();
+    (markets.get_mut(usize::from(id.0)))
+        .with_context(|| format!("market {id} is not below the market count {market_count}"))
 }
 
 impl FundingTotals<'_> {
@@ -82,6 +89,9 @@ impl FundingTotals<'_> {
                 self.add_order(account, market, Side::Buy, (price_ticks, quantity_lots))?;
                 self.add_order(account, market, Side::Sell, (price_ticks, quantity_lots))
             }
+            Action::Cancel { market, .. } | Action::CancelAll { market: Some(market) } => {
+                find_market(self.markets, market).map(drop)
+            }
             _ => Ok(()),
         }
     }
@@ -93,15 +103,13 @@ impl FundingTotals<'_> {
         side: Side,
         (price_ticks, quantity_lots): (u64, u64),
     ) -> Result<()> {
-        let market = self.markets.get(usize::from(market_id.0)).with_context(|| {
-            format!("market {market_id} is not below the market count {}", self.markets.len())
-        })?;
-        if !(1..=market.max_price_ticks).contains(&price_ticks)
-            || !(1..=market.max_quantity_lots).contains(&quantity_lots)
-        {
-            // The matchers reject the order before they look at funds.
-            return Ok(());
-        }
+        ensure!(
+            price_ticks > 0 && quantity_lots > 0,
+            "price_ticks {price_ticks} and quantity_lots {quantity_lots} must both be at least 1"
+        );
+        let market = find_market(self.markets, market_id)?;
+        market.max_price_ticks = market.max_price_ticks.max(price_ticks);
+        market.max_quantity_lots = market.max_quantity_lots.max(quantity_lots);
         let (asset, amount) = match side {
             Side::Buy => {
                 (market.quote_asset, market.compute_quote_amount(price_ticks, quantity_lots))

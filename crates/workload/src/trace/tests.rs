@@ -93,7 +93,17 @@ fn funds_each_order_and_both_sides_of_an_amend() {
         max_open_orders_per_account: 2,
         duration_us: 95,
     };
-    assert_eq!(compute_trace_funding(file.path(), 18, &[MARKET]).unwrap(), expected);
+    assert_eq!(compute_trace_funding(file.path(), 18, &mut [MARKET]).unwrap(), expected);
+}
+
+#[test]
+fn raises_market_limits_and_funds_an_order_above_them() {
+    let file = create_file(&format!("{HEADER}0,1,place,1,0,sell,gtc,5,1000001\n"));
+    let mut markets = [MARKET];
+    let funding = compute_trace_funding(file.path(), 2, &mut markets).unwrap();
+    assert_eq!(markets, [Market { max_quantity_lots: 1_000_001, ..MARKET }]);
+    let atoms = MARKET.compute_base_amount(1_000_001).unwrap();
+    assert_eq!(funding.locked_amounts, [(AccountId(1), MARKET.base_asset, atoms)]);
 }
 
 #[test]
@@ -102,10 +112,13 @@ fn refuses_a_trace_that_the_cluster_cannot_fund() {
         ("0,2,cancel,1,0", "line 2: account 2 is not below"),
         ("0,0,place,1,1,buy,gtc,1,1", "line 2: market 1 is not below"),
         ("0,0,place,1,0,buy,gtc,1000000000000000000,2", "more than 2^64 - 1 atoms"),
+        ("0,0,cancel,1,1", "line 2: market 1 is not below"),
+        ("0,0,place,1,0,buy,gtc,0,1", "line 2: price_ticks 0 and quantity_lots 1 must"),
+        ("0,0,amend,1,0,,,5,0", "line 2: price_ticks 5 and quantity_lots 0 must"),
     ];
     for (row, expected) in cases {
         let file = create_file(&format!("{HEADER}{row}\n"));
-        let error = compute_trace_funding(file.path(), 2, &[MARKET]).unwrap_err();
+        let error = compute_trace_funding(file.path(), 2, &mut [MARKET]).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
     }
 }
