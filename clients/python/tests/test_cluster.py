@@ -34,7 +34,8 @@ def test_documented_example(cluster):
 def test_order_life_cycle(cluster):
     client, trader = cluster.client, cluster.create_trader(2)
     order_id = trader.place_order(2, Side.BUY, price_ticks=50, quantity_lots=9).client_order_id
-    trader.submit_action(bexley.Amend(order_id, 2, price_ticks=51, quantity_lots=4))
+    trader.submit_action(bexley.Amend(order_id, 2, price_ticks=50, quantity_lots=6))
+    assert trader.amend_order(2, order_id, price_ticks=51, total_quantity_lots=4).resting_lots == 4
     assert client.get_book(2).bids == [[51, 4]]
     assert [order.resting_lots for order in client.list_orders(2)] == [4]
     assert client.get_account(2).balances[0].reserved == 51 * 4

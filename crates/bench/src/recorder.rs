@@ -209,11 +209,7 @@ fn find_last_fill(
     effect: Option<ActionEffect>,
 ) -> Option<FillId> {
     let Some(ActionEffect::Order(effect)) = effect else { return None };
-    let market = match *action {
-        Action::Place(order) => order.market,
-        Action::Amend { market, .. } => market,
-        _ => return None,
-    };
+    let (_, market) = action.get_order_key()?;
     let fill_sequence =
         effect.first_fill_sequence.checked_add(effect.fill_count.checked_sub(1)?.into())?;
     Some(FillId { book_generation, market, fill_sequence })

@@ -105,7 +105,22 @@ impl Trader {
         .await
     }
 
-    /// `quantity_lots` is the new remaining quantity.
+    /// Sets the order's price, and the most that it fills in all. The order is cancelled if it has
+    /// already filled `total_quantity_lots`.
+    pub async fn amend_order_total(
+        &self,
+        client_order_id: ClientOrderId,
+        market: MarketId,
+        price_ticks: u64,
+        total_quantity_lots: u64,
+    ) -> Result<OrderEffect, ClientError> {
+        let action =
+            Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots };
+        self.submit_order_action(action).await
+    }
+
+    /// `quantity_lots` is the new remaining quantity, on top of any fill that the caller has not
+    /// seen yet. To reduce an order, use [`Self::amend_order_total`].
     pub async fn amend_order(
         &self,
         client_order_id: ClientOrderId,

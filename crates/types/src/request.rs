@@ -2,7 +2,8 @@
 
 use crate::{
     AccountId, Amount, AssetId, BookGeneration, ChainId, ClientOrderId, Ed25519PublicKey,
-    Ed25519Signature, MarketId, SECOND_US, SigningDomain, SigningMessage, Timestamp, wire_types,
+    Ed25519Signature, MarketId, RulesVersion, SECOND_US, SigningDomain, SigningMessage, Timestamp,
+    wire_types,
 };
 
 pub const MAX_ACTIONS_PER_REQUEST: usize = 256;
@@ -50,7 +51,8 @@ wire_types! {
     #[derive(Copy)]
     pub enum Action {
         Place(NewOrder),
-        /// `quantity_lots` is the new remaining quantity.
+        /// `quantity_lots` is the new remaining quantity, whatever has filled in the meantime.
+        /// `AmendTotal` is the safe way to reduce an order.
         Amend {
             client_order_id: ClientOrderId,
             market: MarketId,
@@ -65,6 +67,14 @@ wire_types! {
         ScheduleCancelAll { trigger_at: Option<Timestamp> },
         /// Releases unreserved locked funds through a receipt. It needs the owner's key.
         Unlock { asset: AssetId, amount: Amount },
+        /// An amend to the remaining quantity `total_quantity_lots` minus the filled lots. It
+        /// cancels the order if none remain. It needs rules version 2.
+        AmendTotal {
+            client_order_id: ClientOrderId,
+            market: MarketId,
+            price_ticks: u64,
+            total_quantity_lots: u64,
+        },
     }
 
     /// `(account, request_id)` identifies a request; a retry returns the first result.
@@ -95,6 +105,17 @@ impl Side {
 }
 
 impl Action {
+    /// Returns the one order that the action places, amends or cancels, and its market.
+    pub fn get_order_key(&self) -> Option<(ClientOrderId, MarketId)> {
+        match *self {
+            Self::Place(NewOrder { client_order_id, market, .. })
+            | Self::Amend { client_order_id, market, .. }
+            | Self::AmendTotal { client_order_id, market, .. }
+            | Self::Cancel { client_order_id, market } => Some((client_order_id, market)),
+            Self::CancelAll { .. } | Self::ScheduleCancelAll { .. } | Self::Unlock { .. } => None,
+        }
+    }
+
     /// Returns whether the action only removes orders, so that backpressure admits it.
     pub fn is_cancel(&self) -> bool {
         matches!(
@@ -107,6 +128,13 @@ impl Action {
 impl Request {
     pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
         SigningMessage::new(SigningDomain::Request, chain_id, self)
+    }
+
+    pub fn get_required_rules_version(&self) -> RulesVersion {
+        match self.actions.iter().any(|action| matches!(action, Action::AmendTotal { .. })) {
+            true => RulesVersion::V2,
+            false => RulesVersion::V1,
+        }
     }
 
     pub fn is_cancel_only(&self) -> bool {

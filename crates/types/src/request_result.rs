@@ -1,8 +1,8 @@
 //! What the matchers answer to a request.
 
 use crate::{
-    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId, Timestamp,
-    wire_types,
+    AccountId, Amount, AssetId, BlockHeight, BookGeneration, ClientOrderId, MarketId, RulesVersion,
+    Timestamp, wire_types,
 };
 
 pub type RequestResult = Result<RequestAck, RequestError>;
@@ -104,6 +104,8 @@ wire_types! {
         NotActiveMatcher,
         #[error("the matchers have no quorum, so trading is stalled; retry")]
         NoQuorum,
+        #[error("an action needs rules version {required_version}, which is not active yet")]
+        UnsupportedAction { required_version: RulesVersion },
     }
 }
 

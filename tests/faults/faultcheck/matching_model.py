@@ -24,6 +24,7 @@ class MatchingModel:
 
     def __init__(self, history: History) -> None:
         self.parameters = history.genesis["parameters"]
+        self.rules_version = history.setup["ledger"]["rules_version"]
         self.books = {market: BookModel() for market in history.setup["markets"]}
         self.acks: dict[tuple[int, int], Struct] = {}
         self.unlocks: list[tuple[int, int, int]] = []
@@ -93,7 +94,8 @@ class MatchingModel:
         if request["book_generation"] != self.book_generation:
             return
         is_behind = self.is_settlement_behind()
-        if is_behind and not any(action.name in CANCEL_ACTIONS for action in actions):
+        has_cancel = any(action.name in CANCEL_ACTIONS for action in actions)
+        if is_behind and not has_cancel and self.rules_version < 2:
             return
         results = []
         for action in actions:

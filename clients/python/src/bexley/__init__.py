@@ -3,6 +3,7 @@
 from .actions import (
     Action,
     Amend,
+    AmendTotal,
     Cancel,
     CancelAll,
     Fok,
@@ -48,6 +49,7 @@ __all__ = [
     "Action",
     "ActionError",
     "Amend",
+    "AmendTotal",
     "BexleyError",
     "Cancel",
     "CancelAll",

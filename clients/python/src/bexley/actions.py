@@ -71,7 +71,7 @@ class Place:
 
 @dataclass(frozen=True)
 class Amend:
-    """`quantity_lots` is the new remaining quantity."""
+    """`quantity_lots` is the new remaining quantity. To reduce an order, use `AmendTotal`."""
 
     VARIANT_INDEX: ClassVar[int] = 1
     client_order_id: U64
@@ -112,7 +112,18 @@ class Unlock:
     amount: U64
 
 
-Action = Place | Amend | Cancel | CancelAll | ScheduleCancelAll | Unlock
+@dataclass(frozen=True)
+class AmendTotal:
+    """Sets the most that the order fills in all, and cancels it if it has filled that much."""
+
+    VARIANT_INDEX: ClassVar[int] = 6
+    client_order_id: U64
+    market: U16
+    price_ticks: U64
+    total_quantity_lots: U64
+
+
+Action = Place | Amend | Cancel | CancelAll | ScheduleCancelAll | Unlock | AmendTotal
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from . import views
 from .actions import (
     Action,
+    AmendTotal,
     Gtc,
     Place,
     Request,
@@ -87,16 +88,27 @@ class Trader:
     ) -> PlacedOrder:
         """`client_order_id` defaults to a random value."""
         order_id = secrets.randbits(63) if client_order_id is None else client_order_id
-        generation = self._book_generation
-        result = self.submit_action(
+        return self._submit_order_action(
             Place(
                 order_id, market, side, time_in_force, self_trade_mode, price_ticks, quantity_lots
             )
         )
+
+    def amend_order(
+        self, market: int, client_order_id: int, *, price_ticks: int, total_quantity_lots: int
+    ) -> PlacedOrder:
+        """Sets the most that the order fills in all, and cancels it if it has filled that much."""
+        action = AmendTotal(client_order_id, market, price_ticks, total_quantity_lots)
+        return self._submit_order_action(action)
+
+    def _submit_order_action(self, action: Place | AmendTotal) -> PlacedOrder:
+        generation = self._book_generation
+        result = self.submit_action(action)
         first_sequence = result.first_fill_sequence or 0
         sequences = range(first_sequence, first_sequence + (result.fill_count or 0))
-        fill_ids = [FillId(generation, market, sequence) for sequence in sequences]
-        return PlacedOrder(order_id, result.resting_lots or 0, result.filled_lots or 0, fill_ids)
+        fill_ids = [FillId(generation, action.market, sequence) for sequence in sequences]
+        resting_lots, filled_lots = result.resting_lots or 0, result.filled_lots or 0
+        return PlacedOrder(action.client_order_id, resting_lots, filled_lots, fill_ids)
 
     def execute_operation(
         self, operation: OwnerOperation, nonce: int | None = None

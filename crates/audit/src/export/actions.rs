@@ -6,8 +6,8 @@ use std::{collections::HashSet, path::Path};
 use anyhow::Result;
 use bexley_cluster::Cluster;
 use bexley_types::{
-    AccountId, Action, ActionError, ActionResult, BlockHeight, LogPayload, MarketId, NewOrder,
-    RequestResult, SelfTradeMode, TimeInForce,
+    AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, LogPayload, MarketId,
+    NewOrder, RequestResult, SelfTradeMode, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -59,11 +59,30 @@ pub fn list_executed_actions(
             {
                 let pairs = request.actions.iter().zip(&ack.results);
                 let reached = pairs.filter(|(_, result)| has_reached_book(result));
-                actions.extend(reached.map(|(action, _)| (request.account, *action)));
+                actions.extend(reached.map(|(action, result)| {
+                    (request.account, resolve_total_quantity(*action, result))
+                }));
             }
         }
     }
     actions
+}
+
+/// Returns the action on the remaining quantity that an `AmendTotal` amounted to.
+fn resolve_total_quantity(action: Action, result: &ActionResult) -> Action {
+    let Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } = action
+    else {
+        return action;
+    };
+    let quantity_lots = match result {
+        Ok(ActionEffect::Order(effect)) => effect.filled_lots + effect.resting_lots,
+        // No rejection by the matching rules depends on an amend's quantity.
+        _ => total_quantity_lots,
+    };
+    match quantity_lots {
+        0 => Action::Cancel { client_order_id, market },
+        _ => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
+    }
 }
 
 /// Any other error, such as insufficient funds, is raised before the matching rules apply.
@@ -91,7 +110,7 @@ pub fn convert_action(action: Action, market_count: u16) -> (Vec<Action>, bool) 
         Action::Amend { .. } | Action::Cancel { .. } | Action::CancelAll { .. } => {
             (vec![action], true)
         }
-        Action::ScheduleCancelAll { .. } => (Vec::new(), false),
+        Action::AmendTotal { .. } | Action::ScheduleCancelAll { .. } => (Vec::new(), false),
         Action::Unlock { .. } => (Vec::new(), true),
     }
 }

@@ -32,6 +32,22 @@ fn lists_each_action_that_reached_a_book_once() {
 }
 
 #[test]
+fn lists_a_total_amend_by_its_effect_on_the_remaining_quantity() {
+    let (client_order_id, market, price_ticks) = (ClientOrderId(1), MarketId(0), 100);
+    let action =
+        Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots: 8 };
+    let amend = Action::Amend { client_order_id, market, price_ticks, quantity_lots: 4 };
+    for (filled_lots, resting_lots, expected) in [(1, 3, amend), (0, 0, create_cancel(1))] {
+        let effect = OrderEffect { filled_lots, resting_lots, ..OrderEffect::default() };
+        let results = vec![create_ack(5, Ok(ActionEffect::Order(effect)))];
+        let batch = RequestBatch::new(0, vec![create_request(AccountId(1), 1, action)]);
+        let actions =
+            list_executed_actions(BlockHeight(5), &[LogPayload::Requests(batch)], &[results]);
+        assert_eq!(actions, [(AccountId(1), expected)]);
+    }
+}
+
+#[test]
 fn converts_actions_that_a_trace_cannot_express() {
     let order = NewOrder {
         client_order_id: ClientOrderId(1),

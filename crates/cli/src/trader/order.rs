@@ -25,12 +25,15 @@ pub struct OrderCommand {
 enum OrderAction {
     /// Place an order. A market order is an ioc whose price is its cap
     Place(PlaceOptions),
-    /// Change a resting order's price and remaining quantity
+    /// Change a resting order's price and quantity
     Amend {
         #[command(flatten)]
         order: OrderSelector,
+        /// The limit price
+        #[arg(long)]
+        price_ticks: u64,
         #[command(flatten)]
-        size: OrderSize,
+        quantity: AmendedQuantity,
     },
     /// Cancel a resting order
     Cancel(OrderSelector),
@@ -59,13 +62,14 @@ struct OrderSelector {
 }
 
 #[derive(Args)]
-struct OrderSize {
-    /// The limit price
+#[group(required = true, multiple = false)]
+struct AmendedQuantity {
+    /// The most that the order fills in all. It is cancelled if it has filled that much
     #[arg(long)]
-    price_ticks: u64,
-    /// The quantity
-    #[arg(long)]
-    quantity_lots: u64,
+    total_quantity_lots: Option<u64>,
+    /// Instead: the new remaining quantity, on top of whatever has filled by then
+    #[arg(long, alias = "quantity-lots")]
+    remaining_quantity_lots: Option<u64>,
 }
 
 #[derive(Args)]
@@ -76,8 +80,12 @@ struct PlaceOptions {
     /// Whether the order buys or sells the base asset
     #[arg(long)]
     side: SideOption,
-    #[command(flatten)]
-    size: OrderSize,
+    /// The limit price
+    #[arg(long)]
+    price_ticks: u64,
+    /// The quantity
+    #[arg(long)]
+    quantity_lots: u64,
     /// What happens to the part that does not fill at once
     #[arg(long, default_value = "gtc")]
     time_in_force: TimeInForceOption,
@@ -134,13 +142,17 @@ impl OrderCommand {
                 let effect = trader.await?.place_order(order).await;
                 return print_effect(order.client_order_id, effect, output);
             }
-            OrderAction::Amend { order: OrderSelector { market, client_order_id }, size } => {
-                let OrderSize { price_ticks, quantity_lots } = size;
-                let effect = trader
-                    .await?
-                    .amend_order(client_order_id, market, price_ticks, quantity_lots)
-                    .await;
-                return print_effect(client_order_id, effect, output);
+            OrderAction::Amend { order, price_ticks, quantity } => {
+                let (trader, id, market) = (trader.await?, order.client_order_id, order.market);
+                let effect = match (quantity.total_quantity_lots, quantity.remaining_quantity_lots)
+                {
+                    (Some(lots), _) => {
+                        trader.amend_order_total(id, market, price_ticks, lots).await
+                    }
+                    (_, Some(lots)) => trader.amend_order(id, market, price_ticks, lots).await,
+                    (None, None) => unreachable!("clap requires one quantity"),
+                };
+                return print_effect(id, effect, output);
             }
             OrderAction::Show { client_order_id } => {
                 let account = self.options.find_account_id(client).await?;
@@ -192,8 +204,8 @@ impl PlaceOptions {
                 SelfTradeOption::Taker => SelfTradeMode::CancelTaker,
                 SelfTradeOption::Both => SelfTradeMode::CancelBoth,
             },
-            price_ticks: self.size.price_ticks,
-            quantity_lots: self.size.quantity_lots,
+            price_ticks: self.price_ticks,
+            quantity_lots: self.quantity_lots,
         })
     }
 }

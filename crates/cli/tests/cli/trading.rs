@@ -104,7 +104,8 @@ fn manages_orders_keys_and_funds() {
     test.call(&format!("account add-key --key alice.key --public-key {bot_key}"));
     test.call(&format!("{place} --client-order-id 1"));
     test.call(&format!("{place} --client-order-id 2 --lifetime-s 3600"));
-    test.call("order amend --key alice.key --market 0 --client-order-id 1 --price-ticks 100 --quantity-lots 3");
+    test.call("order amend --key alice.key --market 0 --client-order-id 1 --price-ticks 100 --quantity-lots 4");
+    test.call("order amend --key alice.key --market 0 --client-order-id 1 --price-ticks 100 --total-quantity-lots 3");
     wait_until("the book shows the amend", || {
         test.call("market book --market 0")["bids"]
             == json!([{ "price_ticks": 100, "quantity_lots": 8 }])

@@ -57,7 +57,7 @@ impl Order {
         OrderView { order: self.terms, status, filled_lots: self.get_filled_lots(), resting_lots }
     }
 
-    fn get_filled_lots(&self) -> u64 {
+    pub fn get_filled_lots(&self) -> u64 {
         self.terms.quantity_lots - self.remaining_lots
     }
 

@@ -18,7 +18,8 @@ impl OrderHint {
     pub fn from_action(account: AccountId, action: &Action) -> Option<Self> {
         let (id, market, level) = match *action {
             Action::Place(NewOrder { client_order_id, market, price_ticks, .. })
-            | Action::Amend { client_order_id, market, price_ticks, .. } => {
+            | Action::Amend { client_order_id, market, price_ticks, .. }
+            | Action::AmendTotal { client_order_id, market, price_ticks, .. } => {
                 (client_order_id, market, Some((market, price_ticks)))
             }
             Action::Cancel { client_order_id, market } => (client_order_id, market, None),

@@ -25,7 +25,19 @@ impl MatchingEngine {
             Action::Place(terms) => (self.place_order(account, terms))
                 .inspect_err(|_| self.record_rejection(account, action)),
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
-                self.amend_order((account, client_order_id), market, price_ticks, quantity_lots)
+                self.check_terms(market, price_ticks, quantity_lots)?;
+                let slot = self.find_slot_in_market((account, client_order_id), market)?;
+                self.amend_order(slot, price_ticks, quantity_lots)
+            }
+            Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
+                self.check_terms(market, price_ticks, total_quantity_lots)?;
+                let slot = self.find_slot_in_market((account, client_order_id), market)?;
+                let filled_lots = self.books.get_order(slot).get_filled_lots();
+                if total_quantity_lots > filled_lots {
+                    return self.amend_order(slot, price_ticks, total_quantity_lots - filled_lots);
+                }
+                self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
+                Ok(ActionEffect::Order(OrderEffect::default()))
             }
             Action::Cancel { client_order_id, market } => {
                 self.find_market(market)?;
@@ -80,21 +92,18 @@ impl MatchingEngine {
     /// A live order's account is eligible, so an amend needs no lock check.
     fn amend_order(
         &mut self,
-        key: (AccountId, ClientOrderId),
-        market: MarketId,
+        slot: OrderSlot,
         price_ticks: u64,
-        quantity_lots: u64,
+        remaining_lots: u64,
     ) -> ActionResult {
-        self.check_terms(market, price_ticks, quantity_lots)?;
-        let slot = self.find_slot_in_market(key, market)?;
         let current = self.books.get_order(slot);
-        let mut amended = current.to_amended(price_ticks, quantity_lots);
+        let mut amended = current.to_amended(price_ticks, remaining_lots);
         amended.request_expires_at =
             current.request_expires_at.max(self.clearing.request_expires_at);
         let released_atoms = self.clearing.compute_reservation(current, current.remaining_lots);
         self.check_order_funds(&amended, released_atoms)?;
         let effect = self.books.amend_order(slot, amended, &mut self.clearing)?;
-        Ok(self.complete_effect(market, effect))
+        Ok(self.complete_effect(amended.terms.market, effect))
     }
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, Side, Timestamp,
+    AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, RulesVersion, Side,
+    Timestamp,
     client_protocol::{OrderStatus, OrderView, PriceLevelView},
 };
 
@@ -104,6 +105,21 @@ impl Clearing {
         payment.expect("admission checked the order's amounts").0
     }
 
+    /// Returns the retained order that `closed` must not replace. A lookup by client order ID is
+    /// how a client recovers a lost ack, so a repeat that did nothing must not hide the original.
+    fn find_hidden_order(&self, order: &Order, closed: &OrderView) -> Option<OrderView> {
+        let is_rejected = closed.status == OrderStatus::Rejected;
+        let is_unfilled_taker = !order.can_rest() && closed.filled_lots == 0;
+        if !(is_rejected || is_unfilled_taker) || self.ledger.get_rules_version() < RulesVersion::V2
+        {
+            return None;
+        }
+        let key = (order.account, order.terms.client_order_id.0);
+        let earlier: OrderView = self.closed_orders.find_value(key, self.get_log_time())?;
+        (earlier.filled_lots > 0 || (is_rejected && earlier.status != OrderStatus::Rejected))
+            .then_some(earlier)
+    }
+
     fn record_event(&mut self, event: BookEvent) {
         if let Some(events) = &mut self.events {
             events.push(event);
@@ -164,7 +180,11 @@ impl BookListener for Clearing {
             let retention_us = self.ledger.get_parameters().result_retention_us;
             let retain_until = expires_at.max(self.get_log_time()).add_us(retention_us);
             let key = (order.account, order.terms.client_order_id.0);
-            self.closed_orders.insert_value(key, retain_until, &view);
+            let hidden = self.find_hidden_order(order, &view);
+            self.closed_orders.insert_value(key, retain_until, &hidden.unwrap_or(view));
+            if hidden.is_some() && status == OrderStatus::Rejected {
+                return;
+            }
         }
         self.record_event(BookEvent::OrderChanged { account: order.account, order: view });
     }

@@ -59,8 +59,8 @@ impl MatchingEngine {
         })
     }
 
-    /// Returns the resting order with this ID, or else the last closed or rejected one that is
-    /// still retained.
+    /// Returns the resting order with this ID, or else the closed or rejected one that
+    /// `Clearing::record_status` retained.
     pub fn get_order(&self, account: AccountId, id: ClientOrderId) -> Option<OrderView> {
         let log_time = self.clearing.get_log_time();
         (self.books.find_slot(account, id).map(|slot| self.create_order_view(slot)))

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, ops::Range};
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
     Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
-    RequestAck, RequestError, RequestResult, Timestamp,
+    RequestAck, RequestError, RequestResult, RulesVersion, Timestamp,
 };
 
 use super::MatchingEngine;
@@ -25,6 +25,7 @@ enum Admission {
 #[derive(Clone, Copy)]
 pub struct AdmissionRule {
     book_generation: BookGeneration,
+    rules_version: RulesVersion,
     log_time: Timestamp,
     /// `None` if settlement is backlogged at any time.
     backlogged_after: Option<Timestamp>,
@@ -35,6 +36,7 @@ impl AdmissionRule {
     pub fn admits_request(&self, keys: &KeyDirectory, request: &Request, now: Timestamp) -> bool {
         let now = now.max(self.log_time);
         request.book_generation == self.book_generation
+            && request.get_required_rules_version() <= self.rules_version
             && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
@@ -46,6 +48,7 @@ impl MatchingEngine {
     pub fn get_admission_rule(&self) -> AdmissionRule {
         AdmissionRule {
             book_generation: self.clearing.template.book_generation,
+            rules_version: self.clearing.ledger.get_rules_version(),
             log_time: self.clearing.get_log_time(),
             backlogged_after: self.get_backlog_time(),
         }
@@ -55,7 +58,12 @@ impl MatchingEngine {
     /// result passes. Only log time expires a request, a result or a key, because a block with an
     /// earlier timestamp than `now` may still become final.
     pub fn check_request(&self, request: &Request, now: Timestamp) -> Result<(), RequestError> {
-        self.admit_request(request, now.max(self.clearing.get_log_time())).map(|_| ())
+        match self.admit_request(request, now.max(self.clearing.get_log_time()))? {
+            Admission::New { is_backlogged: true, .. } if !has_cancel(request) => {
+                Err(RequestError::SettlementBacklog)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// `requests` are the whole block's, so that prefetching continues across its small batches.
@@ -118,7 +126,9 @@ impl MatchingEngine {
         }
         let key_role = key_role.ok_or(RequestError::UnauthorizedKey { account })?;
         let is_backlogged = Some(now) > self.get_backlog_time();
-        if is_backlogged && !request.actions.iter().any(Action::is_cancel) {
+        // From version 2, a request in the log is recorded with failed actions instead. Otherwise
+        // another copy could execute after its account's later requests.
+        if is_backlogged && !has_cancel(request) && ledger.get_rules_version() < RulesVersion::V2 {
             return Err(RequestError::SettlementBacklog);
         }
         Ok(Admission::New { key_role, is_backlogged })
@@ -128,6 +138,10 @@ impl MatchingEngine {
         if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len()) {
             let action_count = u32::try_from(request.actions.len()).unwrap_or(u32::MAX);
             return Err(RequestError::InvalidActionCount { action_count });
+        }
+        let required_version = request.get_required_rules_version();
+        if required_version > self.clearing.ledger.get_rules_version() {
+            return Err(RequestError::UnsupportedAction { required_version });
         }
         let book_generation = self.clearing.template.book_generation;
         match request.book_generation.cmp(&book_generation) {
@@ -153,6 +167,10 @@ impl MatchingEngine {
             });
         (!is_backlogged).then(|| ledger.get_timestamp().add_us(half_ttl_us))
     }
+}
+
+fn has_cancel(request: &Request) -> bool {
+    request.actions.iter().any(Action::is_cancel)
 }
 
 fn get_key_prefix(request: &Request) -> KeyPrefix {

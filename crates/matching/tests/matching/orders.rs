@@ -157,3 +157,38 @@ fn limits_the_failed_scans_of_one_account_in_one_block() {
     assert!(acks[2].results[0].is_ok());
     assert_eq!(exchange.submit_action(ALICE, create_fok(100)), Err(ActionError::FokNotFillable));
 }
+
+fn create_total_amend(total_quantity_lots: u64) -> Action {
+    let (client_order_id, market) = (ClientOrderId(1), MARKET);
+    Action::AmendTotal { client_order_id, market, price_ticks: 100, total_quantity_lots }
+}
+
+#[test]
+fn total_amend_bounds_all_fills_of_the_order_and_keeps_its_priority() {
+    for (total_lots, expected_lots) in [(8, 8), (5, 5), (4, 4), (1, 4)] {
+        let mut exchange = Exchange::new();
+        exchange.enter_order(ALICE, create_ask(1, 100, 10));
+        exchange.enter_order(CAROL, create_ask(1, 100, 10));
+        exchange.enter_order(BOB, create_bid(1, 100, 4));
+        let effect = exchange.enter_order(ALICE, create_total_amend(total_lots));
+        assert_eq!(effect.resting_lots, expected_lots - 4);
+        exchange.enter_order(BOB, create_bid(2, 100, 10));
+        let order = exchange.engine.get_order(ALICE, ClientOrderId(1)).unwrap();
+        assert_eq!((order.filled_lots, order.resting_lots), (expected_lots, 0));
+    }
+}
+
+#[test]
+fn total_amend_needs_rules_version_2() {
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V1);
+    let request = exchange.create_request(ALICE, vec![create_total_amend(8)]);
+    let (engine, now) = (&exchange.engine, exchange.get_log_time());
+    assert!(!engine.get_admission_rule().admits_request(
+        &engine.get_ledger().create_key_directory(),
+        &request,
+        now
+    ));
+    let expected = RequestError::UnsupportedAction { required_version: RulesVersion::V2 };
+    assert_eq!(engine.check_request(&request, now), Err(expected));
+    assert_eq!(exchange.submit_request(&request), Err(expected));
+}

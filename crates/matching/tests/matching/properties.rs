@@ -59,7 +59,10 @@ impl Comparison {
             };
             for (SignedRequest { request, .. }, result) in requests.iter().zip(results) {
                 // The reference has no backpressure; `requests.rs` tests it.
-                if *result == Err(RequestError::SettlementBacklog) {
+                if result
+                    .as_ref()
+                    .is_ok_and(|ack| ack.results == [Err(ActionError::SettlementBacklog)])
+                {
                     continue;
                 }
                 let expected = self.reference.execute_action(request.account, request.actions[0]);

@@ -103,7 +103,11 @@ impl RandomTraffic {
                     quantity_lots,
                 })
             }
-            62..86 => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
+            62..70 => {
+                let total_quantity_lots = quantity_lots;
+                Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots }
+            }
+            70..86 => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
             86..95 => Action::Cancel { client_order_id, market },
             95 => Action::CancelAll { market: self.choose_value(&[None, Some(market)]) },
             96 => Action::ScheduleCancelAll { trigger_at: self.choose_value(&[None, Some(time)]) },

@@ -21,6 +21,7 @@ pub struct ReferenceOrder {
     pub account: AccountId,
     /// `quantity_lots` is the remaining quantity.
     pub terms: NewOrder,
+    filled_lots: u64,
     lock_generation: u32,
 }
 
@@ -100,6 +101,17 @@ impl Reference {
                 let index = self.find_order(account, client_order_id, market)?;
                 self.amend_order(index, price_ticks, quantity_lots)
             }
+            Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
+                self.check_terms(market, price_ticks, total_quantity_lots)?;
+                let index = self.find_order(account, client_order_id, market)?;
+                match total_quantity_lots.saturating_sub(self.orders[index].filled_lots) {
+                    0 => {
+                        self.orders.remove(index);
+                        Ok(ActionEffect::Order(OrderEffect::default()))
+                    }
+                    remaining_lots => self.amend_order(index, price_ticks, remaining_lots),
+                }
+            }
             Action::Cancel { client_order_id, market } => {
                 self.find_market(market)?;
                 self.orders.remove(self.find_order(account, client_order_id, market)?);
@@ -151,7 +163,7 @@ impl Reference {
             return Err(ActionError::TooManyOpenOrders { limit });
         }
         let lock_generation = self.check_lock(account)?;
-        self.match_order(ReferenceOrder { account, terms, lock_generation })
+        self.match_order(ReferenceOrder { account, terms, filled_lots: 0, lock_generation })
     }
 
     fn amend_order(&mut self, index: usize, price_ticks: u64, quantity_lots: u64) -> ActionResult {
@@ -237,7 +249,9 @@ impl Reference {
         effect.fill_count += 1;
         effect.filled_lots += quantity_lots;
         taker.terms.quantity_lots -= quantity_lots;
+        taker.filled_lots += quantity_lots;
         self.orders[index].terms.quantity_lots -= quantity_lots;
+        self.orders[index].filled_lots += quantity_lots;
         self.orders.retain(|order| order.terms.quantity_lots > 0);
     }
 

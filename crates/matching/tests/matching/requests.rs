@@ -194,16 +194,25 @@ fn backpressure_refuses_orders_and_admits_cancels() {
         |exchange| _ = exchange.advance_settlement(RECEIPT_TTL_US / 2, &[], 0),
         |exchange| _ = exchange.execute_block(RECEIPT_TTL_US / 2, Vec::new()),
     ];
-    for start_backlog in triggers {
-        let mut exchange =
-            Exchange::with_config(|config| config.parameters.max_unresolved_receipts = 1);
+    let versions = [RulesVersion::V1, RulesVersion::V2];
+    for (start_backlog, version) in triggers.into_iter().flat_map(|t| versions.map(|v| (t, v))) {
+        let mut exchange = Exchange::with_config(|config| {
+            config.parameters.max_unresolved_receipts = 1;
+            config.rules_version = version;
+        });
         exchange.submit_actions(ALICE, [1, 2, 3].map(|id| create_ask(id, 100, 9)));
         exchange.enter_order(BOB, create_bid(1, 100, 1));
         start_backlog(&mut exchange);
         let request = create_ioc_request(&mut exchange, 2);
         let expected = RequestError::SettlementBacklog;
         assert_eq!(exchange.engine.check_request(&request, exchange.get_log_time()), Err(expected));
-        assert_eq!(exchange.submit_request(&request), Err(expected));
+        let logged = create_ioc_request(&mut exchange, 3);
+        let logged_result = exchange.submit_request(&logged);
+        let expected = match version {
+            RulesVersion::V1 => Err(expected),
+            _ => Ok(vec![Err(ActionError::SettlementBacklog)]),
+        };
+        assert_eq!(logged_result.clone().map(|ack| ack.results), expected);
         let cancelled = Ok(ActionEffect::Cancelled { order_count: 1 });
         assert_eq!(exchange.submit_action(ALICE, create_cancel(2)), cancelled);
         let results =
@@ -215,6 +224,50 @@ fn backpressure_refuses_orders_and_admits_cancels() {
         exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
         exchange.submit_request(&request).unwrap();
         assert_eq!(exchange.get_last_result().fill_count, 1);
+        // In version 2, a copy of the logged request cannot execute after that later request.
+        let is_recorded = exchange.submit_request(&logged) == logged_result;
+        assert_eq!(is_recorded, version == RulesVersion::V2);
+    }
+}
+
+#[test]
+fn short_lived_repeat_does_not_shorten_the_retention_of_the_executed_order() {
+    let mut exchange = Exchange::new();
+    let order = set_time_in_force(TimeInForce::Fok, create_bid(7, 100, 5));
+    exchange.enter_order(ALICE, create_ask(1, 100, 5));
+    let retention_end = exchange.get_log_time().add_us(REQUEST_LIFETIME_US + RETENTION_US);
+    exchange.enter_order(BOB, order);
+    let mut repeat = exchange.create_request(BOB, vec![order.to_action()]);
+    repeat.expires_at = exchange.get_log_time().add_us(SECOND_US);
+    assert_eq!(
+        exchange.submit_request(&repeat).unwrap().results,
+        [Err(ActionError::FokNotFillable)]
+    );
+    advance_log_time(&mut exchange, retention_end);
+    assert_eq!(exchange.get_order_status(BOB, 7), Some(OrderStatus::Filled));
+}
+
+#[test]
+fn repeat_that_did_nothing_does_not_hide_the_executed_order() {
+    for (time_in_force, repeat_status) in
+        [(TimeInForce::Fok, OrderStatus::Rejected), (TimeInForce::Ioc, OrderStatus::Cancelled)]
+    {
+        for (version, expected) in
+            [(RulesVersion::V1, repeat_status), (RulesVersion::V2, OrderStatus::Filled)]
+        {
+            let mut exchange = Exchange::with_config(|config| config.rules_version = version);
+            let order = set_time_in_force(time_in_force, create_bid(7, 100, 5));
+            exchange.enter_order(ALICE, create_ask(1, 100, 5));
+            assert_eq!(exchange.enter_order(BOB, order).filled_lots, 5);
+            exchange.advance_settlement(RETENTION_US, &[], usize::MAX);
+            _ = exchange.submit_action(BOB, order);
+            let has_event = !exchange.get_last_result().events.is_empty();
+            assert_eq!(has_event, version == RulesVersion::V1 || time_in_force == TimeInForce::Ioc);
+            // The record lasts as long as the repeat's own would.
+            exchange.advance_settlement(RETENTION_US, &[], usize::MAX);
+            exchange.restart_engine();
+            assert_eq!(exchange.get_order_status(BOB, 7), Some(expected));
+        }
     }
 }
 

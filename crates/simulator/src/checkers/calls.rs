@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    AccountId, Action, ActionEffect, BalanceProof, BlockHeight, ClientOrderId, FillId, Request,
-    RequestAck, RequestError, Tier, Transaction, TransactionOutcome,
+    AccountId, ActionEffect, BalanceProof, BlockHeight, ClientOrderId, FillId, Request, RequestAck,
+    RequestError, Tier, Transaction, TransactionOutcome,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -41,11 +41,7 @@ impl CallChecker {
 
     fn record_acked_fills(&mut self, request: &Request, ack: &RequestAck) {
         for (action, result) in request.actions.iter().zip(&ack.results) {
-            let (market, client_order_id) = match *action {
-                Action::Place(order) => (order.market, order.client_order_id),
-                Action::Amend { market, client_order_id, .. } => (market, client_order_id),
-                _ => continue,
-            };
+            let Some((client_order_id, market)) = action.get_order_key() else { continue };
             let Ok(ActionEffect::Order(effect)) = result else { continue };
             for fill_sequence in (effect.first_fill_sequence..).take(effect.fill_count as usize) {
                 let id = FillId { book_generation: request.book_generation, market, fill_sequence };
