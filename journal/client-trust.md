@@ -24,7 +24,10 @@ order", an unlock's receipt sequence, and `Void` in a stream that opened after t
 | A marker beside `genesis.json` | The author of a false genesis can supply the marker too. |
 | **A marker in the user's cache, named by chain ID** | Chosen. `cluster init` or `cluster start` pays once for every node and command on the machine. |
 
-Python has no cache on disk. It checks all proofs in one product with random weights. That needed a native
+With 1,000 validators and 12 matchers, `admin verify-genesis --genesis` took 0.62, 0.79 and 0.80 s with an empty
+cache and 0.01, 0.01 and 0.05 s with the marker, alternately, in a development build on a loaded 32-core machine.
+
+Python has no cache on disk, and took 1.4 to 1.7 s of CPU time for the same header in three runs. It checks all proofs in one product with random weights. That needed a native
 library: `py_ecc` took 0.7 to 1.1 s for the two certificates of one fill proof (journal/adapter.md).
 
 ## Outcomes
@@ -43,3 +46,6 @@ Only checkpoints prove an account, and they lag by up to a minute. Nonces, owner
 take f + 1 equal answers. A random sample of 16, as for freshness, does not do: the first 16 equal answers
 may all come from the fastest nodes. Balances stay one node's claim, because honest nodes at different
 heights disagree on them, and nothing is signed against them.
+
+With 100 validators on that machine, a whole `account transfer` took 0.15 to 0.22 s in three runs. A `Trader` asks
+f + 1 validators once, and afterwards only when one node's nonce differs from its own count.

@@ -142,10 +142,13 @@ impl Client {
         if self.get_account(AccountSelector::Id(account)).await?.is_none() {
             return Err(ClientError::NotFound(format!("account {account}")));
         }
+        let min_height = self.directory.settlement_height.get();
         let attempt = |node: NodeConnection| async move {
             let query = Query::GetBalanceProof { account };
             let response = self.directory.query_node(&node, query).await?;
             let proof = match_response!(response, Response::BalanceProof(proof) => *proof)?;
+            // An old proof is valid too.
+            check_min_height(proof.header.height, min_height)?;
             // The proof must hold for the requested account, whichever one the node named.
             let proof = BalanceProof { account, ..proof };
             let verify = |verifier: &Verifier| verifier.verify_balance_proof(&proof).and(Ok(proof));

@@ -154,3 +154,26 @@ async fn takes_no_signed_value_and_no_absence_from_one_node() {
         assert_eq!(client.get_account(ACCOUNT).await, Ok(Some(account.clone())));
     }
 }
+
+#[tokio::test]
+async fn refuses_a_balance_proof_older_than_a_known_block() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_with(create_short_timeout_options()).await;
+    cluster.update(|state| {
+        state.balance_proof = Some(crate::protocol_vectors::create_balance_proof(&mut state.chain));
+        state.commit_empty_blocks(1);
+    });
+    let error = client.get_balance_proof(AccountId(1)).await.unwrap_err();
+    assert!(error.to_string().contains("below min_height"), "{error}");
+}
+
+#[tokio::test]
+async fn adds_a_trading_key_that_expires() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(2)));
+    trader.add_trading_key(signer.get_public_key()).await.unwrap();
+    let account = cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
+    let lifetime_us = account.trading_keys[0].expires_at.unwrap().get_us_since(get_wall_time());
+    assert_eq!(lifetime_us.div_ceil(86_400 * bexley_types::SECOND_US), 90);
+}

@@ -73,6 +73,8 @@ pub struct ClusterState {
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
+    /// Every node's answer to `GetBalanceProof`.
+    pub balance_proof: Option<bexley_types::BalanceProof>,
 }
 
 pub fn extract_batch(batch: &ReceiptBatch, market: Option<MarketId>) -> BatchExtract {
@@ -110,6 +112,7 @@ impl ClusterState {
             acked_requests: Vec::new(),
             block_source: None,
             unsubscribe_count: 0,
+            balance_proof: None,
         }
     }
 
@@ -224,6 +227,9 @@ impl ClusterState {
                 }
                 None => Response::Error(CallError::Syncing),
             },
+            Query::GetBalanceProof { .. } => {
+                Response::BalanceProof(self.balance_proof.clone()?.into())
+            }
             Query::GetOrder { .. } => {
                 Response::Order { position: self.get_position(node), order: None }
             }
