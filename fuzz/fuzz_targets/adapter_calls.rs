@@ -17,8 +17,8 @@ use std::{
     time::Duration,
 };
 
-use bexley_adapter::{Adapter, AdapterOptions};
-use bexley_client::{Client, ClientOptions, Trader, get_wall_time};
+use bexley_adapter::{AccountKeys, Adapter, AdapterOptions};
+use bexley_client::{Client, ClientOptions, get_wall_time};
 use bexley_fuzz::{gateway::*, join_items, split_items};
 use bexley_types::{AccountId, RequestError};
 use hmac::{Hmac, KeyInit, Mac};
@@ -119,8 +119,8 @@ impl Harness {
         let start_adapter = async || {
             let connect = Client::connect_with_options((*genesis).clone(), client_options.clone());
             let client = connect.await.ok()?;
-            let trader = Trader::new(client.clone(), AccountId(1), signer.clone());
-            Adapter::start(&options, client, trader).await.ok()
+            let keys = AccountKeys { account: AccountId(1), signer: signer.clone(), owner_signer: None };
+            Adapter::start(&options, client, keys).await.ok()
         };
         let adapter = (0..100).find_map(|_| runtime.block_on(start_adapter())).unwrap();
         let address = adapter.get_local_address().unwrap();

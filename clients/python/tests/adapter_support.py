@@ -1,9 +1,14 @@
 """Runs `bexley adapter`, and configures ccxt for it with the code in docs/adapter.md."""
 
+import contextlib
 import hmac
 import json
 import os
+import select
+import socket
+import socketserver
 import subprocess
+import threading
 import time
 from urllib.parse import urlsplit
 
@@ -29,6 +34,27 @@ def check_loopback(exchange):
         assert urlsplit(url).hostname == "127.0.0.1", f"{url} is not on loopback"
 
 
+@contextlib.contextmanager
+def run_proxy(gateway_url, rewrite):
+    """Yields the URL of a gateway whose bytes pass through `rewrite`."""
+    gateway = urlsplit(gateway_url)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection((gateway.hostname, gateway.port)) as upstream:
+                peers = {upstream: self.request, self.request: upstream}
+                while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 16):
+                    peers[source].sendall(rewrite(data))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
 class Adapter:
     """Trades market `m` for account `m`. `counterparty` is account `m - 1`, a native client."""
 
@@ -37,6 +63,7 @@ class Adapter:
         self.symbol, self.symbol_id = f"COIN{market}/USD", f"COIN{market}USD"
         self.state_directory, self.key_file = directory / "adapter", directory / "trading.key"
         self.credentials_file = self.state_directory / "credentials.json"
+        self.extra_arguments, self.gateway_url = "", cluster.gateway_url
         self.owner = cluster.create_trader(market)
         self.counterparty = cluster.create_trader(market - 1)
         self.key = SigningKey.generate()
@@ -47,8 +74,9 @@ class Adapter:
     def get_command(self):
         arguments = (
             f"adapter --json --genesis {self.cluster.directory}/genesis.json --key {self.key_file}"
-            f" --account {self.market} --gateway {self.cluster.gateway_url}"
+            f" --account {self.market} --gateway {self.gateway_url}"
             f" --state-directory {self.state_directory} --listen {self.address}"
+            f" {self.extra_arguments}"
         )
         return [os.environ["BEXLEY"], *arguments.split()]
 
@@ -87,19 +115,30 @@ class Adapter:
             self.market, side, price_ticks=round(price * 1000), quantity_lots=round(amount * 1000)
         )
 
+    def call_public(self, path, unit=None):
+        url, headers = f"http://{self.address}/api/v3/{path}", {"X-MBX-TIME-UNIT": unit}
+        return requests.get(url, headers=headers, timeout=TIMEOUT_S).json()
+
     def fetch_order(self, order):
         return self.exchange.fetch_order(order["id"], self.symbol)
 
-    def call_signed(self, method, path, query="", body="", *, age_ms=0, secret=None, api_key=None):
-        """Sends parameters exactly as given, unlike ccxt, which rounds prices."""
-        timestamp = time.time_ns() // 10**6 - age_ms
-        query = f"symbol={self.symbol_id}&recvWindow=60000&timestamp={timestamp}&{query}"
+    def call_signed(
+        self, method, path, query="", body="", *, age_ms=0, secret=None, api_key=None, **options
+    ):
+        """Sends parameters exactly as given, unlike ccxt, which rounds prices. `options` are
+        `timestamp`, `window` and `unit`; `account` is the only call without a symbol."""
+        timestamp = options.get("timestamp", time.time_ns() // 10**6 - age_ms)
+        query = f"recvWindow={options.get('window', 60_000)}&timestamp={timestamp}&{query}"
+        query = query if path == "account" else f"symbol={self.symbol_id}&{query}"
         key = (secret or self.exchange.secret).encode()
         signature = hmac.new(key, (query + body).encode(), "sha256").hexdigest()
         return requests.request(
             method,
             f"http://{self.address}/api/v3/{path}?{query}&signature={signature}",
             data=body,
-            headers={"X-MBX-APIKEY": api_key or self.exchange.apiKey},
+            headers={
+                "X-MBX-APIKEY": api_key or self.exchange.apiKey,
+                "X-MBX-TIME-UNIT": options.get("unit"),
+            },
             timeout=TIMEOUT_S,
         )

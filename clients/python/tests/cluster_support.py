@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -55,6 +56,18 @@ class Cluster:
 
     def create_trader(self, account):
         return Trader(self.client, account, SigningKey.derive_test_key(ACCOUNT_SEED, account))
+
+    @contextlib.contextmanager
+    def pause_nodes(self, role):
+        nodes = json.loads(self.run_command("cluster status --json"))["nodes"]
+        pids = [node["pid"] for node in nodes if node["role"] == role]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
 
     def restart_gateway(self):
         self.run_command("cluster stop --node gateway-0")

@@ -1,10 +1,14 @@
 """The adapter while it, its gateway or the chain fails. Each test has its own cluster."""
 
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import ccxt
 import pytest
-from cluster_support import run_cluster, wait_until
+from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import connect
 
 from bexley import Side
 
@@ -77,7 +81,7 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
     cluster.run_command("cluster stop --node matcher-0 --node matcher-1")
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=stalled"
     error_code = adapter.call_signed("POST", "order", query).json()["code"]
-    assert error_code in (-1007, -1008)
+    assert error_code in (-1001, -1007, -1008)
     cluster.run_command("admin rotate-matchers --force")
     wait_for_order(adapter, order, "EXPIRED", "1.000")
 
@@ -85,7 +89,7 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
         response = adapter.call_signed("GET", "order", "origClientOrderId=stalled").json()
         return response.get("code"), response.get("status"), response.get("executedQty")
 
-    # After -1007, the order may have executed in the closed generation. After -1008, it has not.
+    # After -1007, the order may have executed in the closed generation. Otherwise it has not.
     expected = (None, "EXPIRED", "0.000") if error_code == -1007 else (-2013, None, None)
     wait_until(lambda: get_stalled_order() == expected)
     adapter.counterparty = cluster.create_trader(adapter.market - 1)
@@ -95,3 +99,45 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
     for first_id, expected_ids in [(1, trade_ids), (2, trade_ids[1:]), (2**40 + 2, [])]:
         trades = exchange.fetch_my_trades(symbol, params={"fromId": first_id})
         assert [int(trade["id"]) for trade in trades] == expected_ids
+
+
+def test_order_does_not_execute_after_its_receive_window(cluster, adapter):
+    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=late"
+    with ThreadPoolExecutor() as executor, cluster.pause_nodes("matcher"):
+        call = executor.submit(adapter.call_signed, "POST", "order", query, window=500)
+        time.sleep(3)
+    assert call.result().json().get("code") in (-1007, -1021)
+    lookup = "origClientOrderId=late"
+    wait_until(lambda: adapter.call_signed("GET", "order", lookup).json().get("code") == -2013)
+    assert cluster.client.get_book(adapter.market).bids == []
+
+
+@pytest.mark.parametrize("role", ["matcher", "gateway"])
+def test_old_data_is_refused(cluster, adapter, role):
+    adapter.place_native_order(Side.SELL, 10, 1)
+    symbol = f"symbol={adapter.symbol_id}"
+    with (
+        connect(f"ws://{adapter.address}/ws/{adapter.symbol_id.lower()}@depth") as socket,
+        cluster.pause_nodes(role),
+    ):
+        with pytest.raises(ConnectionClosed):
+            list(iter(lambda: socket.recv(TIMEOUT_S / 3), None))
+        for path in ("depth", "ticker/24hr", "ticker/bookTicker"):
+            assert adapter.call_public(f"{path}?{symbol}").get("code") == -1001
+        wait_until(lambda: adapter.call_signed("GET", "account").json().get("code") == -1001)
+    wait_until(lambda: "asks" in adapter.call_public(f"depth?{symbol}"))
+
+
+def test_ended_kline_never_changes(cluster, adapter):
+    path = f"klines?symbol={adapter.symbol_id}&interval=1s"
+    adapter.place_native_order(Side.SELL, 10, 2)
+    order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+    wait_for_order(adapter, order, "FILLED", "1.000")
+    with cluster.pause_nodes("validator"):
+        time.sleep(1)
+        order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+        time_ms = adapter.exchange.milliseconds()
+        ended_klines = [kline for kline in adapter.call_public(path) if kline[6] < time_ms]
+    wait_for_order(adapter, order, "FILLED", "1.000")
+    wait_until(lambda: sum(kline[8] for kline in adapter.call_public(path)) == 2)
+    assert adapter.call_public(path)[: len(ended_klines)] == ended_klines

@@ -25,6 +25,8 @@ pub struct Listing {
 
 pub struct Catalog {
     pub assets: Vec<Asset>,
+    /// It includes the omitted markets.
+    pub market_count: usize,
     pub listings: BTreeMap<u16, Arc<Listing>>,
     symbols: BTreeMap<String, Arc<Listing>>,
 }
@@ -40,6 +42,7 @@ impl Catalog {
         }
         Self {
             assets: ledger.assets.iter().map(|view| view.asset.clone()).collect(),
+            market_count: ledger.markets.len(),
             listings: symbols.values().map(|listing| (listing.id, listing.clone())).collect(),
             symbols,
         }

@@ -7,6 +7,7 @@ use std::{
     path::Path,
 };
 
+use bexley_types::SECOND_US;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -14,14 +15,15 @@ use tempfile::NamedTempFile;
 
 use crate::{
     error::{ApiError, ApiResult, Code},
-    parameters::Parameters,
+    parameters::{Parameters, describe_malformed},
+    time::{get_first_us, get_last_us},
 };
 
 const MAX_FILE_BYTES: u64 = 4096;
 const MIN_SECRET_BYTES: usize = 32;
-const DEFAULT_RECEIVE_WINDOW_MS: u64 = 5000;
-const MAX_RECEIVE_WINDOW_MS: u64 = 60_000;
-const MAX_CLOCK_LEAD_MS: u64 = 1000;
+const DEFAULT_RECEIVE_WINDOW_US: u64 = 5 * SECOND_US;
+const MAX_RECEIVE_WINDOW_US: u64 = 60 * SECOND_US;
+const MAX_CLOCK_LEAD_US: u64 = SECOND_US;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,14 +57,14 @@ impl Credentials {
     }
 
     /// Checks that `signature` is the HMAC of `payload`, and that `timestamp` is within
-    /// `recvWindow`. It removes those three parameters.
+    /// `recvWindow`. It removes those three parameters, and returns the end of the window.
     pub fn verify_call(
         &self,
         api_key: Option<&str>,
         payload: &[u8],
         parameters: &mut Parameters,
-        now_ms: u64,
-    ) -> ApiResult<()> {
+        now_us: u64,
+    ) -> ApiResult<u64> {
         let api_key = api_key
             .ok_or_else(|| ApiError::new(Code::BadApiKeyFormat, "API-key format invalid."))?;
         if api_key != self.api_key {
@@ -74,25 +76,33 @@ impl Credentials {
         mac.expect("HMAC takes any key").chain_update(payload).verify_slice(&signature).map_err(
             |_| ApiError::new(Code::InvalidSignature, "Signature for this request is not valid."),
         )?;
-        check_timestamp(parameters, now_ms)
+        check_timestamp(parameters, now_us)
     }
 }
 
-fn check_timestamp(parameters: &mut Parameters, now_ms: u64) -> ApiResult<()> {
-    let timestamp_ms: u64 = parameters.require("timestamp")?;
-    let window_ms = parameters.take("recvWindow")?.unwrap_or(DEFAULT_RECEIVE_WINDOW_MS);
-    if window_ms > MAX_RECEIVE_WINDOW_MS {
-        let message = format!("recvWindow {window_ms} exceeds {MAX_RECEIVE_WINDOW_MS}.");
-        return Err(ApiError::new(Code::InvalidParameter, message));
+fn check_timestamp(parameters: &mut Parameters, now_us: u64) -> ApiResult<u64> {
+    let timestamp: u64 = parameters.require("timestamp")?;
+    let window_us = (parameters.take::<String>("recvWindow")?)
+        .map_or(Ok(DEFAULT_RECEIVE_WINDOW_US), |text| parse_window_us(&text))?;
+    if get_first_us(timestamp) >= now_us + MAX_CLOCK_LEAD_US {
+        let message = "Timestamp for this request was 1000ms ahead of the server's time.";
+        return Err(ApiError::new(Code::InvalidTimestamp, message));
     }
-    let message = if timestamp_ms >= now_ms + MAX_CLOCK_LEAD_MS {
-        "Timestamp for this request was 1000ms ahead of the server's time."
-    } else if now_ms.saturating_sub(timestamp_ms) > window_ms {
-        "Timestamp for this request is outside of the recvWindow."
-    } else {
-        return Ok(());
-    };
-    Err(ApiError::new(Code::InvalidTimestamp, message))
+    let deadline_us = get_last_us(timestamp) + window_us;
+    (now_us <= deadline_us).then_some(deadline_us).ok_or_else(ApiError::for_receive_window)
+}
+
+/// `text` is milliseconds with up to three decimal places.
+fn parse_window_us(text: &str) -> ApiResult<u64> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let digits = format!("{whole}{fraction:0<3}");
+    if whole.is_empty() || fraction.len() > 3 || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(describe_malformed("recvWindow"));
+    }
+    digits.parse().ok().filter(|window_us| *window_us <= MAX_RECEIVE_WINDOW_US).ok_or_else(|| {
+        let message = "'recvWindow' contains unexpected value. Cannot be greater than 60000.";
+        ApiError::new(Code::MalformedParameter, message)
+    })
 }
 
 #[cfg(test)]

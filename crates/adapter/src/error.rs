@@ -14,6 +14,8 @@ use bexley_client::{ClientError, SubmitError};
 use bexley_types::{ActionError, RequestError};
 use serde::Serialize;
 
+use crate::lock::RENEWAL_ADVICE;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("cannot listen on {address}: {source}")]
@@ -24,6 +26,8 @@ pub enum StartError {
     Database { path: PathBuf, reason: String },
     #[error("cannot use gateway {url}: {reason}")]
     Gateway { url: String, reason: String },
+    #[error("the owner key of account {account} is {expected_key}, not {key}")]
+    OwnerKey { account: u32, key: String, expected_key: String },
     #[error("cannot read the markets: {0}")]
     Ledger(#[from] ClientError),
 }
@@ -43,22 +47,30 @@ pub enum Code {
     TooManyParameters = -1101,
     MalformedParameter = -1102,
     UnknownParameter = -1103,
+    ParameterNotRequired = -1106,
     NoDepth = -1112,
     InvalidTimeInForce = -1115,
     InvalidOrderType = -1116,
     InvalidSide = -1117,
     BadInterval = -1120,
     BadSymbol = -1121,
+    InvalidSymbolStatus = -1122,
     LookupTooLong = -1127,
+    BadParameterCombination = -1128,
     InvalidParameter = -1130,
     InvalidJson = -1135,
+    InvalidTickerType = -1139,
+    DuplicateSymbols = -1151,
+    InvalidTimeUnit = -1194,
     NewOrderRejected = -2010,
     CancelRejected = -2011,
     NoSuchOrder = -2013,
     BadApiKeyFormat = -2014,
     RejectedApiKey = -2015,
+    WrongClientOrderId = -2039,
 }
 
+pub type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 pub type ApiResult<T> = Result<T, ApiError>;
 
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
@@ -96,6 +108,13 @@ impl ApiError {
         Self::new(Code::CancelRejected, "Unknown order sent.")
     }
 
+    pub fn for_receive_window() -> Self {
+        Self::new(
+            Code::InvalidTimestamp,
+            "Timestamp for this request is outside of the recvWindow.",
+        )
+    }
+
     /// Whether the call may have executed.
     pub fn is_ambiguous(&self) -> bool {
         [Code::Timeout, Code::Unknown].iter().any(|code| *code as i32 == self.code)
@@ -117,6 +136,9 @@ impl From<ActionError> for ApiError {
             ActionError::MarketNotOpen { .. } => "Market is closed.",
             ActionError::DuplicateClientOrderId { .. } => "Duplicate order sent.",
             ActionError::PostOnlyWouldCross => "Order would immediately match and take.",
+            ActionError::LockDeadlineTooNear => {
+                &format!("The account's lock deadline is too near. {RENEWAL_ADVICE}")
+            }
             ActionError::OrderNotResting { .. } => return Self::for_unknown_order(),
             ActionError::TooManyOpenOrders { .. } => {
                 return Self::for_filter("EXCHANGE_MAX_NUM_ORDERS", error);
@@ -139,7 +161,11 @@ impl From<ClientError> for ApiError {
             ClientError::Submit(SubmitError::Rejected(RequestError::ExpiryTooFar { .. })) => {
                 Code::InvalidTimestamp
             }
-            // Any other failure of a request, an expiry included, may follow an executed copy.
+            // The SDK reports an expiry after an unanswered attempt as a timeout instead.
+            ClientError::Submit(SubmitError::Rejected(RequestError::Expired { .. })) => {
+                return Self::for_receive_window();
+            }
+            // Any other failure of a request may follow an executed copy.
             ClientError::Submit(_) | ClientError::UnexpectedResponse { .. } => Code::Timeout,
             _ => Code::Disconnected,
         };

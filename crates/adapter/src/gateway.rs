@@ -18,15 +18,13 @@ use tokio::{
 };
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async, tungstenite::Message};
 
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, BoxedError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The gateway sends a ping every 20 s.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
-
-type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct GatewayClient {
     /// The URL after its scheme.
@@ -61,9 +59,13 @@ impl GatewayClient {
         .await
     }
 
+    pub async fn get_status(&self) -> ApiResult<Status> {
+        self.get_json("/status").await
+    }
+
     /// Fails if the gateway has deleted fills, because its pages would then omit them silently.
     pub async fn check_retention(&self) -> ApiResult<()> {
-        match self.get_json::<Status>("/status").await?.first_fill_height.0 {
+        match self.get_status().await?.first_fill_height.0 {
             ..=1 => Ok(()),
             height => Err(ApiError::for_gateway(format!(
                 "it has deleted the fills below height {height}; use a gateway with fill_retention_hours = 0"
@@ -71,12 +73,18 @@ impl GatewayClient {
         }
     }
 
-    pub async fn wait_for_status(&self, is_expected: impl Fn(&Status) -> bool) -> ApiResult<()> {
+    pub async fn wait_for_status(
+        &self,
+        is_expected: impl Fn(&Status) -> bool,
+    ) -> ApiResult<Status> {
         run_with_timeout(async {
-            while !is_expected(&self.get_json("/status").await?) {
+            loop {
+                let status = self.get_status().await?;
+                if is_expected(&status) {
+                    return Ok(status);
+                }
                 sleep(STATUS_POLL_INTERVAL).await;
             }
-            Ok(())
         })
         .await
     }
@@ -89,8 +97,10 @@ impl GatewayClient {
 }
 
 impl GatewayStream {
-    pub async fn subscribe_topic(&mut self, topic: &str) -> ApiResult<()> {
-        let message = Message::text(json!({ "op": "subscribe", "topic": topic }).to_string());
+    pub async fn subscribe_topic(&mut self, topic: &str, after: Option<u64>) -> ApiResult<()> {
+        let after = after.map(|height| height.to_string());
+        let call = json!({ "op": "subscribe", "topic": topic, "after": after });
+        let message = Message::text(call.to_string());
         run_with_timeout(async { Ok(self.socket.send(message).await?) }).await
     }
 

@@ -20,10 +20,6 @@ pub fn get_trade_id(fill: &Fill) -> u64 {
     u64::from(fill.id.0.book_generation.0) << FILL_SEQUENCE_BITS | fill.id.0.fill_sequence
 }
 
-pub fn get_fill_time_ms(fill: &Fill) -> u64 {
-    fill.time_us.0 / 1000
-}
-
 pub fn is_settled(fill: &Fill) -> bool {
     matches!(fill.status, FillStatus::Settled)
 }
@@ -33,26 +29,26 @@ pub fn is_settled(fill: &Fill) -> bool {
 pub struct TradeQuery {
     pub market: u16,
     pub account: Option<u32>,
-    pub order_id: Option<u64>,
+    pub native_id: Option<u64>,
     pub first_trade_id: Option<u64>,
     pub last_trade_id: Option<u64>,
-    pub start_time_ms: Option<u64>,
-    pub end_time_ms: Option<u64>,
+    pub start_time_us: Option<u64>,
+    pub end_time_us: Option<u64>,
     pub limit: usize,
 }
 
 impl TradeQuery {
     pub fn take_parameters(market: u16, parameters: &mut Parameters) -> ApiResult<Self> {
-        let (start_time_ms, end_time_ms) = parameters.take_times()?;
+        let (start_time_us, end_time_us) = parameters.take_times()?;
         let (first_trade_id, limit) = (parameters.take("fromId")?, parameters.take_limit()?);
-        Ok(Self { market, first_trade_id, start_time_ms, end_time_ms, limit, ..Self::default() })
+        Ok(Self { market, first_trade_id, start_time_us, end_time_us, limit, ..Self::default() })
     }
 
     /// Restricts the query to `record`'s settled fills. Returns `None` if it has none.
     pub fn select_order(self, record: &OrderRecord) -> Option<Self> {
         let (first_id, last_id) = record.totals.trade_ids?;
         Some(Self {
-            order_id: Some(record.key.1),
+            native_id: Some(record.native_id),
             first_trade_id: self.first_trade_id.max(Some(first_id)),
             last_trade_id: Some(last_id),
             ..self
@@ -61,7 +57,7 @@ impl TradeQuery {
 
     /// Returns settled fills in match order.
     pub async fn list_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
-        let is_forward = self.first_trade_id.or(self.start_time_ms).is_some();
+        let is_forward = self.first_trade_id.or(self.start_time_us).is_some();
         let mut cursor = self.find_first_cursor(gateway, is_forward).await?;
         let mut fills = Vec::new();
         for _ in 0..MAX_PAGE_COUNT {
@@ -98,16 +94,16 @@ impl TradeQuery {
 
     fn is_before(&self, fill: &Fill) -> bool {
         get_trade_id(fill) < self.first_trade_id.unwrap_or(0)
-            || get_fill_time_ms(fill) < self.start_time_ms.unwrap_or(0)
+            || fill.time_us.0 < self.start_time_us.unwrap_or(0)
     }
 
     fn is_after(&self, fill: &Fill) -> bool {
         get_trade_id(fill) > self.last_trade_id.unwrap_or(u64::MAX)
-            || get_fill_time_ms(fill) > self.end_time_ms.unwrap_or(u64::MAX)
+            || fill.time_us.0 > self.end_time_us.unwrap_or(u64::MAX)
     }
 
     fn is_selected(&self, fill: &Fill) -> bool {
-        let is_of_order = self.account.zip(self.order_id).is_none_or(|order| {
+        let is_of_order = self.account.zip(self.native_id).is_none_or(|order| {
             order == (fill.maker_account, fill.maker_client_order_id.0)
                 || order == (fill.taker_account, fill.taker_client_order_id.0)
         });
@@ -126,7 +122,7 @@ impl TradeQuery {
         if is_forward {
             return search.find_last_id(|fill| self.is_before(fill)).await.map(format_after);
         }
-        if self.end_time_ms.is_none() {
+        if self.end_time_us.is_none() {
             return Ok(String::new());
         }
         let last_id = search.find_last_id(|fill| !self.is_after(fill)).await?;

@@ -1,19 +1,24 @@
 //! A local endpoint that implements the Binance spot API for one account; see `docs/adapter.md`.
 //!
 //! Requests go to the matchers through the SDK. Market data, order changes and fills come from a
-//! gateway, which cannot sign anything. No response or event counts a fill before it has settled.
+//! gateway, which cannot sign anything. No response or event counts a fill before it has settled
+//! and its proceeds can be spent.
 
+mod balances;
 mod catalog;
 mod credentials;
 mod error;
 mod gateway;
 mod history;
+mod lock;
 mod orders;
 mod parameters;
 mod rest;
+mod sequencer;
 mod server;
 mod state;
 mod streams;
+mod time;
 
 pub use error::StartError;
-pub use server::{Adapter, AdapterOptions};
+pub use server::{AccountKeys, Adapter, AdapterOptions};

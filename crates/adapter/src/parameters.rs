@@ -5,13 +5,15 @@ use std::{collections::BTreeMap, str::FromStr};
 
 use axum::{
     body::to_bytes,
-    extract::{FromRequest, Request},
+    extract::{FromRequest, FromRequestParts, Request},
+    http::request::Parts,
 };
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
 use crate::{
     error::{ApiError, ApiResult, Code},
-    state::{SharedState, get_time_ms},
+    state::SharedState,
+    time::{TimeUnit, get_first_us, get_last_us, get_time_us},
 };
 
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -21,7 +23,11 @@ pub const MAX_LIMIT: usize = 1000;
 pub struct Parameters(pub BTreeMap<String, String>);
 
 /// The parameters of a call whose API key, signature and timestamp are valid.
-pub struct Signed(pub Parameters);
+pub struct Signed {
+    pub parameters: Parameters,
+    /// The end of `recvWindow`, after which the call must not execute.
+    pub deadline_us: u64,
+}
 
 impl Parameters {
     pub fn parse(form: &[u8]) -> ApiResult<Self> {
@@ -64,9 +70,14 @@ impl Parameters {
         Ok(self.take("limit")?.unwrap_or(DEFAULT_LIMIT).clamp(1, MAX_LIMIT))
     }
 
-    /// Returns `startTime` and `endTime`, which are inclusive milliseconds.
+    /// Returns `startTime` and `endTime`, as inclusive microseconds.
     pub fn take_times(&mut self) -> ApiResult<(Option<u64>, Option<u64>)> {
-        Ok((self.take("startTime")?, self.take("endTime")?))
+        Ok((self.take("startTime")?.map(get_first_us), self.take("endTime")?.map(get_last_us)))
+    }
+
+    /// Takes a WebSocket URL's `timeUnit`.
+    pub fn take_time_unit(&mut self) -> ApiResult<TimeUnit> {
+        TimeUnit::parse(self.0.remove("timeUnit").as_ref().map(String::as_bytes))
     }
 
     pub fn finish(self) -> ApiResult<()> {
@@ -81,6 +92,14 @@ pub fn describe_malformed(name: &str) -> ApiError {
     let message =
         format!("Mandatory parameter '{name}' was not sent, was empty/null, or malformed.");
     ApiError::new(Code::MalformedParameter, message)
+}
+
+impl FromRequestParts<SharedState> for TimeUnit {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(head: &mut Parts, _: &SharedState) -> ApiResult<Self> {
+        Self::parse(head.headers.get("x-mbx-time-unit").map(|value| value.as_bytes()))
+    }
 }
 
 impl FromRequest<SharedState> for Parameters {
@@ -101,12 +120,15 @@ impl FromRequest<SharedState> for Signed {
             ApiError::new(Code::TooManyParameters, message)
         })?;
         let forms = [head.uri.query().unwrap_or_default().as_bytes(), &body];
-        let mut parameters = Parameters::parse(&forms.join(&b'&'))?;
+        // The query's value replaces the body's.
+        let mut parameters = Parameters::parse(forms[1])?;
+        parameters.0.extend(Parameters::parse(forms[0])?.0);
         // The signed payload is the query and then the body, with no separator.
         let payload = forms.map(remove_signature).concat();
         let api_key = head.headers.get("x-mbx-apikey").and_then(|value| value.to_str().ok());
-        state.credentials.verify_call(api_key, &payload, &mut parameters, get_time_ms())?;
-        Ok(Self(parameters))
+        let deadline_us =
+            state.credentials.verify_call(api_key, &payload, &mut parameters, get_time_us())?;
+        Ok(Self { parameters, deadline_us })
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::{
     fs::DirBuilder, io, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc,
+    time::Duration,
 };
 
 use axum::{Router, routing::get, serve::ListenerExt};
-use bexley_api::{Account, Status};
+use bexley_api::Account;
 use bexley_client::{Client, Trader};
+use bexley_crypto::Ed25519Signer;
+use bexley_types::AccountId;
 use tokio::{net::TcpListener, sync::watch};
 
 use crate::{
@@ -14,11 +17,33 @@ use crate::{
     credentials::Credentials,
     error::{ApiError, Code, StartError},
     gateway::GatewayClient,
+    lock::maintain_lock,
     orders::{OrderStore, follow_account},
     rest,
     state::{AdapterState, SharedState},
     streams,
 };
+
+const CATALOG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct AccountKeys {
+    pub account: AccountId,
+    /// A trading key or the owner key. It signs the orders.
+    pub signer: Arc<dyn Ed25519Signer>,
+    /// The owner key, if `signer` is not. It only renews the lock deadline.
+    pub owner_signer: Option<Arc<dyn Ed25519Signer>>,
+}
+
+impl AccountKeys {
+    fn find_owner(&self, view: &Account) -> Result<Option<Arc<dyn Ed25519Signer>>, StartError> {
+        let signer = self.owner_signer.as_ref().unwrap_or(&self.signer);
+        let (key, expected_key) = (signer.get_public_key().to_string(), view.owner_key.clone());
+        if key != expected_key && self.owner_signer.is_some() {
+            return Err(StartError::OwnerKey { account: view.account, key, expected_key });
+        }
+        Ok((key == expected_key).then(|| signer.clone()))
+    }
+}
 
 pub struct AdapterOptions {
     pub listen_address: SocketAddr,
@@ -46,12 +71,12 @@ impl AdapterOptions {
         &self,
         chain_id: &str,
         account: u32,
-    ) -> Result<GatewayClient, StartError> {
+    ) -> Result<(GatewayClient, Account), StartError> {
         let describe = |reason| StartError::Gateway { url: self.gateway_url.clone(), reason };
         let convert = |error: ApiError| describe(error.to_string());
         let gateway = GatewayClient::new(&self.gateway_url)
             .ok_or_else(|| describe("the URL must start with http://".into()))?;
-        let status: Status = gateway.get_json("/status").await.map_err(convert)?;
+        let status = gateway.get_status().await.map_err(convert)?;
         if status.chain_id != chain_id {
             return Err(describe(format!(
                 "its chain ID is {}; expected {chain_id}",
@@ -59,8 +84,8 @@ impl AdapterOptions {
             )));
         }
         gateway.check_retention().await.map_err(convert)?;
-        gateway.get_json::<Account>(&format!("/accounts/{account}")).await.map_err(convert)?;
-        Ok(gateway)
+        let view = gateway.get_json(&format!("/accounts/{account}")).await.map_err(convert)?;
+        Ok((gateway, view))
     }
 }
 
@@ -74,33 +99,39 @@ impl Adapter {
     pub async fn start(
         options: &AdapterOptions,
         client: Client,
-        trader: Trader,
+        keys: AccountKeys,
     ) -> Result<Self, StartError> {
-        let (chain_id, account) = (client.get_chain_id().to_string(), trader.get_account_id().0);
+        let (chain_id, account) = (client.get_chain_id().to_string(), keys.account.0);
         let (credentials, path) =
             (options.load_credentials()?, options.state_directory.join("orders"));
         let orders = OrderStore::open(&path, &chain_id, account)
-            // The tracker would retry a record that does not decode forever.
-            .and_then(|orders| orders.list_open_records().map(|_| orders))
             .map_err(|error| StartError::Database { path, reason: error.to_string() })?;
         let address = options.listen_address;
         let listener = TcpListener::bind(address)
             .await
             .map_err(|source| StartError::Bind { address, source })?;
+        let (gateway, view) = options.connect_gateway(&chain_id, account).await?;
+        let owner =
+            keys.find_owner(&view)?.map(|owner| Trader::new(client.clone(), keys.account, owner));
         let state = Arc::new(AdapterState {
-            gateway: options.connect_gateway(&chain_id, account).await?,
+            gateway,
+            signer: keys.signer,
+            sequencer: Default::default(),
+            fill_reader: Default::default(),
+            balance_sheet: Default::default(),
             catalog: Arc::new(Catalog::new(&*client.get_ledger().await?)).into(),
             max_slippage_bps: options.max_slippage_bps,
             is_synced: watch::Sender::new(false),
             min_log_height: 0.into(),
             account,
             client,
-            trader,
             credentials,
             orders,
         });
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
+        tokio::spawn(maintain_lock(state.clone(), owner));
+        tokio::spawn(follow_catalog(state.clone()));
         Ok(Self { listener, state })
     }
 
@@ -121,5 +152,15 @@ impl Adapter {
             .method_not_allowed_fallback(refuse_call);
         let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
         axum::serve(listener, router.with_state(self.state)).await
+    }
+}
+
+/// Governance lists markets, and changes fees, while the adapter runs.
+async fn follow_catalog(state: SharedState) {
+    loop {
+        tokio::time::sleep(CATALOG_REFRESH_INTERVAL).await;
+        if let Err(error) = state.refresh_catalog().await {
+            tracing::debug!(%error, "cannot read the markets");
+        }
     }
 }

@@ -6,47 +6,52 @@ use std::sync::{
 };
 
 use bexley_api::Account;
-use bexley_client::{Client, ClientError, Trader, get_wall_time};
-use bexley_types::{ActionEffect, SignedRequest};
-use parking_lot::RwLock;
+use bexley_client::{Client, ClientError, sign_request};
+use bexley_crypto::Ed25519Signer;
+use bexley_types::{AccountId, Action, ActionEffect, Request, SECOND_US, Timestamp};
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::{
-    catalog::{Catalog, Listing, format_atoms},
+    balances::BalanceSheet,
+    catalog::{Catalog, Listing},
     credentials::Credentials,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayClient,
     orders::OrderStore,
     parameters::Parameters,
+    sequencer::Sequencer,
+    time::get_time_us,
 };
+
+/// Binance also answers with a timeout after 10 s.
+const MAX_REQUEST_LIFETIME_US: u64 = 10 * SECOND_US;
 
 pub type SharedState = Arc<AdapterState>;
 
 pub struct AdapterState {
     pub account: u32,
     pub client: Client,
-    pub trader: Trader,
+    pub signer: Arc<dyn Ed25519Signer>,
+    pub sequencer: Sequencer,
     pub gateway: GatewayClient,
     pub credentials: Credentials,
     pub orders: OrderStore,
+    /// Its holder reads the fills after the cursor, so that none is counted twice.
+    pub fill_reader: tokio::sync::Mutex<()>,
+    /// The result of the last read.
+    pub balance_sheet: Mutex<BalanceSheet>,
     pub catalog: RwLock<Arc<Catalog>>,
     pub max_slippage_bps: u16,
     /// Whether `orders` follows the gateway.
     pub is_synced: watch::Sender<bool>,
-    /// The highest acked order log height, which reads wait for.
+    /// The order log height that includes every reported ack and fill. Reads wait for it.
     pub min_log_height: AtomicU64,
 }
 
-/// `free` can back a new order. `locked` backs open orders and unsettled fills.
-#[derive(Clone, PartialEq, serde::Serialize)]
-pub struct Balance {
-    pub asset: String,
-    pub free: String,
-    pub locked: String,
-}
-
-pub fn get_time_ms() -> u64 {
-    get_wall_time().0 / 1000
+/// Returns the `expires_at` of a request whose `recvWindow` ends at `deadline_us`.
+pub fn compute_expiry_us(deadline_us: u64) -> u64 {
+    deadline_us.min(get_time_us() + MAX_REQUEST_LIFETIME_US)
 }
 
 impl AdapterState {
@@ -68,6 +73,10 @@ impl AdapterState {
         self.min_log_height.load(Ordering::Relaxed)
     }
 
+    pub fn raise_min_log_height(&self, log_height: u64) {
+        self.min_log_height.fetch_max(log_height, Ordering::Relaxed);
+    }
+
     /// Fails while the stored orders may be stale.
     pub fn check_synced(&self) -> ApiResult<()> {
         let message =
@@ -78,44 +87,34 @@ impl AdapterState {
             .ok_or_else(|| ApiError::new(Code::Disconnected, message))
     }
 
-    /// Submits a request of one action, and returns its order log height and its effect.
-    pub async fn submit_request(
+    /// Signs and queues `action` now. The future returns its order log height and its effect.
+    pub fn submit_action(
         &self,
-        signed: SignedRequest,
-    ) -> Result<(u64, ActionEffect), ClientError> {
-        let ack = self.client.submit_request(signed).await?;
-        let [result] = ack.results[..] else {
-            return Err(ClientError::UnexpectedResponse { expected: "one result" });
+        action: Action,
+        expires_at_us: u64,
+    ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> {
+        let request = Request {
+            book_generation: self.client.get_book_generation(),
+            account: AccountId(self.account),
+            public_key: self.signer.get_public_key(),
+            request_id: rand::random(),
+            expires_at: Timestamp(expires_at_us),
+            actions: vec![action],
         };
-        self.min_log_height.fetch_max(ack.log_height.0, Ordering::Relaxed);
-        Ok((ack.log_height.0, result?))
+        let signed = sign_request(&*self.signer, self.client.get_chain_id(), request);
+        let outcome = self.client.submit_request(signed);
+        async move {
+            let ack = outcome.await?;
+            let [result] = ack.results[..] else {
+                return Err(ClientError::UnexpectedResponse { expected: "one result" });
+            };
+            self.raise_min_log_height(ack.log_height.0);
+            Ok((ack.log_height.0, result?))
+        }
     }
 
     pub async fn get_account(&self, min_log_height: u64) -> ApiResult<Account> {
         let path = format!("/accounts/{}?min_log_height={min_log_height}", self.account);
         self.gateway.get_json(&path).await
-    }
-
-    /// Returns every asset's balance, which includes each fill that was reported so far.
-    pub async fn list_balances(&self) -> ApiResult<Vec<Balance>> {
-        let height = self.orders.get_fill_cursor().map_or(0, |cursor| cursor.height);
-        self.gateway.wait_for_status(|status| status.log_settlement_height.0 >= height).await?;
-        let balances = self.get_account(self.get_min_log_height()).await?.balances;
-        let mut catalog = self.get_catalog();
-        if balances.iter().any(|balance| usize::from(balance.asset) >= catalog.assets.len()) {
-            catalog = self.refresh_catalog().await?;
-        }
-        let convert = |(id, asset): (u16, &bexley_types::Asset)| {
-            let balance = balances.iter().find(|balance| balance.asset == id);
-            let (total, claimed) = balance.map_or((0, 0), |balance| {
-                (balance.locked.0, balance.reserved.0.saturating_add(balance.pending.0))
-            });
-            Balance {
-                asset: asset.symbol.clone(),
-                free: format_atoms(total.saturating_sub(claimed), asset),
-                locked: format_atoms(claimed.min(total), asset),
-            }
-        };
-        Ok((0..=u16::MAX).zip(&catalog.assets).map(convert).collect())
     }
 }

@@ -3,7 +3,8 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Result;
-use bexley_adapter::{Adapter, AdapterOptions};
+use bexley_adapter::{AccountKeys, Adapter, AdapterOptions};
+use bexley_cluster::keys::load_signer;
 use bexley_node::{LogSettings, init_logging};
 use bexley_terminal::output::Output;
 use clap::Args;
@@ -25,6 +26,10 @@ pub struct AdapterCommand {
     /// How far past the best price a MARKET order may fill, in basis points
     #[arg(long, default_value_t = 100)]
     max_slippage_bps: u16,
+    /// The account's owner key, with which the adapter renews the lock deadline [default: --key,
+    /// if it is the owner key]
+    #[arg(long, value_name = "FILE")]
+    owner_key: Option<PathBuf>,
     #[command(flatten)]
     account: AccountOptions,
 }
@@ -39,8 +44,13 @@ impl AdapterCommand {
             max_slippage_bps: self.max_slippage_bps,
         };
         let client = self.account.chain.connect_client().await?;
-        let trader = self.account.create_trader(&client).await?;
-        let adapter = Adapter::start(&options, client, trader).await?;
+        let account = self.account.find_account_id(&client).await?;
+        let keys = AccountKeys {
+            account,
+            signer: self.account.load_account_signer(account)?,
+            owner_signer: self.owner_key.as_deref().map(load_signer).transpose()?,
+        };
+        let adapter = Adapter::start(&options, client, keys).await?;
         let url = format!("http://{}", adapter.get_local_address()?);
         let path = options.get_credentials_path();
         let text = format!("Listening on {url}\nAPI credentials: {}", path.display());

@@ -3,6 +3,7 @@
 use std::{
     env,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +13,7 @@ use bexley_cluster::{
     keys::load_signer,
     manifest::{GENESIS_FILE, get_issuer_key_path},
 };
-use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto, derive_test_seed};
 use bexley_node::read_genesis;
 use bexley_types::{
     AccountId, Ed25519PublicKey, GenesisHeader,
@@ -148,7 +149,11 @@ impl AccountOptions {
 
     pub async fn create_trader(&self, client: &Client) -> Result<Trader> {
         let account = self.find_account_id(client).await?;
-        let signer = match (&self.key, self.chain.select_paths().1) {
+        Ok(Trader::new(client.clone(), account, self.load_account_signer(account)?))
+    }
+
+    pub fn load_account_signer(&self, account: AccountId) -> Result<Arc<dyn Ed25519Signer>> {
+        Ok(match (&self.key, self.chain.select_paths().1) {
             (Some(path), _) => load_signer(path)?,
             (None, Some(directory)) => {
                 let manifest = Cluster::open(directory)?.manifest;
@@ -160,7 +165,6 @@ impl AccountOptions {
                     .create_ed25519_signer(&derive_test_seed(manifest.account_seed, account))
             }
             (None, None) => bail!("set --key"),
-        };
-        Ok(Trader::new(client.clone(), account, signer))
+        })
     }
 }

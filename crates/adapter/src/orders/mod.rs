@@ -1,5 +1,7 @@
 //! The account's orders as Binance clients see them.
 
+mod database;
+mod events;
 mod record;
 mod reports;
 mod store;
@@ -7,7 +9,8 @@ mod store;
 mod tests;
 mod tracker;
 
+pub use events::{Execution, OrderEvent};
 pub use record::*;
 pub use reports::OwnFill;
-pub use store::{Execution, OrderEvent, OrderStore};
-pub use tracker::follow_account;
+pub use store::{OrderStore, Placement};
+pub use tracker::{follow_account, read_new_fills};

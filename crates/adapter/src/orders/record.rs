@@ -33,11 +33,15 @@ binance_enums! {
     PreventionMode { ExpireMaker, ExpireTaker, ExpireBoth }
     OrderStatus { New, PartiallyFilled, Filled, Canceled, PendingCancel, Expired }
     ResponseType { Ack, Result, Full }
+    SymbolStatus { Trading, Halt, Break }
+    TickerType { Full, Mini }
     ReplaceMode { StopOnFailure, AllowFailure }
 }
 
-/// The market and the native `client_order_id`, which is Binance's `orderId`.
+/// The market and Binance's `orderId`.
 pub type OrderKey = (u16, u64);
+/// The market and the matchers' `client_order_id`, which other clients may reuse.
+pub type NativeKey = (u16, u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OrderTerms {
@@ -78,6 +82,13 @@ pub struct FillTotals {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrderRecord {
     pub key: OrderKey,
+    /// The matchers' `client_order_id`. For an order of this adapter, it equals the order ID.
+    #[serde(default)]
+    pub native_id: u64,
+    /// The previous order with this name, which the name identifies if this one is rejected.
+    pub shadowed_order_id: Option<u64>,
+    /// The `newClientOrderId` of the last cancel.
+    pub cancel_name: Option<String>,
     /// `None` while only fills of another client's order are known.
     pub terms: Option<OrderTerms>,
     /// Whether this adapter placed it.
@@ -85,8 +96,6 @@ pub struct OrderRecord {
     /// The generation of the request in which this adapter placed it.
     #[serde(default)]
     pub book_generation: BookGeneration,
-    /// How many earlier orders of other clients had this key.
-    pub reuse_count: u64,
     /// Whether it is known to have executed, or a forced rotation has made that undecidable.
     pub is_accepted: bool,
     pub book_state: BookState,
@@ -100,8 +109,22 @@ pub struct OrderRecord {
     pub log_height: u64,
     /// Set while `book_state` is uncertain: the log time after which a lookup is definite.
     pub lookup_time_us: Option<u64>,
-    pub created_ms: u64,
-    pub updated_ms: u64,
+    #[serde(alias = "created_ms")]
+    pub created_us: u64,
+    /// The log time of the last change, not the time at which the adapter learned of it.
+    #[serde(alias = "updated_ms")]
+    pub updated_us: u64,
+}
+
+impl From<api::OrderStatus> for BookState {
+    fn from(status: api::OrderStatus) -> Self {
+        match status {
+            api::OrderStatus::Resting => Self::Resting,
+            api::OrderStatus::Cancelled => Self::Cancelled,
+            api::OrderStatus::Filled | api::OrderStatus::Expired => Self::Ended,
+            api::OrderStatus::Rejected => Self::Rejected,
+        }
+    }
 }
 
 impl OrderTerms {
@@ -154,6 +177,21 @@ impl OrderTerms {
 }
 
 impl OrderRecord {
+    pub fn new(key: OrderKey, native_id: u64, time_us: u64) -> Self {
+        Self { key, native_id, created_us: time_us, updated_us: time_us, ..Self::default() }
+    }
+
+    pub fn get_native_key(&self) -> NativeKey {
+        (self.key.0, self.native_id)
+    }
+
+    /// Whether it is an `IOC`, a `FOK` or a `MARKET` order, which never rests.
+    pub fn is_immediate(&self) -> bool {
+        self.terms.as_ref().is_some_and(|terms| {
+            terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
+        })
+    }
+
     pub fn is_off_book(&self) -> bool {
         !matches!(self.book_state, BookState::Unknown | BookState::Resting)
     }
@@ -170,12 +208,9 @@ impl OrderRecord {
     }
 
     pub fn get_status(&self) -> OrderStatus {
-        let is_immediate = self.terms.as_ref().is_some_and(|terms| {
-            terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
-        });
         match self.book_state {
             _ if self.is_open() || self.is_filled() => self.get_fill_status(),
-            BookState::Cancelled if !is_immediate => OrderStatus::Canceled,
+            BookState::Cancelled if !self.is_immediate() => OrderStatus::Canceled,
             _ => OrderStatus::Expired,
         }
     }
@@ -215,21 +250,21 @@ impl OrderRecord {
         self.advance_state(BookState::Missing, 0, log_height);
     }
 
-    pub fn apply_view(&mut self, view: &api::Order, log_height: u64) {
-        let book_state = match view.status {
-            api::OrderStatus::Resting => BookState::Resting,
-            api::OrderStatus::Cancelled => BookState::Cancelled,
-            api::OrderStatus::Filled | api::OrderStatus::Expired => BookState::Ended,
-            api::OrderStatus::Rejected => BookState::Rejected,
-        };
-        if log_height < self.log_height {
-            return;
+    /// Whether `view` shows a later order, for which another client has reused this one's ID.
+    pub fn is_superseded_by(&self, view: &api::Order, log_height: u64) -> bool {
+        if self.terms.is_none() {
+            return view.filled_lots.0 < self.totals.final_lots;
         }
-        let is_later = log_height > self.log_height || book_state == BookState::Resting;
-        if !self.is_own && self.is_off_book() && is_later {
-            // Another client has reused the ID of a closed order.
-            let (created_ms, reuse_count) = (self.updated_ms, self.reuse_count + 1);
-            *self = Self { key: self.key, created_ms, reuse_count, ..Self::default() };
+        let is_resting = BookState::from(view.status) == BookState::Resting;
+        let is_later = log_height > self.log_height || log_height == self.log_height && is_resting;
+        !self.is_own && self.is_off_book() && is_later
+    }
+
+    pub fn apply_view(&mut self, view: &api::Order, log_height: u64) {
+        let book_state = BookState::from(view.status);
+        // The rejection of a second order with this ID says nothing about this one.
+        if log_height < self.log_height || self.is_accepted && book_state == BookState::Rejected {
+            return;
         }
         // Another client may amend any order of the account.
         let terms = self.terms.get_or_insert_with(|| OrderTerms::from_view(view));
@@ -247,6 +282,10 @@ impl OrderRecord {
             totals.trade_ids = Some((totals.trade_ids.map_or(trade_id, |ids| ids.0), trade_id));
         }
         self.is_accepted |= self.terms.is_some();
+        self.updated_us = self.updated_us.max(fill.time_us.0);
+        if !self.is_own {
+            self.created_us = self.created_us.min(fill.time_us.0);
+        }
     }
 }
 

@@ -6,13 +6,14 @@ use serde_json::{Value, json};
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
 use crate::{
     catalog::{Listing, format_atoms},
-    history::{get_fill_time_ms, get_trade_id},
+    history::get_trade_id,
+    time::TimeUnit,
 };
 
 /// The account's side of a fill. The matchers never fill an account against itself.
 pub struct OwnFill<'a> {
     fill: &'a Fill,
-    pub order_id: u64,
+    pub native_id: u64,
     is_maker: bool,
     is_buyer: bool,
 }
@@ -20,10 +21,10 @@ pub struct OwnFill<'a> {
 impl<'a> OwnFill<'a> {
     pub fn new(fill: &'a Fill, account: u32) -> Self {
         let is_maker = fill.maker_account == account;
-        let order_id =
+        let native_id =
             if is_maker { fill.maker_client_order_id } else { fill.taker_client_order_id };
         let is_buyer = matches!(fill.taker_side, Side::Buy) != is_maker;
-        Self { fill, order_id: order_id.0, is_maker, is_buyer }
+        Self { fill, native_id: native_id.0, is_maker, is_buyer }
     }
 
     /// Returns the fee and its asset, which is the one that the account receives.
@@ -52,14 +53,14 @@ impl<'a> OwnFill<'a> {
     }
 
     /// An item of `myTrades`.
-    pub fn format_trade(&self, listing: &Listing) -> Value {
+    pub fn format_trade(&self, listing: &Listing, order_id: u64, unit: TimeUnit) -> Value {
         let (commission, asset) = self.format_commission(listing);
         json!({
-            "symbol": listing.symbol, "id": get_trade_id(self.fill), "orderId": self.order_id,
+            "symbol": listing.symbol, "id": get_trade_id(self.fill), "orderId": order_id,
             "orderListId": -1, "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(self.fill)),
-            "commission": commission, "commissionAsset": asset, "time": get_fill_time_ms(self.fill),
+            "commission": commission, "commissionAsset": asset, "time": unit.convert_time(self.fill.time_us.0),
             "isBuyer": self.is_buyer, "isMaker": self.is_maker, "isBestMatch": true,
         })
     }
@@ -67,7 +68,7 @@ impl<'a> OwnFill<'a> {
 
 impl OrderRecord {
     /// The fields that every order response has, and then `extra_fields`.
-    pub fn format_order(&self, listing: &Listing, extra_fields: Value) -> Value {
+    pub fn format_order(&self, listing: &Listing, unit: TimeUnit, extra_fields: Value) -> Value {
         let Some(terms) = &self.terms else { return Value::Null };
         let price_ticks = if terms.order_type == OrderType::Market { 0 } else { terms.price_ticks };
         let order = json!({
@@ -77,53 +78,63 @@ impl OrderRecord {
             "executedQty": listing.format_quantity(self.totals.settled_lots),
             "cummulativeQuoteQty": listing.format_quote_amount(self.totals.settled_tick_lots),
             "origQuoteOrderQty": "0", "status": self.get_status(), "timeInForce": terms.time_in_force,
-            "type": terms.order_type, "side": terms.side, "workingTime": self.created_ms,
+            "type": terms.order_type, "side": terms.side, "workingTime": unit.convert_time(self.created_us),
             "selfTradePreventionMode": terms.prevention_mode,
         });
         merge_objects(order, extra_fields)
     }
 
     /// The form of `GET /order`, `/openOrders` and `/allOrders`.
-    pub fn format_query_result(&self, listing: &Listing) -> Value {
+    pub fn format_query_result(&self, listing: &Listing, unit: TimeUnit) -> Value {
         let fields = json!({
-            "stopPrice": "0", "icebergQty": "0", "time": self.created_ms,
-            "updateTime": self.updated_ms, "isWorking": true,
+            "stopPrice": "0", "icebergQty": "0", "time": unit.convert_time(self.created_us),
+            "updateTime": unit.convert_time(self.updated_us), "isWorking": true,
         });
-        self.format_order(listing, fields)
+        self.format_order(listing, unit, fields)
     }
 
     /// The response to an executed cancel. Earlier fills of an open order are not final yet.
-    pub fn format_cancellation(&self, listing: &Listing) -> Value {
+    pub fn format_cancellation(&self, listing: &Listing, unit: TimeUnit) -> Value {
         let status = if self.is_open() { OrderStatus::PendingCancel } else { self.get_status() };
         let name = self.terms.as_ref().map(|terms| &terms.name);
-        let fields =
-            json!({ "origClientOrderId": name, "transactTime": self.updated_ms, "status": status });
-        self.format_order(listing, fields)
+        let fields = json!({
+            "origClientOrderId": name, "clientOrderId": self.cancel_name.as_ref().or(name),
+            "transactTime": unit.convert_time(self.updated_us), "status": status,
+        });
+        self.format_order(listing, unit, fields)
     }
 }
 
 impl OrderEvent {
-    pub fn format_execution_report(&self, listing: &Listing, account: u32) -> Value {
+    pub fn format_execution_report(
+        &self,
+        listing: &Listing,
+        account: u32,
+        unit: TimeUnit,
+    ) -> Value {
         let Self { execution, status, record } = self;
-        let order = record.format_order(listing, Value::Null);
+        let order = record.format_order(listing, unit, Value::Null);
+        let [created, updated] =
+            [record.created_us, record.updated_us].map(|time| unit.convert_time(time));
         let report = json!({
-            "e": "executionReport", "E": record.updated_ms, "T": record.updated_ms, "s": listing.symbol,
+            "e": "executionReport", "E": unit.get_current_time(), "T": updated, "s": listing.symbol,
             "c": order["clientOrderId"], "C": "", "S": order["side"], "o": order["type"],
             "f": order["timeInForce"], "q": order["origQty"], "p": order["price"], "P": "0", "F": "0",
             "g": -1, "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
             "Z": order["cummulativeQuoteQty"], "l": "0", "L": "0", "Y": "0", "n": "0", "N": null,
             "t": -1, "I": 0, "w": record.book_state == BookState::Resting, "m": false, "M": false,
-            "O": record.created_ms, "W": record.created_ms, "Q": "0",
+            "O": created, "W": created, "Q": "0",
             "V": order["selfTradePreventionMode"],
         });
         let fields = match execution {
-            Execution::New => json!({ "x": "NEW" }),
+            Execution::New => json!({ "x": "NEW", "T": created }),
             Execution::Closed if *status == OrderStatus::Canceled => {
-                json!({ "x": status, "C": order["clientOrderId"] })
+                let cancellation = record.format_cancellation(listing, unit);
+                json!({ "x": status, "c": cancellation["clientOrderId"], "C": order["clientOrderId"] })
             }
             Execution::Closed => json!({ "x": status }),
             Execution::Trade(fill) => {
-                let trade = OwnFill::new(fill, account).format_trade(listing);
+                let trade = OwnFill::new(fill, account).format_trade(listing, record.key.1, unit);
                 json!({
                     "x": "TRADE", "l": trade["qty"], "L": trade["price"], "Y": trade["quoteQty"],
                     "n": trade["commission"], "N": trade["commissionAsset"], "t": trade["id"],

@@ -1,4 +1,4 @@
-//! The durable order records, and the events that their changes produce.
+//! The account's order records, and the rules that assign an order change or a fill to one.
 //!
 //! A fill and the cursor after it commit in one batch, so each fill counts once across restarts.
 //! Only `clientOrderId` and `type` cannot be read again from the gateway; `sync_to_disk` saves them
@@ -6,40 +6,26 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
 
-use bexley_api::{Fill, FillId};
-use bexley_client::get_wall_time;
+use bexley_api::{Fill, FillId, Order, OrderList};
 use bexley_types::BookGeneration;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 
-use super::{OrderKey, OrderRecord, OrderStatus, OrderTerms, OwnFill};
+use super::{
+    BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
+    database::Database, events::list_events,
+};
 use crate::{
     error::{ApiError, ApiResult, Code},
-    history::is_settled,
-    state::get_time_ms,
+    history::get_trade_id,
+    time::{MIN_MICROSECOND_TIME, get_time_us},
 };
 
-const FORMAT_VERSION: u32 = 1;
-const IDENTITY_KEY: &str = "identity";
 const FILL_CURSOR_KEY: &str = "fill_cursor";
+const ORDER_CURSOR_KEY: &str = "order_cursor";
 /// A subscriber that is further behind is disconnected.
 const EVENT_CAPACITY: usize = 1 << 14;
-
-#[derive(Clone, Debug)]
-pub enum Execution {
-    New,
-    Trade(Fill),
-    Closed,
-}
-
-#[derive(Clone, Debug)]
-pub struct OrderEvent {
-    pub execution: Execution,
-    pub status: OrderStatus,
-    pub record: OrderRecord,
-}
 
 /// The account's last counted fill.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,22 +35,29 @@ pub struct FillCursor {
     pub time_us: u64,
 }
 
+/// An order that is about to be sent.
+pub struct Placement {
+    pub market: u16,
+    pub terms: OrderTerms,
+    pub expires_at_us: u64,
+    pub book_generation: BookGeneration,
+    /// A cancelled order, whose name is free although its fills may not be final.
+    pub replaced_key: Option<OrderKey>,
+}
+
 #[derive(Default)]
 struct Summary {
-    open_keys: BTreeSet<OrderKey>,
+    /// The native key and the order ID of each open record.
+    open_ids: BTreeSet<(NativeKey, u64)>,
     fill_cursor: Option<FillCursor>,
     last_order_id: u64,
+    last_change_us: u64,
 }
 
 pub struct OrderStore {
     account: u32,
+    opened_us: u64,
     database: Database,
-    records: Keyspace,
-    /// The key of each open record.
-    open_keys: Keyspace,
-    /// The key of the last order that was given each name, by market and name.
-    names: Keyspace,
-    metadata: Keyspace,
     /// Its lock serializes every change.
     summary: Mutex<Summary>,
     pub events: broadcast::Sender<OrderEvent>,
@@ -72,38 +65,21 @@ pub struct OrderStore {
 }
 
 impl OrderStore {
-    /// Fails if another process has it open, or if it belongs to another account or chain.
     pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
-        let database = Database::builder(path).open()?;
-        let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        let (metadata, open_keys) = (open_keyspace("metadata")?, open_keyspace("open_keys")?);
-        let identity = format!("account {account} of chain {chain_id} in format {FORMAT_VERSION}");
-        match read_value::<String>(&metadata, IDENTITY_KEY.as_bytes())? {
-            None => metadata.insert(IDENTITY_KEY, encode_value(&identity))?,
-            Some(stored) if stored == identity => {}
-            Some(stored) => {
-                return Err(ApiError::new(
-                    Code::Unknown,
-                    format!("it holds {stored}; expected {identity}"),
-                ));
-            }
+        let database = Database::open(path, chain_id, account)?;
+        let fill_cursor = database.find_metadata(FILL_CURSOR_KEY)?;
+        let mut summary = Summary { fill_cursor, ..Summary::default() };
+        for key in database.list_open_keys()? {
+            let record = database.find_record(key)?;
+            summary.open_ids.extend(record.map(|record| (record.get_native_key(), key.1)));
         }
-        let keys = open_keys.iter().map(|entry| decode_value(&entry.value()?));
-        let summary = Summary {
-            open_keys: keys.collect::<ApiResult<_>>()?,
-            fill_cursor: read_value(&metadata, FILL_CURSOR_KEY.as_bytes())?,
-            last_order_id: 0,
-        };
         Ok(Self {
-            records: open_keyspace("records")?,
-            names: open_keyspace("names")?,
+            account,
+            opened_us: get_time_us(),
+            database,
             summary: summary.into(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
             changes: watch::Sender::new(()),
-            account,
-            database,
-            open_keys,
-            metadata,
         })
     }
 
@@ -111,18 +87,47 @@ impl OrderStore {
         self.summary.lock().fill_cursor
     }
 
+    /// Returns the order log height up to which `apply_orders` has seen the order changes.
+    pub fn get_order_cursor(&self) -> ApiResult<Option<u64>> {
+        self.database.find_metadata(ORDER_CURSOR_KEY)
+    }
+
+    /// Returns 0 if no order has changed since the start.
+    pub fn get_last_change_us(&self) -> u64 {
+        self.summary.lock().last_change_us
+    }
+
+    /// Also finds another client's order by its native ID.
     pub fn find_record(&self, key: OrderKey) -> ApiResult<Option<OrderRecord>> {
-        read_value(&self.records, &encode_key(key))
+        let record = self.database.find_record(key)?;
+        record.map_or_else(|| self.database.find_last_native(key), |record| Ok(Some(record)))
     }
 
+    /// Returns the last order named `name` that executed, or that still may.
     pub fn find_named_record(&self, market: u16, name: &str) -> ApiResult<Option<OrderRecord>> {
-        let key = read_value(&self.names, &encode_name(market, name))?;
-        key.map_or(Ok(None), |key| self.find_record(key))
+        match self.database.find_last_named(market, name)? {
+            Some(record) if !record.is_accepted && !record.is_open() => (record.shadowed_order_id)
+                .map_or(Ok(None), |order_id| self.database.find_record((market, order_id))),
+            record => Ok(record),
+        }
     }
 
+    /// Returns the order ID of a fill that was applied.
+    pub fn get_fill_order_id(&self, fill: &Fill) -> ApiResult<u64> {
+        if let Some(order_id) =
+            self.database.find_trade_order_id(fill.market, get_trade_id(fill))?
+        {
+            return Ok(order_id);
+        }
+        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        Ok(self.find_record(key)?.map_or(key.1, |record| record.key.1))
+    }
+
+    /// Returns them by market and order ID.
     pub fn list_open_records(&self) -> ApiResult<Vec<OrderRecord>> {
-        let keys = self.summary.lock().open_keys.clone();
-        let records = keys.into_iter().filter_map(|key| self.find_record(key).transpose());
+        let keys: BTreeSet<OrderKey> =
+            self.summary.lock().open_ids.iter().map(|((market, _), id)| (*market, *id)).collect();
+        let records = keys.into_iter().filter_map(|key| self.database.find_record(key).transpose());
         records.filter(|record| record.as_ref().map_or(true, OrderRecord::is_open)).collect()
     }
 
@@ -132,169 +137,146 @@ impl OrderStore {
         market: u16,
         order_ids: RangeInclusive<u64>,
     ) -> impl DoubleEndedIterator<Item = ApiResult<OrderRecord>> {
-        let [start, end] = [order_ids.start(), order_ids.end()].map(|id| encode_key((market, *id)));
-        self.records.range(start..=end).map(|entry| decode_value(&entry.value()?))
+        self.database.iter_records(market, order_ids)
+    }
+
+    pub fn insert_order(&self, placement: Placement) -> ApiResult<OrderRecord> {
+        let Placement { market, terms, expires_at_us, book_generation, replaced_key } = placement;
+        let mut summary = self.summary.lock();
+        let namesake = self.find_named_record(market, &terms.name)?;
+        if namesake.as_ref().is_some_and(|other| other.is_open() && Some(other.key) != replaced_key)
+        {
+            return Err(ApiError::new(Code::NewOrderRejected, "Duplicate order sent."));
+        }
+        let order_id = self.allocate_order_id(&mut summary, market)?;
+        let record = OrderRecord {
+            terms: Some(terms),
+            is_own: true,
+            book_generation,
+            shadowed_order_id: namesake.map(|other| other.key.1),
+            lookup_time_us: Some(expires_at_us),
+            ..OrderRecord::new((market, order_id), order_id, get_time_us())
+        };
+        self.commit_change(&mut summary, None, &record, None).map(|()| record)
+    }
+
+    pub async fn sync_to_disk(&self) -> ApiResult<()> {
+        self.database.sync_to_disk().await
+    }
+
+    pub fn update_record(
+        &self,
+        key: OrderKey,
+        update: impl FnOnce(&mut OrderRecord),
+    ) -> ApiResult<()> {
+        let mut summary = self.summary.lock();
+        let previous = self.database.find_record(key)?.expect("a record is never deleted");
+        let mut record = previous.clone();
+        update(&mut record);
+        self.commit_change(&mut summary, Some(&previous), &record, None)
+    }
+
+    /// `is_snapshot` means that the orders changed at unknown times before `list.time_us`.
+    pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
+        list.orders.iter().try_for_each(|view| self.apply_view(view, list, is_snapshot))?;
+        let mut batch = self.database.start_batch();
+        batch.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0);
+        batch.commit()
+    }
+
+    fn apply_view(&self, view: &Order, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
+        let (key, log_height) = ((view.market, view.client_order_id.0), list.sequence.0);
+        let mut summary = self.summary.lock();
+        let mut previous = self.database.find_last_native(key)?;
+        if BookState::from(view.status) == BookState::Rejected
+            && !previous.as_ref().is_some_and(|record| record.is_own)
+        {
+            return Ok(());
+        }
+        previous.take_if(|record| record.is_superseded_by(view, log_height));
+        let mut record = match previous.clone() {
+            Some(record) => record,
+            None => self.create_native_record(&mut summary, key, list.time_us.0)?,
+        };
+        record.apply_view(view, log_height);
+        if !is_snapshot {
+            record.updated_us = record.updated_us.max(list.time_us.0);
+        }
+        self.commit_change(&mut summary, previous.as_ref(), &record, None)
+    }
+
+    /// `fill` must be the account's next final fill after the cursor.
+    pub fn apply_final_fill(&self, fill: &Fill) -> ApiResult<()> {
+        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        let mut summary = self.summary.lock();
+        // Fills become final in match order, so the oldest open order with that ID gets this one.
+        let previous = match summary.open_ids.range((key, 0)..=(key, u64::MAX)).next() {
+            Some((_, order_id)) => self.database.find_record((key.0, *order_id))?,
+            None => (self.database.find_last_native(key)?)
+                .filter(|record| record.is_own || record.terms.is_none()),
+        };
+        let mut record = match previous.clone() {
+            Some(record) => record,
+            None => self.create_native_record(&mut summary, key, fill.time_us.0)?,
+        };
+        record.apply_final_fill(fill);
+        self.commit_change(&mut summary, previous.as_ref(), &record, Some(fill))
     }
 
     /// Order IDs are microsecond times, so they ascend and stay below 2^53.
-    pub fn allocate_order_id(&self, market: u16) -> ApiResult<u64> {
-        let mut summary = self.summary.lock();
-        let mut order_id = get_wall_time().0.max(summary.last_order_id + 1);
-        while self.records.contains_key(encode_key((market, order_id)))? {
+    fn allocate_order_id(&self, summary: &mut Summary, market: u16) -> ApiResult<u64> {
+        let mut order_id = get_time_us().max(summary.last_order_id + 1);
+        while self.find_record((market, order_id))?.is_some() {
             order_id += 1;
         }
         summary.last_order_id = order_id;
         Ok(order_id)
     }
 
-    /// Records an order that is about to be sent in a request that expires at `expires_at_us`.
-    pub fn insert_order(
+    /// An order from an adapter whose state directory was lost keeps its ID.
+    fn create_native_record(
         &self,
-        key: OrderKey,
-        terms: OrderTerms,
-        expires_at_us: u64,
-        book_generation: BookGeneration,
-    ) -> ApiResult<()> {
-        let mut summary = self.summary.lock();
-        if self.find_named_record(key.0, &terms.name)?.is_some_and(|record| record.is_open()) {
-            return Err(ApiError::new(Code::NewOrderRejected, "Duplicate order sent."));
-        }
-        self.commit_change(&mut summary, key, None, |record| {
-            (record.terms, record.is_own) = (Some(terms), true);
-            record.book_generation = book_generation;
-            record.lookup_time_us = Some(expires_at_us);
-        })
-    }
-
-    pub async fn sync_to_disk(&self) -> ApiResult<()> {
-        let database = self.database.clone();
-        let task = tokio::task::spawn_blocking(move || database.persist(PersistMode::SyncData));
-        Ok(task.await.map_err(|error| ApiError::new(Code::Unknown, error))??)
-    }
-
-    /// Creates the record if it does not exist.
-    pub fn update_record(
-        &self,
-        key: OrderKey,
-        update: impl FnOnce(&mut OrderRecord),
-    ) -> ApiResult<()> {
-        self.commit_change(&mut self.summary.lock(), key, None, update)
-    }
-
-    /// `fill` must be the account's next final fill after the cursor.
-    pub fn apply_final_fill(&self, fill: &Fill) -> ApiResult<()> {
-        let key = (fill.market, OwnFill::new(fill, self.account).order_id);
-        let update = |record: &mut OrderRecord| record.apply_final_fill(fill);
-        self.commit_change(&mut self.summary.lock(), key, Some(fill), update)
+        summary: &mut Summary,
+        key: NativeKey,
+        time_us: u64,
+    ) -> ApiResult<OrderRecord> {
+        let is_order_id = (MIN_MICROSECOND_TIME..self.opened_us).contains(&key.1)
+            && self.database.find_record(key)?.is_none();
+        let order_id = if is_order_id { key.1 } else { self.allocate_order_id(summary, key.0)? };
+        Ok(OrderRecord::new((key.0, order_id), key.1, time_us))
     }
 
     fn commit_change(
         &self,
         summary: &mut Summary,
-        key: OrderKey,
+        previous: Option<&OrderRecord>,
+        record: &OrderRecord,
         fill: Option<&Fill>,
-        update: impl FnOnce(&mut OrderRecord),
     ) -> ApiResult<()> {
-        let (now_ms, stored) = (get_time_ms(), self.find_record(key)?);
-        let previous =
-            stored.unwrap_or(OrderRecord { key, created_ms: now_ms, ..Default::default() });
-        let mut record = OrderRecord { updated_ms: now_ms, ..previous.clone() };
-        update(&mut record);
-        record.updated_ms = now_ms;
-        let cursor = fill.map(|fill| FillCursor {
-            id: fill.id,
-            height: fill.height.unwrap_or_default().0,
-            time_us: fill.time_us.0,
+        let mut batch = self.database.start_batch();
+        batch.set_record(previous, record);
+        let cursor = fill.map(|fill| {
+            let height = fill.height.unwrap_or_default().0;
+            let cursor = FillCursor { id: fill.id, height, time_us: fill.time_us.0 };
+            batch.set_metadata(FILL_CURSOR_KEY, &cursor);
+            if record.native_id != record.key.1 {
+                batch.set_trade_order(record.key, get_trade_id(fill));
+            }
+            cursor
         });
-        self.write_batch(&previous, &record, cursor)?;
+        batch.commit()?;
         summary.fill_cursor = cursor.or(summary.fill_cursor);
-        match record.is_open() {
-            true => summary.open_keys.insert(key),
-            false => summary.open_keys.remove(&key),
+        let ids = (record.get_native_key(), record.key.1);
+        _ = if record.is_open() {
+            summary.open_ids.insert(ids)
+        } else {
+            summary.open_ids.remove(&ids)
         };
-        for event in list_events(&previous, &record, fill) {
+        for event in list_events(previous.unwrap_or(&OrderRecord::default()), record, fill) {
+            summary.last_change_us = summary.last_change_us.max(record.updated_us);
             _ = self.events.send(event);
         }
         self.changes.send_replace(());
         Ok(())
     }
-
-    fn write_batch(
-        &self,
-        previous: &OrderRecord,
-        record: &OrderRecord,
-        cursor: Option<FillCursor>,
-    ) -> fjall::Result<()> {
-        let (mut batch, key) = (self.database.batch(), encode_key(record.key));
-        batch.insert(&self.records, key, encode_value(record));
-        match (previous.is_open(), record.is_open()) {
-            (false, true) => batch.insert(&self.open_keys, key, encode_value(&record.key)),
-            (true, false) => batch.remove(&self.open_keys, key),
-            _ => {}
-        }
-        if let (None, Some(terms)) = (&previous.terms, &record.terms) {
-            batch.insert(
-                &self.names,
-                encode_name(record.key.0, &terms.name),
-                encode_value(&record.key),
-            );
-        }
-        if let Some(cursor) = cursor {
-            batch.insert(&self.metadata, FILL_CURSOR_KEY, encode_value(&cursor));
-        }
-        batch.commit()
-    }
-}
-
-/// An order's events are `New`, its settled trades, and `Closed` unless it was filled.
-fn list_events(
-    previous: &OrderRecord,
-    record: &OrderRecord,
-    fill: Option<&Fill>,
-) -> Vec<OrderEvent> {
-    let mut events = Vec::new();
-    if !record.is_accepted {
-        return events;
-    }
-    let is_new = !previous.is_accepted || record.reuse_count != previous.reuse_count;
-    if is_new {
-        let totals = if fill.is_some() { &previous.totals } else { &record.totals }.clone();
-        let record = OrderRecord { totals, ..record.clone() };
-        events.push(OrderEvent {
-            execution: Execution::New,
-            status: record.get_fill_status(),
-            record,
-        });
-    }
-    if let Some(fill) = fill.filter(|fill| is_settled(fill)) {
-        let (execution, status) = (Execution::Trade(fill.clone()), record.get_fill_status());
-        events.push(OrderEvent { execution, status, record: record.clone() });
-    }
-    let status = record.get_status();
-    if (is_new || previous.is_open()) && !record.is_open() && status != OrderStatus::Filled {
-        events.push(OrderEvent { execution: Execution::Closed, status, record: record.clone() });
-    }
-    events
-}
-
-fn encode_key((market, order_id): OrderKey) -> [u8; 16] {
-    (u128::from(market) << 64 | u128::from(order_id)).to_be_bytes()
-}
-
-fn encode_name(market: u16, name: &str) -> Vec<u8> {
-    [&market.to_be_bytes(), name.as_bytes()].concat()
-}
-
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("a stored value has a JSON form")
-}
-
-fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
-    serde_json::from_slice(bytes).map_err(|error| {
-        ApiError::new(Code::Unknown, format!("The order database holds an invalid value: {error}"))
-    })
-}
-
-fn read_value<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> ApiResult<Option<T>> {
-    keyspace.get(key)?.map(|bytes| decode_value(&bytes)).transpose()
 }

@@ -1,6 +1,6 @@
 //! The order store under outcomes that a healthy cluster does not produce.
 
-use bexley_api::{Fill, Order};
+use bexley_api::{Fill, Order, OrderList, Uint64};
 use bexley_types::BookGeneration;
 use serde_json::{from_value, json};
 use tokio::sync::broadcast::Receiver;
@@ -8,7 +8,8 @@ use tokio::sync::broadcast::Receiver;
 use super::{OrderStatus::*, *};
 
 const ACCOUNT: u32 = 1;
-const KEY: OrderKey = (0, 7);
+/// An ID that JavaScript cannot represent.
+const NATIVE_ID: u64 = u64::MAX - 7;
 
 fn create_terms() -> OrderTerms {
     OrderTerms {
@@ -22,20 +23,25 @@ fn create_terms() -> OrderTerms {
     }
 }
 
-fn create_fill(sequence: u64, lots: u64, status: &str) -> Fill {
+fn create_placement() -> Placement {
+    let (terms, book_generation) = (create_terms(), BookGeneration(0));
+    Placement { market: 0, terms, expires_at_us: 1, book_generation, replaced_key: None }
+}
+
+fn create_fill(native_id: u64, sequence: u64, lots: u64, status: &str) -> Fill {
     from_value(json!({
         "id": format!("0-0-{sequence}"), "market": 0, "fill_sequence": sequence.to_string(),
         "status": status, "time_us": "1", "price_ticks": "100", "quantity_lots": lots.to_string(),
-        "taker_side": "sell", "maker_account": ACCOUNT, "maker_client_order_id": "7",
+        "taker_side": "sell", "maker_account": ACCOUNT, "maker_client_order_id": native_id.to_string(),
         "taker_account": 2, "taker_client_order_id": "9", "maker_fee_ppm": 0, "taker_fee_ppm": 0,
         "epoch": "0", "receipt_sequence": "0", "height": "1",
     }))
     .unwrap()
 }
 
-fn create_view(status: &str, filled_lots: u64) -> Order {
+fn create_view(native_id: u64, status: &str, filled_lots: u64) -> Order {
     from_value(json!({
-        "client_order_id": "7", "market": 0, "side": "buy", "time_in_force": "gtc",
+        "client_order_id": native_id.to_string(), "market": 0, "side": "buy", "time_in_force": "gtc",
         "self_trade_mode": "cancel_maker", "price_ticks": "100", "quantity_lots": "5",
         "filled_lots": filled_lots.to_string(), "resting_lots": "0", "status": status,
     }))
@@ -44,6 +50,8 @@ fn create_view(status: &str, filled_lots: u64) -> Order {
 
 struct Fixture {
     store: OrderStore,
+    /// The native key of the order under test.
+    key: OrderKey,
     events: Receiver<OrderEvent>,
     directory: tempfile::TempDir,
 }
@@ -52,22 +60,23 @@ impl Fixture {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let store = OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
-        Self { events: store.events.subscribe(), store, directory }
+        Self { events: store.events.subscribe(), key: (0, NATIVE_ID), store, directory }
     }
 
     fn with_order() -> Self {
         let fixture = Self::new();
-        fixture.store.insert_order(KEY, create_terms(), 1, BookGeneration(0)).unwrap();
-        fixture
+        Self { key: fixture.store.insert_order(create_placement()).unwrap().key, ..fixture }
     }
 
     fn apply_view(&self, status: &str, filled_lots: u64, log_height: u64) {
-        let view = create_view(status, filled_lots);
-        self.store.update_record(KEY, |record| record.apply_view(&view, log_height)).unwrap();
+        let orders = vec![create_view(self.key.1, status, filled_lots)];
+        let [sequence, time_us] = [log_height, 1000 * log_height].map(Uint64);
+        let list = OrderList { account: ACCOUNT, sequence, time_us, orders };
+        self.store.apply_orders(&list, false).unwrap();
     }
 
     fn apply_fill(&self, sequence: u64, lots: u64, status: &str) {
-        self.store.apply_final_fill(&create_fill(sequence, lots, status)).unwrap();
+        self.store.apply_final_fill(&create_fill(self.key.1, sequence, lots, status)).unwrap();
     }
 
     /// Returns the status and the executed lots of each new event.
@@ -105,7 +114,7 @@ fn every_arrival_order_gives_the_same_events() {
         |fixture| {
             let apply_ack =
                 |record: &mut OrderRecord| record.advance_state(BookState::Resting, 0, 1);
-            fixture.store.update_record(KEY, apply_ack).unwrap();
+            fixture.store.update_record(fixture.key, apply_ack).unwrap();
         },
         |fixture| fixture.apply_view("cancelled", 2, 2),
         |fixture| fixture.apply_fill(1, 2, "settled"),
@@ -127,11 +136,11 @@ fn missing_order_stays_open_until_it_is_drained() {
     fixture.apply_view("resting", 0, 1);
     fixture
         .store
-        .update_record(KEY, |record| record.advance_state(BookState::Missing, 0, 2))
+        .update_record(fixture.key, |record| record.advance_state(BookState::Missing, 0, 2))
         .unwrap();
     fixture.apply_fill(1, 2, "settled");
     assert_eq!(fixture.take_events(), [(New, 0), (PartiallyFilled, 2)]);
-    fixture.store.update_record(KEY, |record| record.is_drained = true).unwrap();
+    fixture.store.update_record(fixture.key, |record| record.is_drained = true).unwrap();
     assert_eq!(fixture.take_events(), [(Expired, 2)]);
 }
 
@@ -140,7 +149,7 @@ fn execution_overrides_a_refusal() {
     let mut fixture = Fixture::with_order();
     fixture
         .store
-        .update_record(KEY, |record| record.advance_state(BookState::Rejected, 0, 0))
+        .update_record(fixture.key, |record| record.advance_state(BookState::Rejected, 0, 0))
         .unwrap();
     assert_eq!(fixture.take_events(), []);
     fixture.apply_view("resting", 0, 1);
@@ -170,10 +179,7 @@ fn reopened_store_keeps_orders_names_and_cursor() {
     let store = open_store(ACCOUNT).unwrap();
     assert_eq!(store.get_fill_cursor().unwrap().id.to_string(), "0-0-4");
     assert_eq!(store.list_open_records().unwrap()[0].totals.settled_lots, 2);
-    assert_eq!(
-        store.insert_order((0, 8), create_terms(), 1, BookGeneration(0)).unwrap_err().code,
-        -2010
-    );
+    assert_eq!(store.insert_order(create_placement()).unwrap_err().code, -2010);
 }
 
 #[test]
@@ -181,8 +187,94 @@ fn missing_order_without_an_ack_expires_only_in_a_later_generation() {
     for (generation, expected_events) in [(0, vec![]), (1, vec![(New, 0), (Expired, 0)])] {
         let mut fixture = Fixture::with_order();
         let log_height = BookGeneration(generation).get_anchor_height().0 + 5;
-        fixture.store.update_record(KEY, |record| record.mark_missing(log_height)).unwrap();
-        fixture.store.update_record(KEY, |record| record.is_drained = true).unwrap();
+        fixture.store.update_record(fixture.key, |record| record.mark_missing(log_height)).unwrap();
+        fixture.store.update_record(fixture.key, |record| record.is_drained = true).unwrap();
         assert_eq!(fixture.take_events(), expected_events);
+    }
+}
+
+#[test]
+fn rejected_retry_does_not_hide_the_executed_order() {
+    let fixture = Fixture::with_order();
+    fixture.apply_view("filled", 5, 1);
+    fixture.apply_fill(1, 5, "settled");
+    let find_key = || fixture.store.find_named_record(0, "a").unwrap().unwrap().key;
+    for _ in 0..2 {
+        let retry_key = fixture.store.insert_order(create_placement()).unwrap().key;
+        assert_eq!(find_key(), retry_key, "the retry may still execute");
+        let reject = |record: &mut OrderRecord| record.advance_state(BookState::Rejected, 0, 0);
+        fixture.store.update_record(retry_key, reject).unwrap();
+        assert_eq!(find_key(), fixture.key);
+    }
+}
+
+#[test]
+fn other_clients_rejected_retry_changes_nothing() {
+    let mut fixture = Fixture::new();
+    fixture.apply_view("filled", 5, 1);
+    fixture.apply_fill(1, 5, "settled");
+    fixture.apply_view("rejected", 0, 2);
+    assert_eq!(fixture.take_events(), [(New, 0), (Filled, 5)]);
+    assert_eq!(fixture.store.find_record(fixture.key).unwrap().unwrap().get_status(), Filled);
+}
+
+#[test]
+fn orders_with_one_native_id_have_separate_ids_and_fills() {
+    let fixture = Fixture::new();
+    fixture.apply_view("cancelled", 2, 1);
+    fixture.apply_view("filled", 5, 2);
+    fixture.apply_fill(1, 2, "settled");
+    fixture.apply_fill(2, 5, "settled");
+    let records = Vec::from_iter(fixture.store.iter_records(0, 0..=1 << 53).flatten());
+    let summaries = records.iter().map(|record| (record.get_status(), record.totals.settled_lots));
+    assert_eq!(Vec::from_iter(summaries), [(Canceled, 2), (Filled, 5)]);
+    for (sequence, record) in (1..).zip(records) {
+        let fill = create_fill(NATIVE_ID, sequence, 1, "settled");
+        assert_eq!(fixture.store.get_fill_order_id(&fill).unwrap(), record.key.1);
+    }
+}
+
+#[test]
+fn times_are_those_of_the_order_log() {
+    let fixture = Fixture::new();
+    fixture.apply_view("resting", 0, 3);
+    fixture.apply_view("cancelled", 0, 5);
+    let key = fixture.store.find_record(fixture.key).unwrap().unwrap().key;
+    fixture.store.update_record(key, |record| record.is_drained = true).unwrap();
+    let record = fixture.store.find_record(key).unwrap().unwrap();
+    assert_eq!((record.created_us, record.updated_us), (3000, 5000));
+}
+
+#[test]
+fn format_1_is_upgraded() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = fjall::Database::builder(directory.path()).open().unwrap();
+    let insert = |table, key: &[u8], value: serde_json::Value| {
+        let keyspace = database.keyspace(table, fjall::KeyspaceCreateOptions::default).unwrap();
+        keyspace.insert(key, value.to_string()).unwrap();
+    };
+    insert("metadata", b"identity", json!("account 1 of chain chain in format 1"));
+    for (id, name, state) in [(1, "a", "Ended"), (2, "a", "Rejected"), (NATIVE_ID, "b", "Resting")]
+    {
+        let terms = OrderTerms { name: name.into(), ..create_terms() };
+        let record = json!({
+            "key": [0, id], "terms": terms, "is_own": name == "a", "reuse_count": 0,
+            "is_accepted": state != "Rejected", "book_state": state, "matched_lots": 0,
+            "totals": FillTotals::default(), "is_drained": false, "log_height": 1,
+            "created_ms": 8, "updated_ms": 9,
+        });
+        insert("records", &u128::from(id).to_be_bytes(), record);
+        insert("names", &[&[0, 0], name.as_bytes()].concat(), json!([0, id]));
+    }
+    insert("open_keys", &u128::from(NATIVE_ID).to_be_bytes(), json!([0, NATIVE_ID]));
+    drop(database);
+    for _ in 0..2 {
+        let store = OrderStore::open(directory.path(), "chain", ACCOUNT).unwrap();
+        let record = store.find_named_record(0, "a").unwrap().unwrap();
+        assert_eq!((record.key, record.created_us, record.updated_us), ((0, 1), 8000, 9000));
+        let [open_record] = store.list_open_records().unwrap().try_into().unwrap();
+        assert!(open_record.key.1 < 1 << 53 && open_record.native_id == NATIVE_ID);
+        assert_eq!(store.find_named_record(0, "b").unwrap(), Some(open_record));
+        assert_eq!(store.iter_records(0, 0..=u64::MAX).count(), 3);
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     gateway::GatewayStream,
     parameters::MAX_LIMIT,
     state::{AdapterState, SharedState},
+    time::get_time_us,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -33,8 +34,14 @@ pub async fn follow_account(state: SharedState) {
 
 async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
     let mut stream = state.gateway.open_stream().await?;
+    // The replay has each missed change with its time, if the gateway retains them. The second
+    // subscription's snapshot then marks its end.
+    if let Some(cursor) = state.orders.get_order_cursor()? {
+        stream.subscribe_topic(&format!("orders:{}", state.account), Some(cursor)).await?;
+        while !matches!(stream.receive_message().await?.1, MessageBody::Subscribed) {}
+    }
     for topic in ["fills", "orders"] {
-        stream.subscribe_topic(&format!("{topic}:{}", state.account)).await?;
+        stream.subscribe_topic(&format!("{topic}:{}", state.account), None).await?;
     }
     let (snapshot_signal, fill_signal) = (Notify::new(), Notify::new());
     tokio::select! {
@@ -55,11 +62,11 @@ async fn read_messages(
     loop {
         match stream.receive_message().await?.1 {
             MessageBody::OrdersSnapshot(list) => {
-                apply_orders(state, &list)?;
+                state.orders.apply_orders(&list, true)?;
                 mark_absent_orders(state, &list)?;
                 snapshot_signal.notify_one();
             }
-            MessageBody::OrdersUpdate(list) => apply_orders(state, &list)?,
+            MessageBody::OrdersUpdate(list) => state.orders.apply_orders(&list, false)?,
             MessageBody::Fill(fill) if !matches!(fill.status, FillStatus::Certified) => {
                 fill_signal.notify_one();
             }
@@ -68,19 +75,12 @@ async fn read_messages(
     }
 }
 
-fn apply_orders(state: &AdapterState, list: &OrderList) -> ApiResult<()> {
-    list.orders.iter().try_for_each(|view| {
-        let key = (view.market, view.client_order_id.0);
-        state.orders.update_record(key, |record| record.apply_view(view, list.sequence.0))
-    })
-}
-
 /// Schedules a lookup of each resting order that `snapshot` lacks.
 fn mark_absent_orders(state: &AdapterState, snapshot: &OrderList) -> ApiResult<()> {
     let keys: BTreeSet<_> =
         snapshot.orders.iter().map(|view| (view.market, view.client_order_id.0)).collect();
     for record in state.orders.list_open_records()? {
-        if record.book_state == BookState::Resting && !keys.contains(&record.key) {
+        if record.book_state == BookState::Resting && !keys.contains(&record.get_native_key()) {
             state.orders.update_record(record.key, |record| record.lookup_time_us = Some(0))?;
         }
     }
@@ -103,7 +103,9 @@ async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> Api
     }
 }
 
-async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
+/// Counts a fill only once the order log has reached its block, so its proceeds can be spent.
+pub async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
+    let _guard = state.fill_reader.lock().await;
     loop {
         let cursor =
             state.orders.get_fill_cursor().map_or("start".into(), |cursor| cursor.id.to_string());
@@ -112,6 +114,11 @@ async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
         // The gateway refuses any other cursor that precedes a deleted fill.
         if cursor == "start" {
             state.gateway.check_retention().await?;
+        }
+        if let Some(height) = page.fills.last().and_then(|fill| fill.height) {
+            let has_reached = |status: &Status| status.log_settlement_height.0 >= height.0;
+            let status = state.gateway.wait_for_status(has_reached).await?;
+            state.raise_min_log_height(status.log_height.0);
         }
         page.fills.iter().try_for_each(|fill| state.orders.apply_final_fill(fill))?;
         if page.next_cursor.is_none() {
@@ -123,7 +130,7 @@ async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
 /// The SDK adopts a new generation when it reads the ledger. Otherwise it would learn of one only
 /// from the ambiguous failure of the next order.
 async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
-    let status: Status = state.gateway.get_json("/status").await?;
+    let status = state.gateway.get_status().await?;
     if status.book_generation > state.client.get_book_generation().0 {
         state.refresh_catalog().await?;
     }
@@ -132,27 +139,33 @@ async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
 
 async fn look_up_order(
     state: &AdapterState,
-    order_id: u64,
+    native_id: u64,
     min_log_height: u64,
 ) -> ApiResult<OrderLookup> {
     let path =
-        format!("/accounts/{}/orders/{order_id}?min_log_height={min_log_height}", state.account);
+        format!("/accounts/{}/orders/{native_id}?min_log_height={min_log_height}", state.account);
     state.gateway.get_json(&path).await
 }
 
 /// Resolves the orders that got no ack, or that closed while the stream was down.
 async fn look_up_orders(state: &AdapterState) -> ApiResult<()> {
-    let now_us = bexley_client::get_wall_time().0;
+    let now_us = get_time_us();
     let is_due =
         |record: &OrderRecord| record.lookup_time_us.is_some_and(|time_us| time_us < now_us);
-    for OrderRecord { key, .. } in state.orders.list_open_records()?.into_iter().filter(is_due) {
-        let OrderLookup { sequence, time_us, order } = look_up_order(state, key.1, 0).await?;
+    let records = state.orders.list_open_records()?;
+    for OrderRecord { key, native_id, .. } in records.into_iter().filter(is_due) {
+        let OrderLookup { sequence, time_us, order } = look_up_order(state, native_id, 0).await?;
         state.orders.update_record(key, |record| {
             let Some(lookup_time_us) = record.lookup_time_us else { return };
             if let Some(view) = order.filter(|view| view.market == key.0) {
                 record.apply_view(&view, sequence.0);
             } else if time_us.0 > lookup_time_us && sequence.0 >= record.log_height {
                 record.mark_missing(sequence.0);
+            }
+            // The time at which it was cancelled or expired is lost, so this is an upper bound.
+            let lots = record.terms.as_ref().map(|terms| terms.quantity_lots);
+            if record.is_off_book() && lots != Some(record.matched_lots) {
+                record.updated_us = record.updated_us.max(time_us.0);
             }
         })?;
     }
@@ -169,7 +182,7 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     let Some(log_height) = records.iter().map(|record| record.log_height).max() else {
         return Ok(());
     };
-    let first_id = records[0].key.1;
+    let first_id = records[0].native_id;
     let account = state.get_account(log_height).await?;
     let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
     let fill_time_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);

@@ -1,19 +1,26 @@
 //! Klines. Binance has one per interval from a market's first trade on; the gateway omits empty ones.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use axum::{Json, extract::State};
-use bexley_api::{Candle, Fill};
+use bexley_api::{Candle, Fill, Status};
+use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use super::JsonResult;
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    history::{TradeQuery, get_fill_time_ms},
+    history::TradeQuery,
     parameters::Parameters,
-    state::{SharedState, get_time_ms},
+    state::SharedState,
+    time::TimeUnit,
 };
+
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `1w` and `1M` are absent: they do not start at multiples of their length in Unix time.
 const INTERVALS_S: [(&str, u64); 14] = [
@@ -48,19 +55,18 @@ impl Statistics {
         Self { prices_ticks: [ticks; 4], lots: 0, tick_lots: 0, fill_count: 0 }
     }
 
-    fn format_kline(&self, listing: &Listing, start_ms: u64, interval_ms: u64) -> Value {
+    fn format_kline(&self, listing: &Listing, [start_time, end_time]: [u64; 2]) -> Value {
         let [open, high, low, close] = self.prices_ticks.map(|ticks| listing.format_price(ticks));
         let (volume, turnover) =
             (listing.format_quantity(self.lots), listing.format_quote_amount(self.tick_lots));
-        let end_ms = start_ms + interval_ms - 1;
         json!([
-            start_ms,
+            start_time,
             open,
             high,
             low,
             close,
             volume,
-            end_ms,
+            end_time,
             turnover,
             self.fill_count,
             "0",
@@ -82,13 +88,15 @@ impl From<&Candle> for Statistics {
     }
 }
 
+/// A kline that has ended never changes, so the list stops before one that may still get fills.
 pub async fn list_candles(
     State(state): State<SharedState>,
+    unit: TimeUnit,
     mut parameters: Parameters,
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
-    let interval_ms = parse_interval_ms(&parameters.require::<String>("interval")?)?;
-    let ((start_ms, end_ms), limit) = (parameters.take_times()?, parameters.take_limit()? as u64);
+    let interval_us = parse_interval_us(&parameters.require::<String>("interval")?)?;
+    let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()? as u64);
     parameters.finish()?;
     let create_query = || TradeQuery { market: listing.id, limit: 1, ..Default::default() };
     let first_query = TradeQuery { first_trade_id: Some(0), ..create_query() };
@@ -96,26 +104,53 @@ pub async fn list_candles(
         return Ok(Json(json!([])));
     };
     // An interval's index is its start time divided by its length.
-    let end_index = end_ms.unwrap_or(u64::MAX).min(get_time_ms()) / interval_ms + 1;
-    let start_index =
-        start_ms.map_or(end_index.saturating_sub(limit), |time| time.div_ceil(interval_ms));
-    let start_index = start_index.max(get_fill_time_ms(&first_fill) / interval_ms).min(end_index);
-    let candles = read_candles(&state, listing.id, interval_ms, start_index, limit).await?;
-    let end_time_ms = Some((start_index * interval_ms).saturating_sub(1));
-    let previous_fill = find_fill(&state, TradeQuery { end_time_ms, ..create_query() }).await?;
+    let first_index = first_fill.time_us.0 / interval_us;
+    let select_indexes = |last_index: u64| {
+        let end_index = last_index.min(end_us.unwrap_or(u64::MAX) / interval_us) + 1;
+        let start_index =
+            start_us.map_or(end_index.saturating_sub(limit), |time| time.div_ceil(interval_us));
+        let start_index = start_index.max(first_index).min(end_index);
+        start_index..end_index.min(start_index + limit)
+    };
+    let open_index = find_open_index(&state, interval_us).await?;
+    let mut indexes = select_indexes(open_index);
+    let mut candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
+    if indexes.contains(&open_index)
+        && state.gateway.get_status().await?.server_time_us.0 / interval_us > open_index
+    {
+        indexes = select_indexes(open_index.saturating_sub(1));
+        candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
+    }
+    let end_time_us = Some((indexes.start * interval_us).saturating_sub(1));
+    let previous_fill = find_fill(&state, TradeQuery { end_time_us, ..create_query() }).await?;
     let mut close_ticks = previous_fill.unwrap_or(first_fill).price_ticks.0;
-    let klines = (start_index..end_index.min(start_index + limit)).map(|index| {
+    let klines = indexes.map(|index| {
         let statistics = candles.get(&index).copied().unwrap_or(Statistics::for_price(close_ticks));
         close_ticks = statistics.prices_ticks[3];
-        statistics.format_kline(&listing, index * interval_ms, interval_ms)
+        let times_us =
+            [0, interval_us - 1].map(|offset_us| (index * interval_us).saturating_add(offset_us));
+        statistics.format_kline(&listing, times_us.map(|time_us| unit.convert_time(time_us)))
     });
     Ok(Json(klines.collect()))
 }
 
-fn parse_interval_ms(text: &str) -> ApiResult<u64> {
+/// Returns the first interval that can still get a fill. It waits briefly for the ended ones.
+async fn find_open_index(state: &SharedState, interval_us: u64) -> ApiResult<u64> {
+    let get_open_index = |status: &Status| status.candles_closed_before_us.0 / interval_us;
+    let current_index = state.gateway.get_status().await?.server_time_us.0 / interval_us;
+    let deadline = Instant::now() + CLOSE_TIMEOUT;
+    let is_done = |status: &Status| {
+        get_open_index(status) >= current_index
+            || status.is_settlement_stale
+            || Instant::now() > deadline
+    };
+    Ok(get_open_index(&state.gateway.wait_for_status(is_done).await?))
+}
+
+fn parse_interval_us(text: &str) -> ApiResult<u64> {
     let entry = INTERVALS_S.iter().find(|(name, _)| *name == text);
     entry
-        .map(|(_, seconds)| seconds * 1000)
+        .map(|(_, seconds)| seconds * SECOND_US)
         .ok_or_else(|| ApiError::new(Code::BadInterval, "Invalid interval."))
 }
 
@@ -127,12 +162,11 @@ async fn find_fill(state: &SharedState, query: TradeQuery) -> ApiResult<Option<F
 async fn read_candles(
     state: &SharedState,
     market: u16,
-    interval_ms: u64,
+    interval_us: u64,
     start_index: u64,
     limit: u64,
 ) -> ApiResult<BTreeMap<u64, Statistics>> {
-    let (interval_s, interval_us) = (interval_ms / 1000, interval_ms * 1000);
-    let start_us = start_index * interval_us;
+    let (interval_s, start_us) = (interval_us / SECOND_US, start_index * interval_us);
     let path = format!(
         "/markets/{market}/candles?interval_s={interval_s}&start_time_us={start_us}&limit={limit}"
     );

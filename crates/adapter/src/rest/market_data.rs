@@ -1,6 +1,6 @@
 //! Markets, books and public trades.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
 use bexley_api::{BookSnapshot, Fill, Side};
@@ -11,10 +11,11 @@ use super::JsonResult;
 use crate::{
     catalog::{Catalog, Listing},
     error::{ApiError, ApiResult, Code},
-    history::{TradeQuery, get_fill_time_ms, get_trade_id},
-    orders::{OrderType, PreventionMode, get_tick_lots},
+    history::{TradeQuery, get_trade_id},
+    orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
     parameters::Parameters,
-    state::{SharedState, get_time_ms},
+    state::SharedState,
+    time::TimeUnit,
 };
 
 const DEFAULT_DEPTH: u32 = 100;
@@ -25,6 +26,10 @@ pub fn select_listings(
     catalog: &Catalog,
     parameters: &mut Parameters,
 ) -> ApiResult<Vec<Arc<Listing>>> {
+    if ["symbol", "symbols"].iter().all(|name| parameters.0.contains_key(*name)) {
+        let message = "Combination of optional parameters invalid.";
+        return Err(ApiError::new(Code::BadParameterCombination, message));
+    }
     if let Some(symbol) = parameters.take::<String>("symbol")? {
         return Ok(vec![catalog.find_listing(&symbol)?]);
     }
@@ -34,43 +39,70 @@ pub fn select_listings(
     let symbols: Vec<String> = serde_json::from_str(&text).map_err(|_| {
         ApiError::new(Code::InvalidJson, "JSON sent for parameter 'symbols' is not valid.")
     })?;
+    if BTreeSet::from_iter(&symbols).len() < symbols.len() {
+        let message = "Symbol is present multiple times in the list.";
+        return Err(ApiError::new(Code::DuplicateSymbols, message));
+    }
     symbols.iter().map(|symbol| catalog.find_listing(symbol)).collect()
 }
 
 pub async fn get_exchange_info(
     State(state): State<SharedState>,
+    unit: TimeUnit,
     mut parameters: Parameters,
 ) -> JsonResult {
-    let listings = select_listings(&*state.refresh_catalog().await?, &mut parameters)?;
+    let mut listings = select_listings(&*state.refresh_catalog().await?, &mut parameters)?;
+    if let Some(status) = parameters.take_enum("symbolStatus", Code::InvalidSymbolStatus)? {
+        listings.retain(|listing| get_symbol_status(listing) == status);
+    }
+    // The value is one permission, or a JSON array of them.
+    if let Some(text) = parameters.take::<String>("permissions")? {
+        let permissions: Vec<String> = serde_json::from_str(&text).unwrap_or(vec![text]);
+        listings.retain(|_| permissions.iter().any(|permission| permission == "SPOT"));
+    }
+    let shows_permission_sets = parameters.take("showPermissionSets")?.unwrap_or(true);
     parameters.finish()?;
     let max_order_count = state.client.get_genesis().parameters.max_open_orders_per_account;
     Ok(Json(json!({
-        "timezone": "UTC", "serverTime": get_time_ms(), "rateLimits": [],
+        "timezone": "UTC", "serverTime": unit.get_current_time(), "rateLimits": [],
         "exchangeFilters": [{ "filterType": "EXCHANGE_MAX_NUM_ORDERS", "maxNumOrders": max_order_count }],
-        "symbols": Value::from_iter(listings.iter().map(|listing| format_symbol(listing))),
+        "symbols": Value::from_iter(listings.iter().map(|listing| format_symbol(listing, shows_permission_sets))),
     })))
 }
 
-fn format_symbol(listing: &Listing) -> Value {
-    let Listing { market, base, quote, .. } = listing;
-    let status = match market.status {
-        MarketStatus::Open => "TRADING",
-        MarketStatus::CancelOnly => "BREAK",
-        MarketStatus::Halted => "HALT",
-    };
+fn get_symbol_status(listing: &Listing) -> SymbolStatus {
+    match listing.market.status {
+        MarketStatus::Open => SymbolStatus::Trading,
+        MarketStatus::CancelOnly => SymbolStatus::Break,
+        MarketStatus::Halted => SymbolStatus::Halt,
+    }
+}
+
+fn format_filters(listing: &Listing) -> Value {
+    let market = &listing.market;
+    let max_tick_lots = u128::from(market.max_price_ticks) * u128::from(market.max_quantity_lots);
+    let max_quantity = listing.format_quantity(market.max_quantity_lots);
     let (tick_size, lot_size) = (listing.format_price(1), listing.format_quantity(1u8));
-    let filters = json!([
+    json!([
         {
             "filterType": "PRICE_FILTER", "minPrice": tick_size, "tickSize": tick_size,
             "maxPrice": listing.format_price(market.max_price_ticks),
         },
+        { "filterType": "LOT_SIZE", "minQty": lot_size, "stepSize": lot_size, "maxQty": max_quantity },
+        { "filterType": "MARKET_LOT_SIZE", "minQty": lot_size, "stepSize": lot_size, "maxQty": max_quantity },
         {
-            "filterType": "LOT_SIZE", "minQty": lot_size, "stepSize": lot_size,
-            "maxQty": listing.format_quantity(market.max_quantity_lots),
+            "filterType": "NOTIONAL", "minNotional": listing.format_quote_amount(1),
+            "maxNotional": listing.format_quote_amount(max_tick_lots),
+            "applyMinToMarket": false, "applyMaxToMarket": false, "avgPriceMins": 0,
         },
-    ]);
+    ])
+}
+
+fn format_symbol(listing: &Listing, shows_permission_sets: bool) -> Value {
+    let Listing { base, quote, .. } = listing;
+    let permission_sets = Vec::from_iter(shows_permission_sets.then_some(["SPOT"]));
     json!({
-        "symbol": listing.symbol, "status": status, "filters": filters,
+        "symbol": listing.symbol, "status": get_symbol_status(listing), "filters": format_filters(listing),
         "baseAsset": base.symbol, "baseAssetPrecision": base.decimals,
         "quoteAsset": quote.symbol, "quotePrecision": quote.decimals, "quoteAssetPrecision": quote.decimals,
         "baseCommissionPrecision": base.decimals, "quoteCommissionPrecision": quote.decimals,
@@ -79,7 +111,7 @@ fn format_symbol(listing: &Listing) -> Value {
         "quoteOrderQtyMarketAllowed": false, "allowTrailingStop": false,
         "cancelReplaceAllowed": true, "amendAllowed": false,
         "isSpotTradingAllowed": true, "isMarginTradingAllowed": false,
-        "permissions": ["SPOT"], "permissionSets": [["SPOT"]],
+        "permissions": ["SPOT"], "permissionSets": permission_sets,
         "defaultSelfTradePreventionMode": PreventionMode::ExpireMaker,
         "allowedSelfTradePreventionModes":
             [PreventionMode::ExpireMaker, PreventionMode::ExpireTaker, PreventionMode::ExpireBoth],
@@ -99,13 +131,17 @@ pub async fn get_depth(State(state): State<SharedState>, mut parameters: Paramet
     })))
 }
 
-pub async fn list_trades(State(state): State<SharedState>, parameters: Parameters) -> JsonResult {
+pub async fn list_trades(
+    State(state): State<SharedState>,
+    unit: TimeUnit,
+    parameters: Parameters,
+) -> JsonResult {
     list_fills(&state, parameters, |fill, listing| {
         json!({
             "id": get_trade_id(fill), "price": listing.format_price(fill.price_ticks.0),
             "qty": listing.format_quantity(fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(fill)),
-            "time": get_fill_time_ms(fill), "isBuyerMaker": is_buyer_maker(fill), "isBestMatch": true,
+            "time": unit.convert_time(fill.time_us.0), "isBuyerMaker": is_buyer_maker(fill), "isBestMatch": true,
         })
     })
     .await
@@ -113,15 +149,17 @@ pub async fn list_trades(State(state): State<SharedState>, parameters: Parameter
 
 pub async fn list_aggregate_trades(
     State(state): State<SharedState>,
+    unit: TimeUnit,
     parameters: Parameters,
 ) -> JsonResult {
-    list_fills(&state, parameters, format_aggregate_trade).await
+    list_fills(&state, parameters, |fill, listing| format_aggregate_trade(fill, listing, unit))
+        .await
 }
 
 async fn list_fills(
     state: &SharedState,
     mut parameters: Parameters,
-    format_fill: fn(&Fill, &Listing) -> Value,
+    format_fill: impl Fn(&Fill, &Listing) -> Value,
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
     let query = TradeQuery::take_parameters(listing.id, &mut parameters)?;
@@ -131,11 +169,11 @@ async fn list_fills(
 }
 
 /// Each aggregate holds one fill, so that it has the fill's trade ID.
-pub fn format_aggregate_trade(fill: &Fill, listing: &Listing) -> Value {
+pub fn format_aggregate_trade(fill: &Fill, listing: &Listing, unit: TimeUnit) -> Value {
     let id = get_trade_id(fill);
     json!({
         "a": id, "f": id, "l": id, "p": listing.format_price(fill.price_ticks.0),
-        "q": listing.format_quantity(fill.quantity_lots.0), "T": get_fill_time_ms(fill),
+        "q": listing.format_quantity(fill.quantity_lots.0), "T": unit.convert_time(fill.time_us.0),
         "m": is_buyer_maker(fill), "M": true,
     })
 }

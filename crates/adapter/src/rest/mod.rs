@@ -14,17 +14,14 @@ use axum::{
 pub use market_data::format_aggregate_trade;
 use serde_json::{Value, json};
 
-use crate::{
-    error::ApiResult,
-    state::{SharedState, get_time_ms},
-};
+use crate::{error::ApiResult, state::SharedState, time::TimeUnit};
 
 type JsonResult = ApiResult<Json<Value>>;
 
 pub fn create_router() -> Router<SharedState> {
     Router::new()
         .route("/ping", get(async || Json(json!({}))))
-        .route("/time", get(async || Json(json!({ "serverTime": get_time_ms() }))))
+        .route("/time", get(get_server_time))
         .route("/exchangeInfo", get(market_data::get_exchange_info))
         .route("/depth", get(market_data::get_depth))
         .route("/trades", get(market_data::list_trades))
@@ -44,4 +41,8 @@ pub fn create_router() -> Router<SharedState> {
         )
         .route("/order/test", post(trading::test_order))
         .route("/order/cancelReplace", post(trading::replace_order))
+}
+
+async fn get_server_time(unit: TimeUnit) -> Json<Value> {
+    Json(json!({ "serverTime": unit.get_current_time() }))
 }

@@ -5,15 +5,18 @@ use std::{sync::Arc, time::Duration};
 use bexley_client::ClientError;
 use bexley_types::{Action, ActionEffect, ActionError, MarketId, OrderEffect};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use super::account::take_order_name;
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
     orders::*,
     parameters::Parameters,
-    state::{AdapterState, get_time_ms},
+    sequencer::Slot,
+    state::AdapterState,
+    time::{TimeUnit, get_time_us},
 };
 
 /// How long a response waits for fills to become final.
@@ -22,16 +25,13 @@ const BASIS_POINTS_PER_UNIT: u128 = 10_000;
 
 pub struct OrderRequest {
     pub listing: Arc<Listing>,
+    /// A `MARKET` order has no price until it is placed.
     terms: OrderTerms,
     response_type: ResponseType,
 }
 
 impl OrderRequest {
-    /// A `MARKET` order gets its price cap here, from the current book.
-    pub async fn take_parameters(
-        state: &AdapterState,
-        parameters: &mut Parameters,
-    ) -> ApiResult<Self> {
+    pub fn take_parameters(state: &AdapterState, parameters: &mut Parameters) -> ApiResult<Self> {
         let listing = state.take_listing(parameters)?;
         let side = parameters.require_enum("side", Code::InvalidSide)?;
         let order_type = parameters.require_enum("type", Code::InvalidOrderType)?;
@@ -39,11 +39,11 @@ impl OrderRequest {
             let message = "Quote order qty market orders are not support for this symbol.";
             return Err(ApiError::new(Code::NewOrderRejected, message));
         }
-        let name = parameters
-            .take("newClientOrderId")?
+        refuse_unneeded_parameters(parameters, order_type)?;
+        let name = take_order_name(parameters, "newClientOrderId")?
             .unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
         let terms = OrderTerms {
-            name: check_order_name("newClientOrderId", name)?,
+            name,
             side,
             order_type,
             time_in_force: match order_type {
@@ -57,7 +57,7 @@ impl OrderRequest {
                 .unwrap_or(PreventionMode::ExpireMaker),
             quantity_lots: listing.parse_quantity(&parameters.require::<String>("quantity")?)?,
             price_ticks: match order_type {
-                OrderType::Market => compute_price_cap(state, &listing, side).await?,
+                OrderType::Market => 0,
                 _ => listing.parse_price(&parameters.require::<String>("price")?)?,
             },
         };
@@ -72,15 +72,35 @@ impl OrderRequest {
         Ok(Self { listing, terms, response_type })
     }
 
-    pub async fn place_order(&self, state: &AdapterState) -> ApiResult<Value> {
+    /// Returns the order's key and the lots that it matched at once.
+    pub async fn place_order(
+        &self,
+        state: &AdapterState,
+        slot: Slot,
+        expires_at_us: u64,
+        replaced_key: Option<OrderKey>,
+    ) -> ApiResult<(OrderKey, u64)> {
         state.check_synced()?;
-        // The request is signed before it is recorded, so that the record has its true expiry.
-        let key = (self.listing.id, state.orders.allocate_order_id(self.listing.id)?);
-        let signed = state.trader.sign_actions(vec![Action::Place(self.terms.to_new_order(key))]);
-        let (expires_at, generation) = (signed.request.expires_at, signed.request.book_generation);
-        state.orders.insert_order(key, self.terms.clone(), expires_at.0, generation)?;
+        let mut terms = self.terms.clone();
+        if terms.order_type == OrderType::Market {
+            let lifetime = Duration::from_micros(expires_at_us.saturating_sub(get_time_us()));
+            let price_cap = timeout(lifetime, compute_price_cap(state, &self.listing, terms.side));
+            terms.price_ticks = price_cap.await.map_err(|_| ApiError::for_receive_window())??;
+        }
+        let (market, book_generation) = (self.listing.id, state.client.get_book_generation());
+        let placement = Placement {
+            market,
+            terms: terms.clone(),
+            expires_at_us,
+            book_generation,
+            replaced_key,
+        };
+        let key = state.orders.insert_order(placement)?.key;
         state.orders.sync_to_disk().await?;
-        let (book_state, matched_lots, log_height) = match state.submit_request(signed).await {
+        slot.wait_for_predecessors().await;
+        let outcome = state.submit_action(Action::Place(terms.to_new_order(key)), expires_at_us);
+        drop(slot);
+        let (book_state, matched_lots, log_height) = match outcome.await {
             Ok((log_height, ActionEffect::Order(effect))) => {
                 (self.get_book_state(effect), effect.filled_lots, log_height)
             }
@@ -92,7 +112,7 @@ impl OrderRequest {
         state.orders.update_record(key, |record| {
             record.advance_state(book_state, matched_lots, log_height)
         })?;
-        self.create_response(state, key, matched_lots).await
+        Ok((key, matched_lots))
     }
 
     fn get_book_state(&self, effect: OrderEffect) -> BookState {
@@ -103,23 +123,25 @@ impl OrderRequest {
         }
     }
 
-    async fn create_response(
+    pub async fn create_response(
         &self,
         state: &AdapterState,
-        key: OrderKey,
-        matched_lots: u64,
+        (key, matched_lots): (OrderKey, u64),
+        unit: TimeUnit,
     ) -> ApiResult<Value> {
-        let time_ms = get_time_ms();
-        if self.response_type == ResponseType::Ack {
-            return Ok(json!({
-                "symbol": self.listing.symbol, "orderId": key.1, "orderListId": -1,
-                "clientOrderId": self.terms.name, "transactTime": time_ms,
-            }));
-        }
-        let is_ready = |record: &OrderRecord| record.totals.final_lots >= matched_lots;
+        let is_ack = self.response_type == ResponseType::Ack;
+        let is_ready = |record: &OrderRecord| is_ack || record.totals.final_lots >= matched_lots;
         let record =
             wait_for_record(state, key, Instant::now() + SETTLEMENT_TIMEOUT, is_ready).await?;
-        let mut response = record.format_order(&self.listing, json!({ "transactTime": time_ms }));
+        let time = unit.convert_time(record.created_us);
+        if is_ack {
+            return Ok(json!({
+                "symbol": self.listing.symbol, "orderId": key.1, "orderListId": -1,
+                "clientOrderId": self.terms.name, "transactTime": time,
+            }));
+        }
+        let mut response =
+            record.format_order(&self.listing, unit, json!({ "transactTime": time }));
         // The order has executed, so a failure to read its fills only omits them.
         if self.response_type == ResponseType::Full
             && let Ok(fills) = self.list_fills(state, &record).await
@@ -140,6 +162,18 @@ impl OrderRequest {
             .map(|fill| OwnFill::new(fill, account).format_order_fill(&self.listing))
             .collect())
     }
+}
+
+fn refuse_unneeded_parameters(parameters: &Parameters, order_type: OrderType) -> ApiResult<()> {
+    let names: &[&str] = match order_type {
+        OrderType::Limit => &[],
+        OrderType::LimitMaker => &["timeInForce"],
+        OrderType::Market => &["timeInForce", "price"],
+    };
+    names.iter().find(|name| parameters.0.contains_key(**name)).map_or(Ok(()), |name| {
+        let message = format!("Parameter '{name}' sent when not required.");
+        Err(ApiError::new(Code::ParameterNotRequired, message))
+    })
 }
 
 /// After an ambiguous failure, the record stays open until the tracker resolves it.

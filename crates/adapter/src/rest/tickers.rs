@@ -2,22 +2,45 @@
 
 use axum::{Json, extract::State};
 use bexley_api::{Level, Ticker};
+use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use super::{JsonResult, candles::Statistics, market_data::select_listings};
 use crate::{
     catalog::{Listing, format_ratio},
+    error::Code,
+    orders::TickerType,
     parameters::Parameters,
     state::SharedState,
+    time::TimeUnit,
 };
 
-const DAY_MS: u64 = 86_400_000;
+const DAY_US: u64 = 86_400 * SECOND_US;
+/// The fields of the type `FULL` that the type `MINI` lacks.
+const FULL_FIELDS: [&str; 7] = [
+    "priceChange",
+    "priceChangePercent",
+    "weightedAvgPrice",
+    "bidPrice",
+    "bidQty",
+    "askPrice",
+    "askQty",
+];
 
 pub async fn get_day_tickers(
     State(state): State<SharedState>,
-    parameters: Parameters,
+    unit: TimeUnit,
+    mut parameters: Parameters,
 ) -> JsonResult {
-    get_tickers(&state, parameters, format_day_ticker).await
+    let ticker_type = parameters.take_enum("type", Code::InvalidTickerType)?;
+    get_tickers(&state, parameters, |ticker, listing| {
+        let mut ticker = format_day_ticker(ticker, listing, unit);
+        if let (Some(TickerType::Mini), Value::Object(fields)) = (ticker_type, &mut ticker) {
+            fields.retain(|name, _| !FULL_FIELDS.contains(&name.as_str()));
+        }
+        ticker
+    })
+    .await
 }
 
 pub async fn get_book_tickers(
@@ -42,7 +65,7 @@ pub async fn get_price_tickers(
 async fn get_tickers(
     state: &SharedState,
     mut parameters: Parameters,
-    format_ticker: fn(&Ticker, &Listing) -> Value,
+    format_ticker: impl Fn(&Ticker, &Listing) -> Value,
 ) -> JsonResult {
     let is_single = parameters.0.contains_key("symbol");
     let listings = select_listings(&state.get_catalog(), &mut parameters)?;
@@ -64,12 +87,14 @@ fn format_book_ticker(ticker: &Ticker, listing: &Listing) -> Value {
     json!({ "symbol": listing.symbol, "bidPrice": bid[0], "bidQty": bid[1], "askPrice": ask[0], "askQty": ask[1] })
 }
 
-fn format_day_ticker(ticker: &Ticker, listing: &Listing) -> Value {
+fn format_day_ticker(ticker: &Ticker, listing: &Listing, unit: TimeUnit) -> Value {
     let last_ticks = ticker.last_price_ticks.unwrap_or_default().0;
     let day = ticker.day.as_ref().map_or(Statistics::for_price(last_ticks), Statistics::from);
     let [open, high, low, close] = day.prices_ticks.map(|ticks| listing.format_price(ticks));
     let change_ticks = i128::from(day.prices_ticks[3]) - i128::from(day.prices_ticks[0]);
-    let (book, time_ms) = (format_book_ticker(ticker, listing), ticker.time_us.0 / 1000);
+    let book = format_book_ticker(ticker, listing);
+    let [open_time, close_time] =
+        [DAY_US, 0].map(|age_us| unit.convert_time(ticker.time_us.0.saturating_sub(age_us)));
     json!({
         "symbol": listing.symbol, "priceChange": listing.format_price(change_ticks),
         "priceChangePercent": format_ratio((change_ticks * 100).into(), day.prices_ticks[0].into(), 3),
@@ -78,6 +103,6 @@ fn format_day_ticker(ticker: &Ticker, listing: &Listing) -> Value {
         "askPrice": book["askPrice"], "askQty": book["askQty"],
         "openPrice": open, "highPrice": high, "lowPrice": low, "lastPrice": close,
         "volume": listing.format_quantity(day.lots), "quoteVolume": listing.format_quote_amount(day.tick_lots),
-        "openTime": time_ms.saturating_sub(DAY_MS), "closeTime": time_ms, "count": day.fill_count,
+        "openTime": open_time, "closeTime": close_time, "count": day.fill_count,
     })
 }

@@ -12,88 +12,128 @@ use tokio::time::Instant;
 
 use super::{
     JsonResult,
-    account::take_record,
+    account::{OrderSelector, take_order_name},
     new_order::{OrderRequest, SETTLEMENT_TIMEOUT, wait_for_record},
 };
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    orders::{OrderKey, OrderRecord, OrderStatus, ReplaceMode},
-    parameters::Signed,
-    state::{AdapterState, SharedState},
+    orders::{BookState, OrderKey, OrderRecord, OrderStatus, ReplaceMode},
+    parameters::{Parameters, Signed},
+    sequencer::Slot,
+    state::{AdapterState, SharedState, compute_expiry_us},
+    time::TimeUnit,
 };
 
 pub async fn create_order(
     State(state): State<SharedState>,
-    Signed(mut parameters): Signed,
+    unit: TimeUnit,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
-    let request = OrderRequest::take_parameters(&state, &mut parameters).await?;
+    let request = OrderRequest::take_parameters(&state, &mut parameters)?;
     parameters.finish()?;
-    request.place_order(&state).await.map(Json)
+    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
+    let placement = request.place_order(&state, slot, expires_at_us, None).await?;
+    request.create_response(&state, placement, unit).await.map(Json)
 }
 
 pub async fn test_order(
     State(state): State<SharedState>,
-    Signed(mut parameters): Signed,
+    Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    OrderRequest::take_parameters(&state, &mut parameters).await?;
+    OrderRequest::take_parameters(&state, &mut parameters)?;
     parameters.finish().map(|()| Json(json!({})))
 }
 
 pub async fn cancel_order(
     State(state): State<SharedState>,
-    Signed(mut parameters): Signed,
+    unit: TimeUnit,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
-    let record =
-        take_record(&state, listing.id, &mut parameters, ["orderId", "origClientOrderId"])?;
+    let keys = ["orderId", "origClientOrderId", "newClientOrderId"];
+    let request = CancelRequest::take_parameters(listing.id, &mut parameters, keys)?;
     parameters.finish()?;
-    let key = submit_cancel(&state, record).await?;
-    report_cancel(&state, &listing, key).await.map(Json)
+    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
+    let (key, action) = request.prepare_action(&state, &slot).await?;
+    let outcome = state.submit_action(action, expires_at_us);
+    drop(slot);
+    outcome.await?;
+    report_cancel(&state, &listing, key, unit).await.map(Json)
 }
 
 pub async fn cancel_open_orders(
     State(state): State<SharedState>,
-    Signed(mut parameters): Signed,
+    unit: TimeUnit,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
+    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
     let mut records = state.orders.list_open_records()?;
-    records
-        .retain(|record| record.key.0 == listing.id && record.is_accepted && !record.is_off_book());
-    let signed =
-        state.trader.sign_actions(vec![Action::CancelAll { market: Some(MarketId(listing.id)) }]);
-    if let (_, ActionEffect::Cancelled { order_count: 0 }) = state.submit_request(signed).await? {
+    records.retain(|record| {
+        record.key.0 == listing.id && !record.is_off_book() && !record.is_immediate()
+    });
+    slot.wait_for_predecessors().await;
+    let outcome = state
+        .submit_action(Action::CancelAll { market: Some(MarketId(listing.id)) }, expires_at_us);
+    drop(slot);
+    if let (_, ActionEffect::Cancelled { order_count: 0 }) = outcome.await? {
         return Err(ApiError::for_unknown_order());
     }
     let (deadline, mut reports) = (Instant::now() + SETTLEMENT_TIMEOUT, Vec::new());
     for OrderRecord { key, .. } in records {
         let record = wait_for_record(&state, key, deadline, |_| false).await?;
-        if record.get_status() != OrderStatus::Filled {
-            reports.push(record.format_cancellation(&listing));
+        let is_cancelled = matches!(record.book_state, BookState::Resting | BookState::Cancelled);
+        if is_cancelled && record.get_status() != OrderStatus::Filled {
+            reports.push(record.format_cancellation(&listing, unit));
         }
     }
     Ok(Json(reports.into()))
 }
 
-/// The actions of one request succeed or fail separately, so this sends two requests.
+/// It runs as a task, so that a client's disconnection cannot end it between its two requests.
 pub async fn replace_order(
     State(state): State<SharedState>,
-    Signed(mut parameters): Signed,
+    unit: TimeUnit,
+    call: Signed,
+) -> ApiResult<Response> {
+    let slot = state.sequencer.reserve_slot()?;
+    let task = tokio::spawn(async move { run_replacement(&state, slot, unit, call).await });
+    task.await.map_err(|error| ApiError::new(Code::Unknown, error))?
+}
+
+/// The actions of one request succeed or fail separately, so this sends two requests.
+async fn run_replacement(
+    state: &AdapterState,
+    slot: Slot,
+    unit: TimeUnit,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> ApiResult<Response> {
     state.check_synced()?;
-    let request = OrderRequest::take_parameters(&state, &mut parameters).await?;
+    let order = OrderRequest::take_parameters(state, &mut parameters)?;
     let mode: ReplaceMode = parameters.require_enum("cancelReplaceMode", Code::InvalidParameter)?;
-    let keys = ["cancelOrderId", "cancelOrigClientOrderId"];
-    let record = take_record(&state, request.listing.id, &mut parameters, keys)?;
+    let keys = ["cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"];
+    let cancel = CancelRequest::take_parameters(order.listing.id, &mut parameters, keys)?;
     parameters.finish()?;
-    let cancellation = match raise_ambiguous(submit_cancel(&state, record).await)? {
-        Ok(key) => Ok(report_cancel(&state, &request.listing, key).await?),
-        Err(error) => Err(error),
+    let expires_at_us = compute_expiry_us(deadline_us);
+    let submit_cancel = async {
+        let (key, action) = cancel.prepare_action(state, &slot).await?;
+        state.submit_action(action, expires_at_us).await?;
+        Ok(key)
     };
-    let placement = match cancellation.is_ok() || mode == ReplaceMode::AllowFailure {
-        true => Some(raise_ambiguous(request.place_order(&state).await)?),
-        false => None,
+    let cancelled_key = raise_ambiguous(submit_cancel.await)?;
+    let mut placement = None;
+    if cancelled_key.is_ok() || mode == ReplaceMode::AllowFailure {
+        let result = order.place_order(state, slot, expires_at_us, cancelled_key.clone().ok());
+        placement = Some(match raise_ambiguous(result.await)? {
+            Ok(placed) => Ok(order.create_response(state, placed, unit).await?),
+            Err(error) => Err(error),
+        });
+    }
+    let cancellation = match cancelled_key {
+        Ok(key) => Ok(report_cancel(state, &order.listing, key, unit).await?),
+        Err(error) => Err(error),
     };
     Ok(format_replacement(cancellation, placement))
 }
@@ -129,16 +169,48 @@ fn format_replacement(
     (status, Json(json!({ "code": code, "msg": message, "data": data }))).into_response()
 }
 
-async fn submit_cancel(state: &AdapterState, record: Option<OrderRecord>) -> ApiResult<OrderKey> {
-    let key = record.filter(OrderRecord::is_open).ok_or_else(ApiError::for_unknown_order)?.key;
-    let action = Action::Cancel { client_order_id: ClientOrderId(key.1), market: MarketId(key.0) };
-    state.submit_request(state.trader.sign_actions(vec![action])).await?;
-    Ok(key)
+struct CancelRequest {
+    selector: OrderSelector,
+    /// The `clientOrderId` of the cancel itself.
+    name: Option<String>,
+}
+
+impl CancelRequest {
+    fn take_parameters(
+        market: u16,
+        parameters: &mut Parameters,
+        [id_key, order_name_key, cancel_name_key]: [&str; 3],
+    ) -> ApiResult<Self> {
+        let selector =
+            OrderSelector::take_parameters(market, parameters, [id_key, order_name_key])?;
+        Ok(Self { selector, name: take_order_name(parameters, cancel_name_key)? })
+    }
+
+    /// Finds the order after the earlier calls have submitted, because one of them may place it.
+    async fn prepare_action(
+        self,
+        state: &AdapterState,
+        slot: &Slot,
+    ) -> ApiResult<(OrderKey, Action)> {
+        slot.wait_for_predecessors().await;
+        let record = self.selector.find_record(state)?;
+        // Another client may have reused the native ID of an order that is off the book.
+        let record = record.filter(|record| record.is_open() && !record.is_off_book());
+        let OrderRecord { key, native_id, .. } = record.ok_or_else(ApiError::for_unknown_order)?;
+        state.orders.update_record(key, |record| record.cancel_name = self.name)?;
+        let (client_order_id, market) = (ClientOrderId(native_id), MarketId(key.0));
+        Ok((key, Action::Cancel { client_order_id, market }))
+    }
 }
 
 /// Waits for the order's earlier fills, so that `executedQty` is final.
-async fn report_cancel(state: &AdapterState, listing: &Listing, key: OrderKey) -> ApiResult<Value> {
+async fn report_cancel(
+    state: &AdapterState,
+    listing: &Listing,
+    key: OrderKey,
+    unit: TimeUnit,
+) -> ApiResult<Value> {
     let record =
         wait_for_record(state, key, Instant::now() + SETTLEMENT_TIMEOUT, |_| false).await?;
-    Ok(record.format_cancellation(listing))
+    Ok(record.format_cancellation(listing, unit))
 }

@@ -24,7 +24,8 @@ use crate::{
     history::{get_trade_id, is_settled},
     parameters::Parameters,
     rest::format_aggregate_trade,
-    state::{SharedState, get_time_ms},
+    state::SharedState,
+    time::TimeUnit,
 };
 
 const AGGREGATE_SUFFIX: &str = "@aggTrade";
@@ -44,6 +45,7 @@ struct Session {
     upstream: GatewayStream,
     topics: BTreeMap<String, Topic>,
     is_combined: bool,
+    unit: TimeUnit,
     /// Messages for the client. It is emptied after each call or gateway message.
     output: Vec<Value>,
 }
@@ -53,9 +55,10 @@ pub async fn open_raw_streams(
     State(state): State<SharedState>,
     names: Option<Path<String>>,
     upgrade: WebSocketUpgrade,
+    parameters: Parameters,
 ) -> ApiResult<Response> {
     let names = names.map(|names| names.0).filter(|names| names.parse::<u32>().is_err());
-    open_session(state, names, false, upgrade).await
+    open_session(state, names, false, parameters, upgrade).await
 }
 
 /// `/stream?streams=NAME/NAME`.
@@ -65,19 +68,21 @@ pub async fn open_combined_streams(
     mut parameters: Parameters,
 ) -> ApiResult<Response> {
     let names = parameters.take("streams")?;
-    parameters.finish()?;
-    open_session(state, names, true, upgrade).await
+    open_session(state, names, true, parameters, upgrade).await
 }
 
 async fn open_session(
     state: SharedState,
     names: Option<String>,
     is_combined: bool,
+    mut parameters: Parameters,
     upgrade: WebSocketUpgrade,
 ) -> ApiResult<Response> {
+    let unit = parameters.take_time_unit()?;
+    parameters.finish()?;
     let upstream = state.gateway.open_stream().await?;
     let mut session =
-        Session { state, upstream, topics: BTreeMap::new(), is_combined, output: Vec::new() };
+        Session { state, upstream, topics: BTreeMap::new(), is_combined, unit, output: Vec::new() };
     for name in names.iter().flat_map(|names| names.split('/')) {
         session.subscribe_stream(name).await?;
     }
@@ -89,6 +94,7 @@ async fn open_session(
 
 impl Session {
     async fn serve_socket(&mut self, socket: &mut WebSocket) -> ApiResult<Infallible> {
+        let mut is_synced = self.state.is_synced.subscribe();
         loop {
             for message in std::mem::take(&mut self.output) {
                 send_json(socket, message).await?;
@@ -96,6 +102,8 @@ impl Session {
             tokio::select! {
                 call = receive_call(socket) => self.handle_call(call?).await?,
                 message = self.upstream.receive_message() => self.handle_message(message?)?,
+                // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
+                _ = is_synced.changed() => self.state.check_synced()?,
             }
         }
     }
@@ -149,7 +157,7 @@ impl Session {
     async fn subscribe_stream(&mut self, name: &str) -> ApiResult<()> {
         let (key, listing) = self.parse_name(name)?;
         if !self.topics.contains_key(&key) {
-            self.upstream.subscribe_topic(&key).await?;
+            self.upstream.subscribe_topic(&key, None).await?;
         }
         let topic = Topic { listing, names: BTreeSet::new(), is_active: false, update_id: 0 };
         self.topics.entry(key.clone()).or_insert(topic).names.insert(name.to_owned());
@@ -170,8 +178,8 @@ impl Session {
     fn handle_message(&mut self, (key, body): (String, MessageBody)) -> ApiResult<()> {
         let Some(topic) = self.topics.get_mut(&key) else { return Ok(()) };
         for name in &topic.names {
-            if let Some(mut event) = topic.format_event(name, &body) {
-                (event["E"], event["s"]) = (json!(get_time_ms()), json!(topic.listing.symbol));
+            if let Some(mut event) = topic.format_event(name, &body, self.unit) {
+                event["s"] = json!(topic.listing.symbol);
                 self.output.push(if self.is_combined {
                     json!({ "stream": name, "data": event })
                 } else {
@@ -197,22 +205,23 @@ impl Session {
 }
 
 impl Topic {
-    fn format_event(&self, name: &str, body: &MessageBody) -> Option<Value> {
+    fn format_event(&self, name: &str, body: &MessageBody, unit: TimeUnit) -> Option<Value> {
         let listing = &self.listing;
         match body {
             MessageBody::BookUpdate(update) => Some(json!({
-                "e": "depthUpdate", "U": self.update_id.saturating_add(1), "u": update.sequence.0,
+                "e": "depthUpdate", "E": unit.convert_time(update.time_us.0),
+                "U": self.update_id.saturating_add(1), "u": update.sequence.0,
                 "b": listing.format_levels(&update.bids), "a": listing.format_levels(&update.asks),
             })),
             MessageBody::Fill(fill) if is_settled(fill) => {
-                let mut trade = format_aggregate_trade(fill, listing);
-                trade["e"] = json!("aggTrade");
+                let mut trade = format_aggregate_trade(fill, listing, unit);
+                (trade["e"], trade["E"]) = (json!("aggTrade"), json!(unit.get_current_time()));
                 Some(if name.ends_with(AGGREGATE_SUFFIX) {
                     trade
                 } else {
                     json!({
                         "e": "trade", "t": get_trade_id(fill), "p": trade["p"], "q": trade["q"],
-                        "T": trade["T"], "m": trade["m"], "M": true,
+                        "E": trade["E"], "T": trade["T"], "m": trade["m"], "M": true,
                     })
                 })
             }

@@ -12,9 +12,11 @@ use tokio::time::{sleep, timeout};
 
 use super::{Call, limit_message_size, receive_call, send_json};
 use crate::{
+    balances::{Balance, BalanceSheet},
     error::{ApiError, ApiResult, Code},
     parameters::Parameters,
-    state::{AdapterState, Balance, SharedState, get_time_ms},
+    state::{AdapterState, SharedState},
+    time::{TimeUnit, get_time_us},
 };
 
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,14 +26,20 @@ const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub async fn open_user_stream(
     State(state): State<SharedState>,
     upgrade: WebSocketUpgrade,
-) -> Response {
-    limit_message_size(upgrade).on_upgrade(async move |mut socket| {
-        let Err(error) = serve_socket(&state, &mut socket).await;
+    mut parameters: Parameters,
+) -> ApiResult<Response> {
+    let unit = parameters.take_time_unit()?;
+    Ok(limit_message_size(upgrade).on_upgrade(async move |mut socket| {
+        let Err(error) = serve_socket(&state, &mut socket, unit).await;
         tracing::debug!(%error, "closing a user data stream");
-    })
+    }))
 }
 
-async fn serve_socket(state: &AdapterState, socket: &mut WebSocket) -> ApiResult<Infallible> {
+async fn serve_socket(
+    state: &AdapterState,
+    socket: &mut WebSocket,
+    unit: TimeUnit,
+) -> ApiResult<Infallible> {
     let mut events = stream::pending().boxed();
     loop {
         let message = tokio::select! {
@@ -39,9 +47,9 @@ async fn serve_socket(state: &AdapterState, socket: &mut WebSocket) -> ApiResult
                 let Call { id, method, parameters } = call?;
                 let result = match method.as_str() {
                     "ping" => Ok(json!({})),
-                    "time" => Ok(json!({ "serverTime": get_time_ms() })),
+                    "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
                     "userDataStream.subscribe.signature" => verify_call(state, parameters).map(|()| {
-                        events = stream::select(stream_reports(state), stream_balances(state)).boxed();
+                        events = stream::select(stream_reports(state, unit), stream_balances(state, unit)).boxed();
                         json!({ "subscriptionId": 0 })
                     }),
                     "userDataStream.unsubscribe" => {
@@ -79,20 +87,30 @@ fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
         api_key.as_deref(),
         payload.as_bytes(),
         &mut parameters,
-        get_time_ms(),
+        get_time_us(),
     )?;
     parameters.finish()
 }
 
-fn stream_reports(state: &AdapterState) -> impl Stream<Item = ApiResult<Value>> + Send {
+fn stream_reports(
+    state: &AdapterState,
+    unit: TimeUnit,
+) -> impl Stream<Item = ApiResult<Value>> + Send {
     stream::unfold(state.orders.events.subscribe(), move |mut events| async move {
         let report = loop {
             let event = match events.recv().await {
                 Ok(event) => event,
                 Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
             };
-            if let Some(listing) = state.get_catalog().listings.get(&event.record.key.0) {
-                break Ok(event.format_execution_report(listing, state.account));
+            let (market, mut catalog) = (event.record.key.0, state.get_catalog());
+            if usize::from(market) >= catalog.market_count {
+                catalog = match state.refresh_catalog().await {
+                    Ok(catalog) => catalog,
+                    Err(error) => break Err(error),
+                };
+            }
+            if let Some(listing) = catalog.listings.get(&market) {
+                break Ok(event.format_execution_report(listing, state.account, unit));
             }
         };
         Some((report, events))
@@ -100,22 +118,27 @@ fn stream_reports(state: &AdapterState) -> impl Stream<Item = ApiResult<Value>> 
 }
 
 /// The first event holds every asset, and each later one the assets that changed.
-fn stream_balances(state: &AdapterState) -> impl Stream<Item = ApiResult<Value>> + Send {
+fn stream_balances(
+    state: &AdapterState,
+    unit: TimeUnit,
+) -> impl Stream<Item = ApiResult<Value>> + Send {
     let initial = (state.orders.changes.subscribe(), Vec::<Balance>::new());
     stream::unfold(initial, move |(mut changes, previous)| async move {
         loop {
             sleep(MIN_BALANCE_INTERVAL).await;
             changes.mark_unchanged();
             // A failed read loses nothing: the next one is compared with `previous`.
-            let balances = state.list_balances().await.unwrap_or_default();
+            let sheet = state.read_balances().await.map(|(_, sheet)| sheet);
+            let BalanceSheet { balances, updated_us } = sheet.unwrap_or_default();
             let changed = balances
                 .iter()
                 .enumerate()
                 .filter(|(index, balance)| previous.get(*index) != Some(balance));
             let entries = Vec::from_iter(changed.map(|(_, Balance { asset, free, locked })| json!({ "a": asset, "f": free, "l": locked })));
             if !entries.is_empty() {
-                let time_ms = get_time_ms();
-                let event = json!({ "e": "outboundAccountPosition", "E": time_ms, "u": time_ms, "B": entries });
+                let (now, updated) = (unit.get_current_time(), unit.convert_time(updated_us));
+                let event =
+                    json!({ "e": "outboundAccountPosition", "E": now, "u": updated, "B": entries });
                 return Some((Ok(event), (changes, balances)));
             }
             _ = timeout(MAX_BALANCE_INTERVAL, changes.changed()).await;

@@ -1,0 +1,86 @@
+//! Whether the account can trade, and the renewal of its lock deadline.
+//!
+//! The deadline returns the funds if the matchers fail. So it is renewed only while the order log
+//! advances, and only by a short step. The gateway is not trusted, so it has no part in a renewal.
+
+use std::{sync::Arc, time::Duration};
+
+use bexley_api::{Account, Status};
+use bexley_client::Trader;
+use bexley_types::{
+    AccountId, LedgerTime, OwnerOperation, SECOND_US, client_protocol::AccountSelector,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{error::BoxedError, state::AdapterState};
+
+/// The remaining trading time below which the deadline is renewed, or a warning is logged.
+const MIN_TRADING_TIME_US: u64 = 1800 * SECOND_US;
+const RENEWED_TRADING_TIME_US: u64 = 3600 * SECOND_US;
+const MAX_LOG_LAG_US: u64 = 5 * SECOND_US;
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub const RENEWAL_ADVICE: &str = "Renew it with `bexley account set-lock-deadline` and the owner \
+    key, or start the adapter with --owner-key. After the deadline, run `bexley account lock`.";
+
+/// Returns the earliest lock deadline with which an account can trade at `clock`.
+fn get_min_deadline(state: &AdapterState, clock: LedgerTime) -> LedgerTime {
+    clock.add_us(state.client.get_genesis().parameters.receipt_ttl_us)
+}
+
+/// Whether the lock deadline and the signing key both allow an order.
+pub fn can_trade(state: &AdapterState, account: &Account, status: &Status) -> bool {
+    let public_key = state.signer.get_public_key().to_string();
+    let is_trading_key = account.trading_keys.iter().any(|key| {
+        key.public_key == public_key
+            && key.expires_at_us.is_none_or(|time| account.log_time_us.0 <= time.0)
+    });
+    let min_deadline = get_min_deadline(state, LedgerTime(status.ledger_clock_us.0.0));
+    (is_trading_key || account.owner_key == public_key)
+        && account.lock_deadline_ledger_us.0.0 >= min_deadline.0
+}
+
+/// `owner` signs with the owner key. Without it, this only warns.
+pub async fn maintain_lock(state: Arc<AdapterState>, owner: Option<Trader>) {
+    loop {
+        let result = timeout(RENEWAL_TIMEOUT, renew_lock(&state, owner.as_ref())).await;
+        if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            tracing::warn!(%error, "cannot check or renew the lock deadline");
+        }
+        sleep(if owner.is_some() { CHECK_INTERVAL } else { WARNING_INTERVAL }).await;
+    }
+}
+
+async fn renew_lock(state: &AdapterState, owner: Option<&Trader>) -> Result<(), BoxedError> {
+    let (client, account) = (&state.client, AccountId(state.account));
+    let ledger = client.get_ledger().await?;
+    let view = client.get_account(AccountSelector::Id(account)).await?;
+    let view = view.ok_or("the account does not exist")?;
+    let trading_time_us =
+        view.lock_deadline.get_us_since(get_min_deadline(state, ledger.ledger_clock));
+    let has_locked_funds = view.balances.iter().any(|balance| balance.locked.0 > 0);
+    if trading_time_us >= MIN_TRADING_TIME_US || !has_locked_funds {
+        return Ok(());
+    }
+    let Some(owner) = owner else {
+        let remaining_s = trading_time_us / SECOND_US;
+        tracing::warn!(remaining_s, "the lock deadline ends trading. {RENEWAL_ADVICE}");
+        return Ok(());
+    };
+    // The signed deadline comes from a verified block, so that no node can lock the funds longer.
+    let block = client.stream_blocks(ledger.height).recv().await;
+    let header = block.block.get_header();
+    let clock = header.as_settlement().expect("a verified block has this tier").ledger_clock;
+    let lock_deadline = get_min_deadline(state, clock).add_us(RENEWED_TRADING_TIME_US);
+    let (position, _) = client.get_trading_account(account).await?;
+    if header.timestamp.get_us_since(position.log_time) > MAX_LOG_LAG_US {
+        return Err("the order log does not advance".into());
+    }
+    if lock_deadline > view.lock_deadline {
+        owner.execute_operation(OwnerOperation::SetLockDeadline { lock_deadline }).await?;
+        tracing::info!(%lock_deadline, "renewed the lock deadline");
+    }
+    Ok(())
+}

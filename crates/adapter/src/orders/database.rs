@@ -1,0 +1,206 @@
+//! The order database's tables and formats. Values are JSON.
+//!
+//! Format 1 used the native client order ID as every record's order ID, stored milliseconds, and
+//! gave a name to a rejected order. `Database::open` upgrades it in one batch.
+
+use std::{ops::RangeInclusive, path::Path};
+
+use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{NativeKey, OrderKey, OrderRecord};
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    time::{get_first_us, get_time_us},
+};
+
+const FORMAT_VERSION: u32 = 2;
+const IDENTITY_KEY: &str = "identity";
+/// JavaScript rounds a larger number.
+const MAX_ORDER_ID: u64 = (1 << 53) - 1;
+
+pub struct Database {
+    database: fjall::Database,
+    records: Keyspace,
+    /// The key of each open record.
+    open_keys: Keyspace,
+    /// The key of the last order that was given each name, by market and name.
+    names: Keyspace,
+    /// The order ID of the last order with each native key, where the two IDs differ.
+    native_keys: Keyspace,
+    /// The order ID of each of those orders' fills, by market and trade ID.
+    trades: Keyspace,
+    metadata: Keyspace,
+}
+
+/// Changes that commit together.
+pub struct Batch<'a> {
+    tables: &'a Database,
+    writes: OwnedWriteBatch,
+}
+
+impl Database {
+    /// Fails if another process has it open, or if it belongs to another account or chain.
+    pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
+        let database = fjall::Database::builder(path).open()?;
+        let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        let tables = Self {
+            records: open_keyspace("records")?,
+            open_keys: open_keyspace("open_keys")?,
+            names: open_keyspace("names")?,
+            native_keys: open_keyspace("native_keys")?,
+            trades: open_keyspace("trades")?,
+            metadata: open_keyspace("metadata")?,
+            database,
+        };
+        let [first_identity, identity] = [1, FORMAT_VERSION]
+            .map(|version| format!("account {account} of chain {chain_id} in format {version}"));
+        let mut batch = tables.start_batch();
+        match tables.find_metadata::<String>(IDENTITY_KEY)? {
+            None => {}
+            Some(stored) if stored == identity => return Ok(tables),
+            Some(stored) if stored == first_identity => batch.upgrade_records()?,
+            Some(stored) => {
+                let message = format!("it holds {stored}; expected {identity}");
+                return Err(ApiError::new(Code::Unknown, message));
+            }
+        }
+        batch.set_metadata(IDENTITY_KEY, &identity);
+        batch.commit()?;
+        Ok(tables)
+    }
+
+    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> ApiResult<Option<T>> {
+        read_value(&self.metadata, name.as_bytes())
+    }
+
+    pub fn find_record(&self, key: OrderKey) -> ApiResult<Option<OrderRecord>> {
+        read_value(&self.records, &encode_key(key))
+    }
+
+    /// Returns the last record that was given `name`, accepted or not.
+    pub fn find_last_named(&self, market: u16, name: &str) -> ApiResult<Option<OrderRecord>> {
+        let key = read_value(&self.names, &encode_name(market, name))?;
+        key.map_or(Ok(None), |key| self.find_record(key))
+    }
+
+    pub fn find_last_native(&self, key: NativeKey) -> ApiResult<Option<OrderRecord>> {
+        let order_id = read_value(&self.native_keys, &encode_key(key))?.unwrap_or(key.1);
+        Ok(self.find_record((key.0, order_id))?.filter(|record| record.native_id == key.1))
+    }
+
+    pub fn find_trade_order_id(&self, market: u16, trade_id: u64) -> ApiResult<Option<u64>> {
+        read_value(&self.trades, &encode_key((market, trade_id)))
+    }
+
+    pub fn list_open_keys(&self) -> ApiResult<Vec<OrderKey>> {
+        self.open_keys.iter().map(|entry| decode_value(&entry.value()?)).collect()
+    }
+
+    /// Yields a market's records by ascending order ID.
+    pub fn iter_records(
+        &self,
+        market: u16,
+        order_ids: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = ApiResult<OrderRecord>> + use<> {
+        let [start, end] = [order_ids.start(), order_ids.end()].map(|id| encode_key((market, *id)));
+        self.records.range(start..=end).map(|entry| decode_value(&entry.value()?))
+    }
+
+    pub fn start_batch(&self) -> Batch<'_> {
+        Batch { tables: self, writes: self.database.batch() }
+    }
+
+    pub async fn sync_to_disk(&self) -> ApiResult<()> {
+        let database = self.database.clone();
+        let task = tokio::task::spawn_blocking(move || database.persist(PersistMode::SyncData));
+        Ok(task.await.map_err(|error| ApiError::new(Code::Unknown, error))??)
+    }
+}
+
+impl Batch<'_> {
+    pub fn set_metadata(&mut self, name: &str, value: &impl Serialize) {
+        self.writes.insert(&self.tables.metadata, name, encode_value(value));
+    }
+
+    /// `previous` is the stored record, or `None` for a new one.
+    pub fn set_record(&mut self, previous: Option<&OrderRecord>, record: &OrderRecord) {
+        let (Self { tables, writes }, key) = (self, encode_key(record.key));
+        writes.insert(&tables.records, key, encode_value(record));
+        match (previous.is_some_and(OrderRecord::is_open), record.is_open()) {
+            (false, true) => writes.insert(&tables.open_keys, key, encode_value(&record.key)),
+            (true, false) => writes.remove(&tables.open_keys, key),
+            _ => {}
+        }
+        if let Some(terms) = &record.terms
+            && previous.is_none_or(|previous| previous.terms.is_none())
+        {
+            let name = encode_name(record.key.0, &terms.name);
+            writes.insert(&tables.names, name, encode_value(&record.key));
+        }
+        if previous.is_none() && record.native_id != record.key.1 {
+            let native_key = encode_key(record.get_native_key());
+            writes.insert(&tables.native_keys, native_key, encode_value(&record.key.1));
+        }
+    }
+
+    pub fn set_trade_order(&mut self, (market, order_id): OrderKey, trade_id: u64) {
+        let key = encode_key((market, trade_id));
+        self.writes.insert(&self.tables.trades, key, encode_value(&order_id));
+    }
+
+    pub fn commit(self) -> ApiResult<()> {
+        Ok(self.writes.commit()?)
+    }
+
+    fn upgrade_records(&mut self) -> ApiResult<()> {
+        let tables = self.tables;
+        let mut accepted_ids = std::collections::HashMap::new();
+        // The new IDs are in the past, so that none is allocated again.
+        let mut next_order_id = get_time_us() - tables.records.len()? as u64;
+        for entry in tables.records.iter() {
+            let mut record: OrderRecord = decode_value(&entry.value()?)?;
+            record.native_id = record.key.1;
+            record.created_us = get_first_us(record.created_us);
+            record.updated_us = get_first_us(record.updated_us);
+            if let Some(terms) = &record.terms {
+                let name = encode_name(record.key.0, &terms.name);
+                record.shadowed_order_id = match record.is_accepted {
+                    true => accepted_ids.insert(name, record.key.1).and(None),
+                    false => accepted_ids.get(&name).copied(),
+                };
+            }
+            if record.key.1 <= MAX_ORDER_ID {
+                self.set_record(Some(&record), &record);
+                continue;
+            }
+            self.writes.remove(&tables.records, encode_key(record.key));
+            self.writes.remove(&tables.open_keys, encode_key(record.key));
+            (record.key.1, next_order_id) = (next_order_id, next_order_id + 1);
+            self.set_record(None, &record);
+        }
+        Ok(())
+    }
+}
+
+fn encode_key((market, id): (u16, u64)) -> [u8; 16] {
+    (u128::from(market) << 64 | u128::from(id)).to_be_bytes()
+}
+
+fn encode_name(market: u16, name: &str) -> Vec<u8> {
+    [&market.to_be_bytes(), name.as_bytes()].concat()
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("a stored value has a JSON form")
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        ApiError::new(Code::Unknown, format!("The order database holds an invalid value: {error}"))
+    })
+}
+
+fn read_value<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> ApiResult<Option<T>> {
+    keyspace.get(key)?.map(|bytes| decode_value(&bytes)).transpose()
+}
