@@ -2,7 +2,7 @@
 
 use bexley_crypto::Committee;
 use bexley_types::{
-    MonotonicTime, NodeKey, SECOND_US,
+    MonotonicTime, NodeKey, SECOND_US, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -45,6 +45,9 @@ pub(crate) trait RoleLogic {
 
     /// `completion` is of a job that this role started.
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion);
+
+    /// Takes a trader's request. `caller` gets one response, now or later.
+    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, signed: SignedRequest);
 
     /// Returns `Ok(None)` if the response follows later.
     fn answer_query(
@@ -143,6 +146,9 @@ impl Replica for RoleReplica {
             Input::LinkChanged { peer, is_connected, source } => {
                 context.environment.set_link_state(&peer, is_connected, source);
                 self.role.handle_link_change(context, &peer, is_connected);
+            }
+            Input::QueryReceived { caller, query: Query::SubmitRequest(signed) } => {
+                self.role.submit_request(context, caller, signed);
             }
             Input::QueryReceived { caller, query } => {
                 let needs_job = matches!(query, Query::GetBalanceProof { .. });

@@ -94,6 +94,10 @@ impl Scenario {
             scenario.replica.settlement.snapshot_slice_bytes = 2_048;
             scenario.replica.order_log.snapshot_slice_bytes = 8_192;
         }
+        if options.seed % 3 == 1 {
+            scenario.replica.settlement.snapshot_stride = 2;
+            scenario.replica.order_log.snapshot_stride = 2;
+        }
         if options.no_faults {
             (scenario.faults, scenario.behaviors, scenario.rotation_count) = Default::default();
         }

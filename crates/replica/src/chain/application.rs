@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_types::{
-    Block, BlockHeader, Digest, Epoch, FinalizedBlock, GenesisHeader, Payload, Tier,
+    Block, BlockHeader, Digest, Epoch, FinalizedBlock, GenesisHeader, NodeKey, Payload, Tier,
 };
 
 use super::ChainCompletion;
@@ -78,6 +78,14 @@ pub(crate) trait Application: Sized + 'static {
 
     fn wrap_completion(completion: ChainCompletion<Self>) -> Completion;
 
+    fn send_message(
+        context: &mut Context<'_>,
+        recipients: impl IntoIterator<Item = NodeKey>,
+        message: ChainMessage<Self::Payload>,
+    ) {
+        context.send_message(recipients, &Self::wrap_message(message));
+    }
+
     fn get_executor(&self) -> &Executor<Self::Machine>;
 
     fn get_executor_mut(&mut self) -> &mut Executor<Self::Machine>;
@@ -131,6 +139,9 @@ pub(crate) trait Application: Sized + 'static {
         block: &Arc<FinalizedBlock<Self::Payload>>,
         source: CommitSource,
     ) -> Vec<Command<Self::Machine>>;
+
+    /// Takes a verified block at or below the committed height, from `Chain::request_history`.
+    fn handle_old_block(&mut self, _block: FinalizedBlock<Self::Payload>) {}
 
     /// Frees most of the state, which only an installation makes usable again. Returns `false` if
     /// it keeps the state instead.

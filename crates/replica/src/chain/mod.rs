@@ -1,61 +1,51 @@
 //! One replicated chain: voting, fetching, committing, catch-up, checkpoints and pruning.
 //!
+//! Each component owns its state, reads `ChainState`, and returns events. `Chain` passes inputs to
+//! them and acts on their events. The role owns the application, and lends it to each call.
+//!
 //! Invariants:
 //! - A block is committed only with a verified finality proof, on top of its parent.
 //! - A block and its payloads enter the vote log before this node's vote for it.
 //! - Nothing that a peer sends is trusted beyond what a certificate covers.
 
-mod ancestors;
 mod application;
-mod catch_up;
-mod checkpoint;
-mod chunk_spool;
+mod backlog;
+mod checkpoints;
 mod commit;
-mod fetch;
-mod pool;
-mod proposal;
-mod pruning;
-mod repair;
-mod scrub;
-mod serving;
-mod snapshot_scan;
-mod state_sync;
+mod history;
+mod inputs;
+mod proposer;
+mod server;
+mod state;
+mod sync;
 #[cfg(test)]
 mod tests;
-mod trace;
 mod voter;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 pub(crate) use application::*;
+use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, BookGeneration, Digest, FinalHeader, FinalityProof,
-    FinalizedBlock, MonotonicTime, NodeKey, VoteCertificate,
+    Block, BlockHeader, BlockHeight, BookGeneration, Epoch, FinalHeader, MonotonicTime, NodeKey,
+    VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
-pub(crate) use checkpoint::{
+pub(crate) use checkpoints::{
     apply_checkpoint_suspension, load_genesis_state, load_newest_snapshot,
 };
 
 use self::{
-    catch_up::{CatchUp, VerifiedBlocks},
-    checkpoint::Checkpoints,
-    chunk_spool::SpoolJob,
-    fetch::Fetcher,
-    pool::BlockPool,
-    pruning::Pruner,
-    repair::{BlocksInserted, Repairer},
-    scrub::{BlocksRead, Scrubber},
-    serving::Server,
-    snapshot_scan::SliceResult,
-    state_sync::StateSync,
-    voter::Voting,
+    backlog::Backlog,
+    checkpoints::{Checkpoints, SliceResult, SnapshotStride},
+    history::{BlocksInserted, BlocksRead, History},
+    proposer::Proposer,
+    server::Server,
+    state::{ChainState, Lifecycle},
+    sync::{SpoolJob, Synchronizer, VerifiedBlocks},
+    voter::Voter,
 };
-use crate::{
-    ChainConfig, ChainMessage, ChainRecord, ProvenBlock,
-    context::Context,
-    executor::{Command, ExecutorEvent},
-};
+use crate::{ChainConfig, ChainMessage, ChainRecord, EpochKey, ProvenBlock, context::Context};
 
 pub(crate) fn get_book_generation(header: &BlockHeader) -> BookGeneration {
     let log_generation = BookGeneration::from_log_height(header.height);
@@ -88,45 +78,18 @@ pub(crate) enum ChainCompletion<A: Application> {
 const MAX_QUEUED_BLOCK_COUNT: u64 = 4;
 
 pub(crate) struct Chain<A: Application> {
-    pub application: A,
-    /// The nodes to ask for blocks and snapshots, besides the archives.
-    pub sync_peers: Vec<NodeKey>,
-    /// The further nodes that an archive asks for missing blocks.
-    pub history_peers: Vec<NodeKey>,
-    /// Where each epoch of the order log starts, by the ledger.
-    pub epoch_starts: Vec<EpochStart>,
-    /// The nodes that get an announcement of each block that this node proposed.
-    pub proposal_subscribers: Vec<NodeKey>,
-    /// Whether this node, while it follows without voting, needs payloads with announcements.
-    pub subscribes_to_payloads: bool,
-    /// Whether no snapshot may skip the start of a book generation, as on an order log archive.
-    pub replays_book_starts: bool,
-    /// Verified blocks at or below the committed height, which `request_history` asked for.
-    pub fetched_history: Vec<Arc<FinalizedBlock<A::Payload>>>,
-    config: ChainConfig,
-    /// Without its transactions after a snapshot is loaded; only `tip` is served.
-    committed: Block,
-    committed_at: MonotonicTime,
-    tip: Option<ProvenBlock>,
-    /// The blocks above `committed` that are known to be final.
-    proofs: BTreeMap<BlockHeight, (Digest, FinalityProof)>,
-    has_caught_up: bool,
-    /// The local state contradicts a finalized header or was discarded, and must be replaced by a snapshot.
-    is_diverged: bool,
-    pool: BlockPool<A::Payload>,
-    voting: Voting,
-    fetcher: Fetcher,
-    catch_up: CatchUp,
-    server: Server,
+    state: ChainState,
+    backlog: Backlog<A>,
+    voter: Voter<A>,
+    proposer: Proposer,
+    synchronizer: Synchronizer<A>,
     checkpoints: Checkpoints,
-    pruner: Pruner,
-    repairer: Repairer,
-    scrubber: Scrubber,
-    /// The end of an archive's blocks at the start. A gap can stop the replay before it.
-    stored_end: BlockHeight,
-    /// Whether the replay continues after the committed block.
+    history: History<A>,
+    server: Server<A>,
+    /// The height of the last block that the executor has reported as finalized.
+    executed_height: BlockHeight,
+    /// Whether stored blocks may follow the committed one.
     resumes_replay: bool,
-    state_sync: Option<StateSync>,
 }
 
 impl<A: Application> Chain<A> {
@@ -134,74 +97,87 @@ impl<A: Application> Chain<A> {
     pub fn new(
         context: &mut Context<'_>,
         config: ChainConfig,
-        application: A,
+        application: &mut A,
         committed: BlockHeader,
         records: Vec<ChainRecord<A::Payload>>,
     ) -> Self {
         for archive in &config.archives {
             context.register_peer(archive.node_key, &archive.address, false);
         }
+        let snapshot_height = committed.height;
         let mut chain = Self {
-            application,
-            sync_peers: Vec::new(),
-            history_peers: Vec::new(),
-            epoch_starts: Vec::new(),
-            proposal_subscribers: Vec::new(),
-            subscribes_to_payloads: true,
-            replays_book_starts: false,
-            fetched_history: Vec::new(),
-            config,
-            pruner: Pruner::default(),
-            repairer: Repairer::default(),
-            scrubber: Scrubber::new(&*context.environment.store, A::TIER),
-            stored_end: BlockHeight(0),
-            resumes_replay: false,
-            committed: Block::from_header(committed),
-            committed_at: context.now,
-            tip: None,
-            proofs: BTreeMap::new(),
-            has_caught_up: false,
-            is_diverged: false,
-            pool: BlockPool::new(),
-            voting: Voting::default(),
-            fetcher: Fetcher::default(),
-            catch_up: CatchUp::new(),
+            backlog: Backlog::new(),
+            voter: Voter::new(),
+            proposer: Proposer::default(),
+            synchronizer: Synchronizer::new(),
+            checkpoints: Checkpoints::load(context, A::TIER, &config),
+            history: History::load(context),
             server: Server::new(),
-            checkpoints: Checkpoints::load(context, A::TIER),
-            state_sync: None,
+            executed_height: snapshot_height,
+            resumes_replay: false,
+            state: ChainState {
+                config,
+                committed: Block::from_header(committed),
+                committed_at: context.now,
+                tip: None,
+                lifecycle: Lifecycle::CatchingUp,
+                sync_peers: Vec::new(),
+            },
         };
-        chain.start_due_checkpoint(context, CommitSource::Replay);
-        let snapshot_height = chain.get_height();
-        chain.replay_stored_blocks(context);
-        if chain.config.is_archive {
-            chain.stored_end = context.environment.store.get_durable_end(A::TIER);
-        }
+        chain.capture_due_checkpoint(context, application, CommitSource::Replay);
+        chain.replay_stored_blocks(context, application);
+        chain.history.record_stored_end(context, &chain.state.config);
         let height = chain.get_height();
         tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
-        chain.restore_records(records);
+        records.into_iter().for_each(|record| chain.restore_record(record));
         chain
     }
 
+    fn restore_record(&mut self, record: ChainRecord<A::Payload>) {
+        match record {
+            ChainRecord::Consensus { epoch, record } => self.voter.restore_record(epoch, record),
+            ChainRecord::FirstEpoch(epoch) => self.voter.restore_first_epoch(epoch),
+            ChainRecord::Block { block, payloads } => {
+                if block.get_header().height > self.get_height() {
+                    self.backlog.add_logged_block(block, &payloads);
+                }
+            }
+        }
+    }
+
+    /// Appends every record that must survive the deletion of the older ones.
+    pub fn reappend_records(&mut self, context: &mut Context<'_>) {
+        self.voter.reappend_records(context, self.state.get_header().epoch);
+        let logged_blocks = self.backlog.get_pool().iter_blocks().filter(|it| it.is_in_vote_log);
+        for complete in logged_blocks.filter_map(|pooled| pooled.get_complete_block()) {
+            Voter::<A>::append_block(context, complete);
+        }
+    }
+
     pub fn get_committed(&self) -> &Block {
-        &self.committed
+        &self.state.committed
     }
 
     pub fn get_height(&self) -> BlockHeight {
-        self.committed.get_header().height
+        self.state.get_height()
     }
 
     pub fn get_committed_at(&self) -> MonotonicTime {
-        self.committed_at
+        self.state.committed_at
+    }
+
+    pub fn get_tip(&self) -> Option<&ProvenBlock> {
+        self.state.tip.as_ref()
     }
 
     /// Returns the number of committed blocks that the executor's view lacks.
     pub fn count_queued_blocks(&self) -> u64 {
-        self.get_height().0 - self.application.get_executor().get_finalized_height().0
+        self.get_height().0 - self.executed_height.0
     }
 
     /// Returns the number of blocks that are known to be final and whose execution has not begun.
     pub fn count_waiting_blocks(&self) -> u64 {
-        let last_height = self.proofs.last_key_value().map_or(self.get_height(), |(last, _)| *last);
+        let last_height = self.backlog.get_last_proof_height().unwrap_or(self.get_height());
         last_height.0 - self.get_height().0 + self.count_queued_blocks().saturating_sub(1)
     }
 
@@ -210,21 +186,21 @@ impl<A: Application> Chain<A> {
     }
 
     pub fn is_voting_paused(&self) -> bool {
-        self.is_executor_full() && !self.proofs.is_empty()
+        self.is_executor_full() && self.backlog.get_last_proof_height().is_some()
     }
 
-    pub fn get_tip(&self) -> Option<&ProvenBlock> {
-        self.tip.as_ref()
-    }
-
-    /// Returns whether the node may answer clients from this chain's state.
+    /// Returns whether the state is recent enough to answer clients.
     pub fn is_ready(&self) -> bool {
-        self.has_caught_up && !self.is_diverged
+        self.state.lifecycle == Lifecycle::Ready
     }
 
-    pub fn check_readable(&self, min_height: BlockHeight) -> Result<(), CallError> {
+    pub fn check_readable(
+        &self,
+        application: &A,
+        min_height: BlockHeight,
+    ) -> Result<(), CallError> {
         let height = self.get_height();
-        let is_readable = self.is_ready() && self.application.is_trusted_tip(&self.committed);
+        let is_readable = self.is_ready() && application.is_trusted_tip(self.get_committed());
         match (is_readable, height >= min_height) {
             (false, _) => Err(CallError::Syncing),
             (true, false) => Err(CallError::Behind { height }),
@@ -239,175 +215,131 @@ impl<A: Application> Chain<A> {
     }
 
     pub fn get_status(&self) -> ChainStatus {
-        let header = self.committed.get_header();
+        let header = self.state.get_header();
         ChainStatus {
             height: header.height,
-            block_digest: self.committed.get_digest(),
+            block_digest: self.get_committed().get_digest(),
             timestamp: header.timestamp,
-            view: self.voting.get_view().unwrap_or(header.view),
-            is_voting: self.voting.is_voting(),
-            is_leader: self.is_leader(),
-            is_archive: self.config.is_archive,
+            view: self.voter.get_view().unwrap_or(header.view),
+            is_voting: self.voter.is_voting(),
+            is_leader: self.voter.is_leader(),
+            is_archive: self.state.config.is_archive,
         }
+    }
+
+    /// Leaves any committee, and joins `committee` if this node is a member. The committed block is
+    /// in the committee's epoch, or is the one from which the epoch starts.
+    pub fn start_voting(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &A,
+        committee: &Arc<Committee>,
+        key: EpochKey,
+    ) {
+        self.stop_voting();
+        let events = self.voter.start_voting(context, &self.state, committee, key);
+        if let Some(neighbors) = self.voter.get_neighbors() {
+            self.state.sync_peers = neighbors.to_vec();
+        }
+        let membership = self.voter.get_member_index().zip(Some(committee.get_members().len()));
+        self.checkpoints.set_stride(SnapshotStride::new(&self.state.config, membership));
+        self.handle_voter_events(context, application, events);
+    }
+
+    pub fn stop_voting(&mut self) {
+        self.voter.stop_voting();
+        self.proposer.cancel_requests();
+    }
+
+    pub fn get_voting_committee(&self) -> Option<&Arc<Committee>> {
+        self.voter.get_committee()
+    }
+
+    /// Returns `false` for an epoch that this node has seen end.
+    pub fn can_vote_in(&self, epoch: Epoch) -> bool {
+        self.voter.can_vote_in(epoch)
+    }
+
+    pub fn get_leader(&self) -> Option<NodeKey> {
+        self.voter.get_leader()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.voter.is_leader()
+    }
+
+    pub fn has_unsynced_vote(&self) -> bool {
+        self.voter.has_unsynced_record()
+    }
+
+    /// Sets the nodes to ask for blocks and snapshots, besides the archives.
+    pub fn set_sync_peers(&mut self, node_keys: Vec<NodeKey>) {
+        self.state.sync_peers = node_keys;
+    }
+
+    pub fn get_sync_peers(&self) -> &[NodeKey] {
+        &self.state.sync_peers
+    }
+
+    /// Sets the nodes that get an announcement of each block that this node proposed.
+    pub fn set_proposal_subscribers(&mut self, node_keys: Vec<NodeKey>) {
+        self.server.set_proposal_subscribers(node_keys);
+    }
+
+    /// Sets where each epoch starts, and the further nodes that an archive asks for missing blocks.
+    pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
+        self.history.set_epochs(epoch_starts, history_peers);
+    }
+
+    /// Sets whether this node, while it follows without voting, needs payloads with announcements.
+    pub fn set_subscribes_to_payloads(&mut self, subscribes_to_payloads: bool) {
+        self.synchronizer.set_subscribes_to_payloads(subscribes_to_payloads);
+    }
+
+    /// From now on, no snapshot skips the start of a book generation.
+    pub fn require_book_starts(&mut self) {
+        self.synchronizer.require_book_starts();
+    }
+
+    pub fn list_archive_keys(&self) -> Vec<NodeKey> {
+        self.state.list_archive_keys()
+    }
+
+    pub fn list_subscribers(&self) -> Vec<NodeKey> {
+        self.server.list_subscribers()
+    }
+
+    /// Returns whether `peer` is within its budget, and if so charges it for `request_count` requests.
+    pub fn admit_requests(
+        &mut self,
+        context: &Context<'_>,
+        peer: &NodeKey,
+        request_count: usize,
+    ) -> bool {
+        self.server.admit_requests(context, peer, request_count)
     }
 
     /// Fills the slots of blocks that wait for `payload`.
     pub fn offer_payload(&mut self, payload: &A::Payload) {
-        self.pool.offer_payload(payload);
+        self.backlog.offer_payload(payload);
     }
 
-    /// Replaces the state, and replays whatever stored blocks follow `header`.
-    pub fn install_state(
+    /// Blocks at or below the committed height go to `Application::handle_old_block`.
+    pub fn request_history(&mut self, context: &mut Context<'_>, from_height: BlockHeight) {
+        let final_height = self.backlog.get_final_height();
+        self.synchronizer.request_history(context, &self.state, from_height, final_height);
+    }
+
+    /// See `History::retain_unarchived_blocks`.
+    pub fn retain_unarchived_blocks(
         &mut self,
         context: &mut Context<'_>,
-        header: BlockHeader,
-        state: State<A>,
-    ) {
-        tracing::info!(tier = ?A::TIER, height = %header.height, "installing a state");
-        let install = Command::Install(Box::new((header.clone(), state)));
-        self.run_commands(context, [install], CommitSource::Replay);
-        self.pool.discard_stale_blocks(&header);
-        self.committed = Block::from_header(header);
-        (self.tip, self.state_sync) = (None, None);
-        (self.has_caught_up, self.is_diverged) = (false, false);
-        self.committed_at = context.now;
-        self.discard_stale_proofs();
-        self.start_due_checkpoint(context, CommitSource::Replay);
-        self.replay_stored_blocks(context);
-        self.catch_up.request_promptly();
+        predecessors: &[NodeKey],
+    ) -> bool {
+        self.history.retain_unarchived_blocks(context, &self.state, predecessors)
     }
 
-    pub fn handle_message(
-        &mut self,
-        context: &mut Context<'_>,
-        sender: NodeKey,
-        message: ChainMessage<A::Payload>,
-    ) {
-        match message {
-            ChainMessage::Consensus { epoch, message } => {
-                self.handle_consensus_message(context, sender, epoch, message);
-            }
-            ChainMessage::Block(block) => self.handle_fetched_block(sender, block),
-            ChainMessage::Payloads(payloads) => self.handle_fetched_payloads(&payloads),
-            ChainMessage::Announcement { block, payloads, sent_at } => {
-                self.handle_announcement(context, sender, block, payloads, sent_at);
-            }
-            ChainMessage::History { from_height, encoded_blocks, tip } => {
-                self.handle_history(context, sender, from_height, encoded_blocks, tip);
-            }
-            ChainMessage::Manifest { height, chunk_digests } => {
-                self.handle_manifest(sender, height, chunk_digests);
-            }
-            ChainMessage::Chunks { height, first_index, chunks } => {
-                self.handle_chunks(sender, height, first_index, chunks);
-            }
-            ChainMessage::DurableHeights(heights) => {
-                self.handle_durable_heights(context, sender, heights);
-            }
-            ChainMessage::StoredHeights(runs) => self.repairer.handle_peer_heights(sender, runs),
-            ChainMessage::Ancestors { end_height, encoded_blocks } => {
-                self.handle_ancestors(context, sender, end_height, encoded_blocks);
-            }
-            // The matcher role takes the answers to its own query.
-            ChainMessage::CurrentView { .. } => {}
-            request => self.serve_request(context, sender, request),
-        }
-    }
-
-    pub fn handle_completion(&mut self, context: &mut Context<'_>, completion: ChainCompletion<A>) {
-        match completion {
-            ChainCompletion::BlocksVerified(verified) => {
-                self.handle_verified_blocks(context, *verified)
-            }
-            ChainCompletion::ResponseRead { peer, response } => {
-                self.send_read_response(context, peer, response);
-            }
-            ChainCompletion::SliceScanned(result) => self.handle_scanned_slice(context, result),
-            ChainCompletion::ChunksWritten(job) => self.handle_written_chunks(job),
-            ChainCompletion::DownloadStored => self.restore_downloaded_snapshot(context),
-            ChainCompletion::SnapshotRestored(restored) => {
-                self.install_restored_snapshot(context, restored.map(|boxed| *boxed))
-            }
-            ChainCompletion::CertificateVerified { certificate, is_valid } => {
-                let input = bexley_consensus::Input::CertificateVerified { certificate, is_valid };
-                self.drive_consensus(context, input);
-            }
-            ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context),
-            ChainCompletion::BlocksRead(read) => self.handle_read_blocks(context, read),
-            ChainCompletion::BlocksInserted(inserted) => {
-                self.handle_inserted_blocks(context, inserted)
-            }
-            ChainCompletion::SnapshotsDeleted => {}
-        }
-    }
-
-    /// A replay runs `commands` before it returns.
-    fn run_commands(
-        &mut self,
-        context: &mut Context<'_>,
-        commands: impl IntoIterator<Item = Command<A::Machine>>,
-        source: CommitSource,
-    ) {
-        let executor = self.application.get_executor();
-        match source {
-            CommitSource::Network => executor.submit_commands(context, commands),
-            CommitSource::Replay => {
-                executor.run_commands_now(commands);
-                self.handle_executor_events(context);
-            }
-        }
-    }
-
-    fn handle_executor_events(&mut self, context: &mut Context<'_>) {
-        while let Some(event) = self.application.get_executor_mut().take_event() {
-            match event {
-                ExecutorEvent::Finished(outcome) => {
-                    tracing::trace!(tier = ?A::TIER, "executed");
-                    self.application.apply_outcome(context, outcome);
-                }
-                ExecutorEvent::Halted(reason) => self.mark_diverged(&reason),
-                ExecutorEvent::Captured(header, state) => self.queue_scan(context, *header, state),
-                ExecutorEvent::Answered(caller, response) => {
-                    // The read may have seen blocks that were committed after its query arrived.
-                    let answer = self.check_readable(BlockHeight(0)).map(|()| response);
-                    context.send_response(caller, answer.unwrap_or_else(Response::Error));
-                }
-            }
-        }
-    }
-
-    pub fn poll(&mut self, context: &mut Context<'_>) {
-        if self.poll_consensus(context) {
-            return;
-        }
-        self.discard_untrusted_tip();
-        self.poll_repair(context);
-        self.fetcher.begin_round();
-        let has_backlog = self.commit_next_block(context);
-        if has_backlog && !self.is_executor_full() {
-            context.schedule_poll(context.now);
-        } else if !has_backlog {
-            self.poll_verification(context);
-            self.poll_proposal(context);
-            self.poll_fetches(context);
-            self.poll_catch_up(context);
-        }
-        self.poll_subscription(context);
-        self.poll_snapshot_scan(context);
-        self.poll_state_sync(context);
-        self.poll_pruning(context);
-        self.poll_scrub(context);
-    }
-
-    fn send_to(
-        context: &mut Context<'_>,
-        recipients: impl IntoIterator<Item = NodeKey>,
-        message: ChainMessage<A::Payload>,
-    ) {
-        context.send_message(recipients, &A::wrap_message(message));
-    }
-
-    pub fn list_archive_keys(&self) -> Vec<NodeKey> {
-        self.config.archives.iter().map(|archive| archive.node_key).collect()
+    pub fn is_pruning_blocked(&self) -> bool {
+        self.history.is_pruning_blocked()
     }
 }

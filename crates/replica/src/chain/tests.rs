@@ -1,18 +1,18 @@
 use bexley_ledger::fixtures::TestChain;
 use bexley_types::{
-    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, ReceiptBatch,
-    SECOND_US, SettlementContent, View,
+    BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Checkpoint, Digest, MemberIndex,
+    ReceiptBatch, SECOND_US, SettlementContent, Timestamp, View,
 };
 
 use super::{
     Chain, Verdict,
-    checkpoint::{advance_checkpoints, apply_checkpoint_suspension, compute_checkpoint_phase},
-    chunk_spool::ChunkSpool,
-    pool::{BlockPool, BranchError},
-    proposal::VerificationRequest,
-    snapshot_scan::ScanSchedule,
+    backlog::{BlockPool, BranchError},
+    checkpoints::{ScanSchedule, SnapshotStride, advance_checkpoints, apply_checkpoint_suspension},
+    proposer::{ProposalInputs, VerificationRequest},
+    sync::ChunkSpool,
 };
 use crate::{
+    ChainConfig,
     completion::Completion,
     settlement::{SettlementApplication, SettlementChain},
     tests::{Fixture, START},
@@ -69,9 +69,34 @@ fn consecutive_checkpoints_cycle_through_the_phases() {
             ..Default::default()
         };
         let phases = [7, 67, 128, 188, 249].map(|seconds| {
-            compute_checkpoint_phase(&parameters, bexley_types::Timestamp(seconds * SECOND_US), 4)
+            (0..4).find(|&snapshot_phase| {
+                let config = ChainConfig {
+                    snapshot_stride: 4,
+                    snapshot_phase,
+                    ..ChainConfig::for_settlement()
+                };
+                let stride = SnapshotStride::new(&config, Some((MemberIndex(0), 1_000)));
+                stride.stores_checkpoint(&parameters, Timestamp(seconds * SECOND_US))
+            })
         });
-        assert_eq!(phases, [0, 1, 2, 3, 0]);
+        assert_eq!(phases, [0, 1, 2, 3, 0].map(Some));
+    }
+}
+
+#[test]
+fn a_large_committee_divides_the_checkpoints_evenly() {
+    let parameters = bexley_types::ChainParameters::default();
+    for (member_count, is_archive, expected_count) in
+        [(49, false, 49), (50, false, 25), (1_000, false, 250), (1_000, true, 1_000)]
+    {
+        let config = ChainConfig { is_archive, ..ChainConfig::for_settlement() };
+        for started_at in (0..4).map(|index| Timestamp(index * parameters.checkpoint_interval_us)) {
+            let storing_members = (0..member_count).filter(|index| {
+                SnapshotStride::new(&config, Some((MemberIndex(*index), member_count.into())))
+                    .stores_checkpoint(&parameters, started_at)
+            });
+            assert_eq!(storing_members.count(), expected_count);
+        }
     }
 }
 
@@ -170,17 +195,22 @@ fn verify_at_genesis(pooled: &[Block], proposal: Block) -> Verdict {
     let header = BlockHeader::from_genesis(&fixture.genesis.header);
     let (ledger, received_at) = (fixture.genesis.create_ledger(), header.timestamp);
     let context = &mut fixture.create_context();
-    let application = SettlementApplication::new(context, &header, ledger, false).unwrap();
+    let application = &mut SettlementApplication::new(context, &header, ledger, false).unwrap();
     let config = context.environment.config.settlement.clone();
     let mut chain: SettlementChain = Chain::new(context, config, application, header, Vec::new());
-    pooled.iter().for_each(|block| chain.add_block(block.clone()));
+    pooled
+        .iter()
+        .for_each(|block| chain.backlog.add_block(&chain.state, application, block.clone()));
     let request = VerificationRequest { block: proposal, received_at };
-    chain.verify_proposal(context, &request);
-    for completion in fixture.run_jobs() {
-        let Completion::Settlement(completion) = completion else { unreachable!() };
-        chain.handle_completion(&mut fixture.create_context(), completion);
+    loop {
+        let Chain { state, checkpoints, backlog, .. } = &mut chain;
+        let verdict = ProposalInputs { state, checkpoints, backlog, application }
+            .verify_proposal(&mut fixture.create_context(), &request);
+        let Some(Completion::Settlement(completion)) = fixture.run_jobs().pop() else {
+            return verdict;
+        };
+        chain.handle_completion(&mut fixture.create_context(), application, completion);
     }
-    chain.verify_proposal(&mut fixture.create_context(), &request)
 }
 
 /// No certificate names the parent of an epoch's first block.

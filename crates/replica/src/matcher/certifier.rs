@@ -59,6 +59,8 @@ pub(super) struct Certifier {
     slots: BTreeMap<u64, Slot>,
     /// The slots with a batch and no certificate.
     uncertified: BTreeSet<u64>,
+    /// The batches that have closed since the last `sign_new_batches`.
+    unsigned: Vec<u64>,
     resolved_end: u64,
     closed_end: u64,
     published_end: u64,
@@ -107,6 +109,7 @@ impl Certifier {
         Self {
             slots: BTreeMap::new(),
             uncertified: BTreeSet::new(),
+            unsigned: Vec::new(),
             resolved_end: 0,
             closed_end: 0,
             published_end: 0,
@@ -128,7 +131,7 @@ impl Certifier {
         let known =
             self.iter_certified().map(|known| (known.batch.get_digest(), known.certificate));
         self.restored_certificates.extend(known.collect::<Vec<_>>());
-        (self.slots, self.uncertified) = Default::default();
+        (self.slots, self.uncertified, self.unsigned) = Default::default();
         (self.closed_end, self.published_end) = (closed_end, self.resolved_end);
         self.last_share_sequences.clear();
         batches.for_each(|batch| self.insert_batch(MonotonicTime(0), batch));
@@ -147,19 +150,24 @@ impl Certifier {
         }
     }
 
-    /// Signs a batch that the log has just closed, and sends the share to the other members.
-    pub fn add_batch(
-        &mut self,
-        context: &mut Context<'_>,
-        epochs: &EpochCommittees,
-        batch: &ReceiptBatch,
-    ) {
-        self.insert_batch(context.now, batch);
-        let (header, node_key) = (batch.get_header(), context.environment.node_key);
-        let slot = self.slots.get_mut(&header.batch_sequence);
-        if let Some(message) = slot.and_then(|slot| slot.create_share_message(node_key, epochs)) {
-            self.last_share_sequences.insert(node_key, header.batch_sequence);
-            context.send_message(epochs[&header.epoch].committee.iter_node_keys(), &message);
+    /// Takes a batch that the log has just closed.
+    pub fn add_batch(&mut self, now: MonotonicTime, batch: &ReceiptBatch) {
+        self.insert_batch(now, batch);
+        self.unsigned.push(batch.get_header().batch_sequence);
+    }
+
+    /// Signs the added batches, and sends the shares to the other members.
+    pub fn sign_new_batches(&mut self, context: &mut Context<'_>, epochs: &EpochCommittees) {
+        let node_key = context.environment.node_key;
+        for sequence in self.unsigned.drain(..) {
+            if let Some(slot) = self.slots.get_mut(&sequence)
+                && let Some(message) = slot.create_share_message(node_key, epochs)
+                && let Some(batch) = &slot.batch
+            {
+                self.last_share_sequences.insert(node_key, sequence);
+                let committee = &epochs[&batch.get_header().epoch].committee;
+                context.send_message(committee.iter_node_keys(), &message);
+            }
         }
     }
 

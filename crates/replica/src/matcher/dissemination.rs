@@ -10,11 +10,8 @@ use bexley_consensus::Grid;
 use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
-use super::certifier::Certifier;
-use crate::{
-    BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context,
-    settlement::SettlementChain,
-};
+use super::{certifier::Certifier, chains::Chains};
+use crate::{BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context};
 
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// From a few batches to two full settlement blocks.
@@ -40,11 +37,6 @@ struct Resend {
     window_bytes: usize,
 }
 
-pub(super) fn find_last_proposer(settlement: &SettlementChain) -> Option<NodeKey> {
-    let proposer = settlement.get_committed().get_header().proposer;
-    settlement.application.validators.find_node_key(proposer)
-}
-
 impl Disseminator {
     pub fn new(validators: &Committee) -> Self {
         let get_key = |member: &bexley_types::MemberIndex| validators.get_node_key(*member);
@@ -62,7 +54,7 @@ impl Disseminator {
     pub fn send_new_batch(
         &self,
         context: &mut Context<'_>,
-        (settlement, matchers, certifier): (&SettlementChain, &Committee, &Certifier),
+        (chains, matchers, certifier): (&Chains, &Committee, &Certifier),
         certified: &CertifiedBatch,
     ) {
         let sequence = get_sequence(certified);
@@ -73,12 +65,7 @@ impl Disseminator {
             members.iter().filter(|member| certifier.is_signing(member, sequence));
         let rank = signing_members.position(|member| *member == context.environment.node_key);
         if let Some(rank @ (0 | 1)) = rank {
-            self.send_batch(
-                context,
-                settlement,
-                certified,
-                (rank == 0).then_some(sequence as usize),
-            );
+            self.send_batch(context, chains, certified, (rank == 0).then_some(sequence as usize));
         }
     }
 
@@ -86,13 +73,13 @@ impl Disseminator {
     fn send_batch(
         &self,
         context: &mut Context<'_>,
-        settlement: &SettlementChain,
+        chains: &Chains,
         certified: &CertifiedBatch,
         relay_offset: Option<usize>,
     ) {
         let delivery = create_delivery(context, certified.clone());
         context.send_message(
-            find_last_proposer(settlement),
+            chains.find_last_settlement_proposer(),
             &PeerMessage::ReceiptBatch(delivery.clone()),
         );
         let Some(offset) = relay_offset else { return };
@@ -130,7 +117,7 @@ impl Disseminator {
     pub fn resend_batches(
         &mut self,
         context: &mut Context<'_>,
-        (settlement, matchers, certifier): (&SettlementChain, &Committee, &Certifier),
+        (chains, matchers, certifier): (&Chains, &Committee, &Certifier),
     ) {
         let block_interval_us = context.environment.config.settlement.min_block_interval_us;
         let interval_us = MIN_RESEND_INTERVAL_US.max(4 * block_interval_us);
@@ -146,33 +133,33 @@ impl Disseminator {
                 let window_bytes = (4 * resend.window_bytes).min(MAX_RESEND_WINDOW_BYTES);
                 self.send_window(
                     context,
-                    (settlement, certifier),
+                    (chains, certifier),
                     Resend { window_bytes, ..resend },
                     turn,
                 );
             }
         }
         // Slow blocks alone cause no resend, which would only make them slower.
-        let is_overdue = settlement.get_committed().get_header().timestamp > self.overdue_at;
+        let is_overdue = chains.settlement.get_committed().get_header().timestamp > self.overdue_at;
         let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
         self.overdue_at = context.wall_time.add_us(interval_us);
         let own_index =
             matchers.find_member(&context.environment.node_key).map(|index| usize::from(index.0));
         if own_index != Some(turn % matchers.get_members().len()) {
             self.resend = None;
-            return self.send_batch(context, settlement, &oldest, None);
+            return self.send_batch(context, chains, &oldest, None);
         }
         let newest = certifier.iter_certified().last().unwrap_or_else(|| oldest.clone());
         let remaining = get_sequence(&oldest)..get_sequence(&newest) + 1;
         let resend = Resend { remaining, window_bytes: MIN_RESEND_WINDOW_BYTES };
-        self.send_window(context, (settlement, certifier), resend, turn);
+        self.send_window(context, (chains, certifier), resend, turn);
     }
 
     /// Sends the remaining batches among the oldest `resend.window_bytes` that are unresolved.
     fn send_window(
         &mut self,
         context: &mut Context<'_>,
-        (settlement, certifier): (&SettlementChain, &Certifier),
+        (chains, certifier): (&Chains, &Certifier),
         mut resend: Resend,
         turn: usize,
     ) {
@@ -180,7 +167,7 @@ impl Disseminator {
         for certified in certifier.iter_certified() {
             let sequence = get_sequence(&certified);
             if resend.remaining.contains(&sequence) {
-                self.send_batch(context, settlement, &certified, Some(turn + sequence as usize));
+                self.send_batch(context, chains, &certified, Some(turn + sequence as usize));
                 resend.remaining.start = sequence + 1;
             }
             byte_count += certified.batch.count_bytes();

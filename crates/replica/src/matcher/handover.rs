@@ -19,17 +19,18 @@ use bexley_types::{
 };
 
 use super::{
-    OrderLogChain, certifier::EpochCommittee, dissemination::find_last_proposer, machine::EpochEnd,
+    certifier::EpochCommittee,
+    chains::{Chains, OrderLogChain},
+    machine::EpochEnd,
 };
-use crate::{MatcherMessage, Output, PeerMessage, context::Context, settlement::SettlementChain};
+use crate::{MatcherMessage, Output, PeerMessage, context::Context};
 
 const REPEAT_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 const DURABILITY_POLL_US: u64 = 2 * MILLISECOND_US;
 
 /// What the matcher knows while a set is scheduled and another is active.
 pub(super) struct HandoverInputs<'a> {
-    pub settlement: &'a SettlementChain,
-    pub order_log: &'a OrderLogChain,
+    pub chains: &'a Chains,
     pub active: &'a EpochCommittee,
     pub schedule: &'a MatcherSet,
     pub schedule_digest: Digest,
@@ -69,7 +70,7 @@ fn has_quorum(reports: &BTreeMap<NodeKey, Digest>, set: &MatcherSet, digest: &Di
 }
 
 fn create_seal(inputs: &HandoverInputs<'_>, end: &EpochEnd) -> EpochSeal {
-    let last_block = inputs.order_log.get_committed();
+    let last_block = inputs.chains.order_log.get_committed();
     let position = end.position;
     EpochSeal {
         epoch: last_block.get_header().epoch,
@@ -102,11 +103,11 @@ impl Handover {
     /// Returns whether the active set may end its log.
     pub fn poll(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) -> bool {
         let committee = &inputs.active.committee;
-        let last_header = inputs.order_log.get_committed().get_header();
+        let last_header = inputs.chains.order_log.get_committed().get_header();
         if last_header.ends_epoch() && last_header.epoch == committee.get_epoch() {
             self.poll_seal(context, inputs);
         } else if inputs.is_successor
-            && inputs.order_log.is_ready()
+            && inputs.chains.order_log.is_ready()
             && context.take_interval(&mut self.next_report_at, REPEAT_INTERVAL_US)
         {
             let schedule_digest = inputs.schedule_digest;
@@ -130,10 +131,10 @@ impl Handover {
     }
 
     fn poll_seal(&mut self, context: &mut Context<'_>, inputs: &HandoverInputs<'_>) {
-        let is_executed = inputs.order_log.count_queued_blocks() == 0;
-        let end = inputs.order_log.application.get_view().epoch_end.as_ref();
+        let is_executed = inputs.chains.order_log.count_queued_blocks() == 0;
+        let end = inputs.chains.books.get_view().epoch_end.as_ref();
         let Some(end) = end.filter(|_| is_executed) else { return };
-        let final_log_digest = inputs.order_log.get_committed().get_digest();
+        let final_log_digest = inputs.chains.order_log.get_committed().get_digest();
         let current = self.progress.take().filter(|progress| {
             (progress.seal.schedule_digest, progress.seal.final_log_digest)
                 == (inputs.schedule_digest, final_log_digest)
@@ -142,7 +143,7 @@ impl Handover {
         let (committee, seal_digest) = (&inputs.active.committee, progress.digest);
         if inputs.is_successor
             && inputs.is_all_certified
-            && progress.is_durable(context, inputs.order_log)
+            && progress.is_durable(context, &inputs.chains.order_log)
             && context.take_interval(&mut progress.next_ready_at, REPEAT_INTERVAL_US)
         {
             self.broadcast_message(
@@ -171,9 +172,10 @@ impl Handover {
         if let Some(transaction) = &progress.transaction
             && context.take_interval(&mut progress.next_submission_at, REPEAT_INTERVAL_US)
         {
-            let random_validator = context.environment.choose_peer(&inputs.settlement.sync_peers);
+            let random_validator =
+                context.environment.choose_peer(inputs.chains.settlement.get_sync_peers());
             let validators =
-                find_last_proposer(inputs.settlement).into_iter().chain(random_validator);
+                inputs.chains.find_last_settlement_proposer().into_iter().chain(random_validator);
             context.send_message(validators, &PeerMessage::Transactions(vec![transaction.clone()]));
         }
         self.progress = Some(progress);

@@ -1,27 +1,27 @@
 //! The matcher role: follows the settlement chain, keeps the order log and certifies its batches.
+//!
+//! This file routes inputs to the components. `order_path` follows an order through them.
 
 mod admission;
 mod application;
+mod availability;
 mod certifier;
+mod chains;
 mod disk_pressure;
 mod dissemination;
-mod epochs;
 mod handover;
 mod ingress;
 mod machine;
+mod membership;
+mod order_path;
 mod queries;
-mod receipts;
 mod request_pool;
 #[cfg(test)]
 mod tests;
 mod vote_log_proof;
 
-use std::collections::BTreeSet;
-
-use bexley_matching::MatchingEngine;
 use bexley_types::{
-    AggregateCertificate, BlockHeader, Digest, Epoch, LogPayload, MonotonicTime, NodeKey,
-    RequestError,
+    AggregateCertificate, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -30,46 +30,32 @@ pub(crate) use self::{
     request_pool::BatchesChecked,
 };
 use self::{
-    certifier::{Certifier, EpochCommittees, MAX_SEQUENCES_PER_REQUEST},
-    disk_pressure::DiskPressure,
+    availability::Availability,
+    certifier::{Certifier, MAX_SEQUENCES_PER_REQUEST},
+    chains::Chains,
     dissemination::Disseminator,
-    epochs::Schedule,
-    handover::Handover,
-    request_pool::CheckState,
-    vote_log_proof::VoteLogProof,
+    ingress::Ingress,
+    membership::Membership,
+    queries::answer_matcher_query,
 };
 use crate::{
-    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, ProvenBlock, StartError,
-    chain::{Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
+    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, StartError,
     completion::{Completion, MatcherCompletion},
     context::Context,
     role::{RoleLogic, create_status},
-    settlement::{SettlementApplication, SettlementChain, load_settlement_chain},
+    settlement::SettlementEvent,
 };
 
 /// This many certificates cost a peer one request: 8,192 a second, where a member needs 640.
 const CERTIFICATES_PER_REQUEST: usize = 4;
 
-type OrderLogChain = Chain<OrderLogApplication>;
-
 pub(crate) struct Matcher {
-    settlement: SettlementChain,
-    order_log: OrderLogChain,
+    availability: Availability,
+    ingress: Ingress,
+    chains: Chains,
     certifier: Certifier,
     disseminator: Disseminator,
-    handover: Handover,
-    vote_log_proof: VoteLogProof,
-    disk_pressure: DiskPressure,
-    epochs: EpochCommittees,
-    schedule: Option<Schedule>,
-    next_key_retry_at: Option<MonotonicTime>,
-    /// The members of the recent and scheduled sets.
-    matchers: BTreeSet<NodeKey>,
-    /// The members of the newest epoch that has been active.
-    last_set_keys: Vec<NodeKey>,
-    voting_started_at: MonotonicTime,
-    /// Why requests are refused, as of the last poll.
-    refusal: Option<RequestError>,
+    membership: Membership,
 }
 
 impl Matcher {
@@ -79,38 +65,17 @@ impl Matcher {
         certificates: Vec<(Digest, AggregateCertificate)>,
         proven_epoch: Option<Epoch>,
     ) -> Result<Self, StartError> {
-        let config = context.environment.config.order_log.clone();
-        let restored = load_newest_snapshot::<OrderLogApplication>(
-            context.environment,
-            config.is_archive,
-            None,
-        );
-        let generation = restored.as_ref().map(|(header, _)| get_book_generation(header));
-        let archived_generation = config.is_archive.then_some(generation.unwrap_or_default());
-        let mut settlement = load_settlement_chain(context, true, archived_generation, Vec::new())?;
-        let (header, engine) = match restored {
-            Some(restored) => restored,
-            None => create_genesis_engine(context, &mut settlement)?,
-        };
-        let validators = settlement.application.validators.clone();
-        let application = OrderLogApplication::new(context, &header, engine, validators);
+        let chains = Chains::load(context, records)?;
         let mut matcher = Self {
-            order_log: Chain::new(context, config, application, header, records),
-            disseminator: Disseminator::new(&settlement.application.validators),
-            settlement,
+            availability: Availability::new(),
+            ingress: Ingress::new(),
             certifier: Certifier::new(certificates),
-            handover: Handover::default(),
-            vote_log_proof: VoteLogProof::new(proven_epoch),
-            disk_pressure: DiskPressure::default(),
-            epochs: EpochCommittees::new(),
-            schedule: None,
-            next_key_retry_at: None,
-            matchers: BTreeSet::new(),
-            last_set_keys: Vec::new(),
-            voting_started_at: context.now,
-            refusal: Some(RequestError::Syncing),
+            disseminator: Disseminator::new(chains.ledger.get_validators()),
+            membership: Membership::new(context.now, proven_epoch),
+            chains,
         };
-        matcher.refresh_epochs(context);
+        matcher.handle_order_log_events(context);
+        matcher.handle_ledger_events(context);
         Ok(matcher)
     }
 
@@ -120,136 +85,86 @@ impl Matcher {
         sender: NodeKey,
         message: MatcherMessage,
     ) {
+        let validators = self.chains.ledger.get_validators();
+        let is_matcher = self.membership.get_matchers().contains(&sender);
         match message {
             MatcherMessage::GetCertificates { batch_sequences } => {
                 let sequence_count = batch_sequences.len().min(MAX_SEQUENCES_PER_REQUEST);
                 let request_count = sequence_count.div_ceil(CERTIFICATES_PER_REQUEST);
-                if self.order_log.admit_requests(context, &sender, request_count) {
-                    self.certifier.answer_request(context, &self.epochs, sender, &batch_sequences);
+                if self.chains.order_log.admit_requests(context, &sender, request_count) {
+                    let epochs = self.membership.get_epochs();
+                    self.certifier.answer_request(context, epochs, sender, &batch_sequences);
                 }
             }
             MatcherMessage::GetBatches { batch_sequences }
-                if self.settlement.application.validators.find_member(&sender).is_some() =>
+                if validators.find_member(&sender).is_some() =>
             {
                 self.disseminator.answer_pull(context, &self.certifier, sender, &batch_sequences);
             }
             MatcherMessage::BatchCertificate { batch_sequence, certificate }
-                if self.matchers.contains(&sender)
-                    || self.order_log.list_archive_keys().contains(&sender) =>
+                if is_matcher || self.chains.order_log.list_archive_keys().contains(&sender) =>
             {
                 self.certifier.add_certificate(context.now, sender, batch_sequence, certificate);
             }
             MatcherMessage::DiskSpaceLow => {
-                self.disk_pressure.add_report(
-                    context,
-                    &self.settlement.application.validators,
-                    sender,
-                );
+                self.availability.add_disk_report(context, validators, sender);
             }
-            _ if !self.matchers.contains(&sender) => {}
+            _ if !is_matcher => {}
             MatcherMessage::Requests { batch, previous } => {
-                self.order_log.offer_payload(&LogPayload::Requests(batch.clone()));
-                if self.order_log.get_voting_committee().is_some() {
-                    let requests = &mut self.order_log.application.requests;
-                    requests.add_batch(context.now, sender, batch, previous, CheckState::Queued);
-                }
+                self.receive_request_batch(context, sender, batch, previous);
             }
             MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
                 self.certifier.add_share(sender, batch_sequence, header_digest, share);
             }
-            message => self.handover.handle_message(sender, &message),
+            message => self.membership.handle_handover_message(sender, &message),
         }
     }
 
-    /// Passes final settlement blocks to the order log, and fetches those that it lacks.
-    fn feed_order_log(&mut self, context: &mut Context<'_>) {
-        let committed = self.settlement.application.committed_blocks.drain(..);
-        let blocks: Vec<_> = committed.chain(self.settlement.fetched_history.drain(..)).collect();
-        for block in blocks {
-            self.order_log.offer_payload(&LogPayload::Settlement(block.clone()));
-            self.order_log.application.add_settlement_block(context.now, block);
-        }
-        self.order_log.fetched_history.clear();
-        self.certifier.discard_resolved(self.settlement.application.get_next_batch_sequence());
-        let Some(leader) = self.order_log.get_leader() else { return };
-        for block in std::mem::take(&mut self.order_log.application.unverified_settlement) {
-            let proven = ProvenBlock { block: block.block.clone(), proof: block.proof.clone() };
-            self.settlement.handle_announcement(
-                context,
-                leader,
-                proven,
-                block.payloads.clone(),
-                context.wall_time,
-            );
-        }
-        let missing_height = self.order_log.application.find_missing_settlement_height();
-        if let Some(height) =
-            missing_height.filter(|height| *height <= self.settlement.get_height())
-        {
-            self.settlement.request_history(context, height);
-        }
+    /// Commits settlement blocks, and applies what they mean for the order log.
+    fn follow_settlement(&mut self, context: &mut Context<'_>) {
+        let Chains { settlement, ledger, order_log, .. } = &mut self.chains;
+        settlement.set_subscribes_to_payloads(!order_log.is_ready());
+        settlement.poll(context, ledger);
+        self.handle_ledger_events(context);
+        self.chains.fetch_missing_settlement(context);
+        self.membership.poll(context, &mut self.chains, self.certifier.is_all_certified());
     }
 
-    fn send_request_batches(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) {
-        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
-        ingress.send_new_batches(context, requests, &self.last_set_keys, is_vote_syncing);
-    }
-
-    /// Runs first in a poll, when any vote's sync has already started.
-    fn form_request_batch(&mut self, context: &mut Context<'_>) {
-        if self.refusal.is_none() {
-            self.validate_requests(context);
-            let is_vote_syncing = self.order_log.has_unsynced_vote();
-            self.order_log.application.ingress.start_checks(context, is_vote_syncing);
-            self.send_request_batches(context, is_vote_syncing);
+    fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
+        while let Some(event) = self.chains.ledger.take_event() {
+            match event {
+                SettlementEvent::BlockFinalized(block) => {
+                    self.chains.add_settlement_block(context, block);
+                }
+                SettlementEvent::EpochsChanged => {
+                    self.membership.refresh_epochs(context, &mut self.chains);
+                }
+                SettlementEvent::BooksStarted(start) => {
+                    self.chains.restart_books(context, *start);
+                    self.handle_order_log_events(context);
+                }
+                SettlementEvent::TransactionsChecked(_) => {}
+            }
         }
+        self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
     }
-
-    fn poll_ingress(&mut self, context: &mut Context<'_>) {
-        self.refusal = self.find_refusal(context);
-        let leader = self.order_log.get_leader();
-        let is_lagging = self.order_log.is_voting_paused();
-        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
-        match (self.refusal, leader) {
-            (Some(refusal), _) => ingress.refuse_all(context, refusal),
-            (None, Some(leader)) => ingress.resend_batches(context, requests, leader),
-            (None, None) => {}
-        }
-        // A final block executes without a check, so a node that cannot vote saves its CPU.
-        if !is_lagging {
-            requests.start_checks(context, leader == Some(context.environment.node_key));
-        }
-    }
-}
-
-fn create_genesis_engine(
-    context: &Context<'_>,
-    settlement: &mut SettlementChain,
-) -> Result<(BlockHeader, MatchingEngine), StartError> {
-    let genesis_header = BlockHeader::from_genesis(&context.environment.genesis);
-    let anchor = BlockHeader::create_order_log_anchor(&genesis_header, Epoch(0));
-    let captured = settlement.application.book_starts.pop_front_if(|start| start.anchor == anchor);
-    let ledger = (captured.map(|start| start.ledger))
-        .or_else(|| load_genesis_state::<SettlementApplication>(context.environment))
-        .ok_or(StartError::GenesisSnapshot)?;
-    let engine = MatchingEngine::new(ledger, &anchor);
-    Ok((anchor, engine))
 }
 
 impl RoleLogic for Matcher {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
+        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
         match message {
             PeerMessage::Settlement(ChainMessage::CurrentView { nonce, view }) => {
-                self.vote_log_proof.handle_view(&self.settlement, sender, nonce, view);
+                self.membership.handle_view(&self.chains, sender, nonce, view);
             }
             PeerMessage::Settlement(message) => {
-                self.settlement.handle_message(context, sender, message)
+                settlement.handle_message(context, ledger, sender, message);
             }
             // A retired member stays registered, so its epoch comes only from the sync peers.
             PeerMessage::OrderLog(ChainMessage::Announcement { block, .. })
-                if self.order_log.application.is_retired(block.block.get_header().epoch) => {}
+                if books.is_retired(block.block.get_header().epoch) => {}
             PeerMessage::OrderLog(message) => {
-                self.order_log.handle_message(context, sender, message)
+                order_log.handle_message(context, books, sender, message)
             }
             PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
             PeerMessage::ReceiptBatch(_) | PeerMessage::Transactions(_) => {}
@@ -262,31 +177,42 @@ impl RoleLogic for Matcher {
         peer: &NodeKey,
         is_connected: bool,
     ) {
-        self.settlement.handle_link_change(context, peer, is_connected);
-        self.order_log.handle_link_change(context, peer, is_connected);
+        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
+        settlement.handle_link_change(context, ledger, peer, is_connected);
+        order_log.handle_link_change(context, books, peer, is_connected);
     }
 
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
-        self.order_log.handle_vote_log_sync(context);
+        self.chains.order_log.handle_vote_log_sync(context, &self.chains.books);
         self.send_request_batches(context, false);
     }
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
-        let OrderLogApplication { ingress, requests, .. } = &mut self.order_log.application;
+        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
         match completion {
-            Completion::Settlement(done) => self.settlement.handle_completion(context, done),
-            Completion::OrderLog(done) => self.order_log.handle_completion(context, done),
+            Completion::Settlement(completion) => {
+                settlement.handle_completion(context, ledger, completion);
+                self.handle_ledger_events(context);
+            }
+            Completion::OrderLog(completion) => {
+                order_log.handle_completion(context, books, completion);
+                self.handle_order_log_events(context);
+            }
             Completion::Matcher(MatcherCompletion::RequestsChecked(checked)) => {
-                ingress.finish_check(context, checked);
+                self.ingress.finish_check(context, checked);
             }
             Completion::Matcher(MatcherCompletion::BatchesChecked(checked)) => {
-                requests.finish_checks(context.now, checked);
+                books.get_request_pool().finish_checks(context.now, checked);
             }
             Completion::Matcher(MatcherCompletion::CertificateFormed(formed)) => {
-                self.finish_certification(context, formed);
+                self.disseminate_batch(context, formed);
             }
             _ => unreachable!("a matcher starts no other job"),
         }
+    }
+
+    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, signed: SignedRequest) {
+        self.receive_request(context, caller, signed);
     }
 
     fn answer_query(
@@ -295,52 +221,43 @@ impl RoleLogic for Matcher {
         caller: Caller,
         query: Query,
     ) -> Result<Option<Response>, CallError> {
-        self.answer_matcher_query(context, caller, query)
+        answer_matcher_query(context, &self.chains, caller, query)
     }
 
+    /// Each step leaves no event pending. Admission is first, while any vote's sync is under way.
     fn poll(&mut self, context: &mut Context<'_>) {
-        self.form_request_batch(context);
-        // This comes early so that the acks of the previous poll leave before the signing.
-        self.collect_closed_batches(context);
-        self.settlement.subscribes_to_payloads = !self.order_log.is_ready();
-        self.vote_log_proof.poll(context, &self.settlement);
-        self.settlement.poll(context);
-        self.refresh_epochs(context);
-        self.update_active_epoch();
-        self.restart_books(context);
-        self.collect_closed_batches(context);
-        self.feed_order_log(context);
-        self.compare_log_with_seal();
-        self.update_voting(context);
-        self.poll_handover(context);
-        self.order_log.poll(context);
-        self.poll_ingress(context);
-        self.poll_batches(context);
+        self.admit_requests(context);
+        self.sign_batches(context);
+        self.follow_settlement(context);
+        self.order_requests(context);
+        self.certify_batches(context);
+        self.resend_overdue_batches(context);
     }
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {
-        self.order_log.reappend_records(context);
-        self.vote_log_proof.append_record(context);
-        self.certifier.reappend_records(context, self.order_log.is_ready());
+        self.chains.order_log.reappend_records(context);
+        self.membership.reappend_records(context);
+        self.certifier.reappend_records(context, self.chains.order_log.is_ready());
     }
 
     fn is_pruning_blocked(&self) -> bool {
-        self.settlement.is_pruning_blocked() || self.order_log.is_pruning_blocked()
+        self.chains.settlement.is_pruning_blocked() || self.chains.order_log.is_pruning_blocked()
     }
 
     fn get_status(&self) -> NodeStatus {
-        let view = self.order_log.application.get_view();
-        let voting_epoch = self.order_log.get_voting_committee().map(|set| set.get_epoch());
-        let log_epoch = self.order_log.get_committed().get_header().epoch;
+        let Chains { settlement, order_log, books, .. } = &self.chains;
+        let voting_epoch = order_log.get_voting_committee().map(|set| set.get_epoch());
+        let log_epoch = order_log.get_committed().get_header().epoch;
         NodeStatus {
-            is_ready: self.settlement.is_ready()
-                && self.order_log.is_ready()
-                && (self.is_log_trusted() || !self.order_log.application.is_retired(log_epoch)),
-            order_log: Some(self.order_log.get_status()),
-            log_position: Some(view.position),
-            accepts_requests: self.refusal.is_none() && voting_epoch == Some(log_epoch),
-            unresolved_receipt_count: view.unresolved_receipt_count,
-            ..create_status(&self.settlement)
+            is_ready: settlement.is_ready()
+                && order_log.is_ready()
+                && (self.chains.is_log_trusted() || !books.is_retired(log_epoch)),
+            order_log: Some(order_log.get_status()),
+            log_position: Some(books.get_view().position),
+            accepts_requests: self.availability.accepts_requests()
+                && voting_epoch == Some(log_epoch),
+            unresolved_receipt_count: books.get_view().unresolved_receipt_count,
+            ..create_status(settlement)
         }
     }
 }

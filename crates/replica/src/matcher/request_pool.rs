@@ -223,6 +223,8 @@ impl RequestPool {
         }) {
             self.remove_entry(&digest);
         }
+        let is_charged = self.bytes_by_origin.values().any(|byte_count| *byte_count > 0);
+        assert_eq!(is_charged, !self.entries.is_empty(), "bytes_by_origin is wrong");
     }
 
     pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {

@@ -12,7 +12,7 @@ use bexley_types::{Digest, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, View};
 use rand::Rng;
 
 use crate::{
-    ChainMessage, Output, PeerMessage, Record, context::Context, settlement::SettlementChain,
+    ChainMessage, Output, PeerMessage, Record, context::Context, settlement::SettlementApplication,
 };
 
 const QUERY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -64,12 +64,12 @@ impl VoteLogProof {
 
     pub fn handle_view(
         &mut self,
-        settlement: &SettlementChain,
+        ledger: &SettlementApplication,
         sender: NodeKey,
         nonce: Digest,
         view: View,
     ) {
-        let validators = &settlement.application.validators;
+        let validators = ledger.get_validators();
         if let Some(query) = self.query.as_mut().filter(|query| query.nonce == nonce)
             && validators.find_member(&sender).is_some()
             && !query.views.contains_key(&sender)
@@ -81,18 +81,18 @@ impl VoteLogProof {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context<'_>, settlement: &SettlementChain) {
+    pub fn poll(&mut self, context: &mut Context<'_>, ledger: &SettlementApplication) {
         let Some(query) = &mut self.query else { return };
-        let executed_view = settlement.application.get_view().finalized_block.get_header().view;
+        let executed_view = ledger.get_view().finalized_block.get_header().view;
         if query.quorum_view.is_some_and(|view| view <= executed_view) {
-            let epoch = settlement.application.get_last_epoch().matcher_set.epoch;
+            let epoch = ledger.get_last_epoch().matcher_set.epoch;
             (self.epoch, self.query) = (Some(epoch), None);
             self.append_record(context);
             self.record_count = context.environment.appended_record_count;
             context.outputs.push(Output::SyncVoteLog);
             tracing::info!(%epoch, "the vote log is complete for later epochs");
         } else if context.take_interval(&mut query.next_attempt_at, QUERY_INTERVAL_US) {
-            let validators = settlement.application.validators.get_members().iter();
+            let validators = ledger.get_validators().get_members().iter();
             let unanswered =
                 validators.map(|it| it.node_key).filter(|key| !query.views.contains_key(key));
             let message = ChainMessage::GetView { nonce: query.nonce };

@@ -45,21 +45,25 @@ enum BuildState {
     Failed,
 }
 
+/// What the role acts on, in this order. A validator ignores the first two.
+pub(crate) enum SettlementEvent {
+    /// A block that was just committed, or an older one from `Chain::request_history`.
+    BlockFinalized(Arc<SettlementBlock>),
+    BooksStarted(Box<BookStart>),
+    /// The epochs or the scheduled set differ from those of the previous such event.
+    EpochsChanged,
+    TransactionsChecked(CheckedTransactions),
+}
+
 pub(crate) struct SettlementApplication {
     executor: Executor<LedgerMachine>,
-    pub batches: BatchPool,
-    pub validators: Arc<Committee>,
+    batches: BatchPool,
+    validators: Arc<Committee>,
     /// Caches the matchers' committees for the replica's thread.
     verifier: SignatureVerifier,
     /// Empty without `feeds_order_log`.
     keys: KeyDirectory,
-    /// With `feeds_order_log`, the matcher drains these two.
-    pub book_starts: VecDeque<BookStart>,
-    pub committed_blocks: VecDeque<Arc<SettlementBlock>>,
-    /// The validator takes this.
-    pub checked_transactions: Option<CheckedTransactions>,
-    /// Set when the epochs or the scheduled set change. The owner clears it.
-    pub has_epoch_change: bool,
+    events: VecDeque<SettlementEvent>,
     /// The epochs and the scheduled set as of the last change.
     known_sets: (Vec<EpochView>, Option<MatcherSet>),
     feeds_order_log: bool,
@@ -69,7 +73,7 @@ pub(crate) struct SettlementApplication {
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
-const MAX_UNDRAINED_BLOCK_COUNT: usize = 1_024;
+const MAX_EVENT_COUNT: usize = 1_024;
 
 impl SettlementApplication {
     pub fn new(
@@ -94,10 +98,7 @@ impl SettlementApplication {
             batches: BatchPool::new(),
             verifier: create_verifier(),
             keys: KeyDirectory::default(),
-            book_starts: VecDeque::new(),
-            committed_blocks: VecDeque::new(),
-            checked_transactions: None,
-            has_epoch_change: true,
+            events: VecDeque::new(),
             known_sets: Default::default(),
             feeds_order_log,
             execution: Execution::Idle,
@@ -106,6 +107,27 @@ impl SettlementApplication {
         };
         application.apply_outcome(context, installed);
         Ok(application)
+    }
+
+    pub fn take_event(&mut self) -> Option<SettlementEvent> {
+        self.events.pop_front()
+    }
+
+    /// Takes the ledger of a pending `BooksStarted` with `anchor`.
+    pub fn take_book_start(&mut self, anchor: &BlockHeader) -> Option<Ledger> {
+        let index = self.events.iter().position(
+            |event| matches!(event, SettlementEvent::BooksStarted(start) if start.anchor == *anchor),
+        );
+        let SettlementEvent::BooksStarted(start) = self.events.remove(index?)? else { return None };
+        Some(start.ledger)
+    }
+
+    pub fn get_validators(&self) -> &Arc<Committee> {
+        &self.validators
+    }
+
+    pub fn get_batch_pool(&mut self) -> &mut BatchPool {
+        &mut self.batches
     }
 
     pub fn get_view(&self) -> &SettlementView {
@@ -181,10 +203,26 @@ impl SettlementApplication {
         let (epochs, scheduled_set) = (self.get_epochs(), self.get_scheduled_set());
         if self.known_sets.0 != epochs || self.known_sets.1.as_ref() != scheduled_set {
             self.known_sets = (epochs.to_vec(), scheduled_set.cloned());
-            self.has_epoch_change = true;
+            self.events.push_back(SettlementEvent::EpochsChanged);
         }
         self.batches.discard_resolved(self.get_next_batch_sequence());
-        self.book_starts.extend(book_start.map(|start| *start));
+        if let Some(start) = book_start {
+            // Each holds a ledger, and only the newest books can still trade.
+            self.events.retain(|event| !matches!(event, SettlementEvent::BooksStarted(_)));
+            self.events.push_back(SettlementEvent::BooksStarted(start));
+        }
+    }
+
+    fn report_final_block(&mut self, block: Arc<SettlementBlock>) {
+        let is_block = |event: &_| matches!(event, SettlementEvent::BlockFinalized(_));
+        if self.events.len() >= MAX_EVENT_COUNT
+            && let Some(oldest_index) = self.events.iter().position(is_block)
+        {
+            self.events.remove(oldest_index);
+        }
+        if self.feeds_order_log {
+            self.events.push_back(SettlementEvent::BlockFinalized(block));
+        }
     }
 
     fn apply_finalized_effects(&mut self, context: &mut Context<'_>, effects: FinalizedEffects) {
@@ -283,7 +321,7 @@ impl Application for SettlementApplication {
             }
             LedgerOutcome::AccountsDiscarded => {}
             LedgerOutcome::TransactionsChecked(checked) => {
-                self.checked_transactions = Some(checked)
+                self.events.push_back(SettlementEvent::TransactionsChecked(checked));
             }
             LedgerOutcome::TransactionsForwarded { leader, transactions, expired } => {
                 context.send_responses(expired);
@@ -361,13 +399,12 @@ impl Application for SettlementApplication {
         if source == CommitSource::Network {
             context.outputs.push(Output::Publish(Event::SettlementFinalized(finalized.clone())));
         }
-        if self.feeds_order_log {
-            if self.committed_blocks.len() == MAX_UNDRAINED_BLOCK_COUNT {
-                self.committed_blocks.pop_front();
-            }
-            self.committed_blocks.push_back(finalized.clone());
-        }
+        self.report_final_block(finalized.clone());
         vec![Command::Run(LedgerCommand::Finalize(finalized.clone(), source))]
+    }
+
+    fn handle_old_block(&mut self, block: SettlementBlock) {
+        self.report_final_block(Arc::new(block));
     }
 
     /// Only a validator has a memory limit, and a matcher must see each start of a book generation.

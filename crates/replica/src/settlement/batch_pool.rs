@@ -159,6 +159,8 @@ impl BatchPool {
         while let Some(&key) = self.candidates.keys().next().filter(|key| key.0 < next_sequence) {
             self.remove_candidate(&key);
         }
+        assert_eq!(self.candidates.len(), self.keys_by_digest.len(), "each candidate is indexed");
+        assert_eq!(self.candidates.is_empty(), self.total_bytes == [0; 2], "total_bytes is wrong");
     }
 
     /// Returns the candidates that could end the next block's run, ascending, and their batches by

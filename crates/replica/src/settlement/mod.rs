@@ -10,7 +10,7 @@ mod queries;
 mod tests;
 mod transaction_pool;
 
-pub(crate) use application::SettlementApplication;
+pub(crate) use application::{SettlementApplication, SettlementEvent};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
 pub(crate) use batch_puller::BatchPuller;
 pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
@@ -34,7 +34,7 @@ pub(crate) fn load_settlement_chain(
     feeds_order_log: bool,
     archived_generation: Option<BookGeneration>,
     records: Vec<ChainRecord<ReceiptBatch>>,
-) -> Result<SettlementChain, StartError> {
+) -> Result<(SettlementChain, SettlementApplication), StartError> {
     let environment = &*context.environment;
     let (config, genesis) = (environment.config.settlement.clone(), environment.genesis.clone());
     let (header, ledger) = match load_newest_snapshot::<SettlementApplication>(
@@ -48,12 +48,14 @@ pub(crate) fn load_settlement_chain(
             (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
         }
     };
-    let application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
+    let mut application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
     for validator in &genesis.validators {
         context.register_peer(validator.node_key, &validator.peer_address, false);
     }
-    let mut chain = Chain::new(context, config, application, header, records);
-    chain.sync_peers = genesis.validators.iter().map(|validator| validator.node_key).collect();
-    chain.replays_book_starts = archived_generation.is_some();
-    Ok(chain)
+    let mut chain = Chain::new(context, config, &mut application, header, records);
+    chain.set_sync_peers(genesis.validators.iter().map(|validator| validator.node_key).collect());
+    if archived_generation.is_some() {
+        chain.require_book_starts();
+    }
+    Ok((chain, application))
 }

@@ -9,7 +9,7 @@ use bexley_types::{
     merkle::MerkleTree,
 };
 
-use super::SettlementChain;
+use super::{SettlementApplication, SettlementChain};
 use crate::{
     Caller, JobPriority, ProvenBlock, chain::Application, completion::Completion, context::Context,
 };
@@ -18,13 +18,14 @@ use crate::{
 pub(crate) fn answer_ledger_query(
     context: &mut Context<'_>,
     chain: &SettlementChain,
+    ledger: &SettlementApplication,
     caller: Caller,
     query: Query,
 ) -> Result<Option<Response>, CallError> {
-    let executor = chain.application.get_executor();
+    let executor = ledger.get_executor();
     match query {
         Query::GetLedger { min_height } => {
-            chain.check_readable(min_height)?;
+            chain.check_readable(ledger, min_height)?;
             if executor.get_finalized_height() >= min_height {
                 let view = executor.get_view().finalized.get_view();
                 return Ok(Some(Response::Ledger(Box::new(view))));
@@ -35,7 +36,7 @@ pub(crate) fn answer_ledger_query(
             Ok(None)
         }
         Query::GetAccount { selector, min_height } => {
-            chain.check_readable(min_height)?;
+            chain.check_readable(ledger, min_height)?;
             executor.submit_read(context, caller, move |machine| {
                 let ledger = machine.get_ledger();
                 let account = ledger.get_account_view(selector).map(Box::new);
@@ -44,7 +45,7 @@ pub(crate) fn answer_ledger_query(
             Ok(None)
         }
         Query::GetBalanceProof { account } => {
-            chain.check_readable(BlockHeight(0))?;
+            chain.check_readable(ledger, BlockHeight(0))?;
             let tip = chain.get_tip().ok_or(CallError::Syncing)?.clone();
             context.run_job(JobPriority::Read, move |store| {
                 let response = read_balance_proof(store, tip, account).map_or_else(

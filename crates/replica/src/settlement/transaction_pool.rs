@@ -246,6 +246,7 @@ impl TransactionPool {
     fn remove_entry(&mut self, responses: &mut Responses, key: &EntryKey, response: &Response) {
         if let Some(entry) = self.entries.remove(key) {
             self.total_bytes -= entry.byte_count;
+            assert_eq!(self.entries.is_empty(), self.total_bytes == 0, "total_bytes is wrong");
             for caller in entry.callers {
                 responses.push((caller, response.clone()));
             }

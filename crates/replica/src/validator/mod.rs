@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bexley_consensus::Grid;
 use bexley_types::{
-    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, ReceiptBatch,
+    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, ReceiptBatch, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -19,8 +19,8 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{
-        BatchPuller, BatchSource, SettlementChain, Submission, Submitter, answer_ledger_query,
-        load_settlement_chain,
+        BatchPuller, BatchSource, SettlementApplication, SettlementChain, SettlementEvent,
+        Submission, Submitter, answer_ledger_query, load_settlement_chain,
     },
 };
 
@@ -31,11 +31,14 @@ const MAX_RECEIVED_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
 pub(crate) struct Validator {
     chain: SettlementChain,
+    ledger: SettlementApplication,
     /// The other members of this validator's grid row.
     row: Vec<NodeKey>,
     matchers: BTreeSet<NodeKey>,
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
+    /// The members of the active and the scheduled set.
+    current_matchers: Vec<NodeKey>,
     puller: BatchPuller,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
@@ -50,17 +53,19 @@ impl Validator {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<ReceiptBatch>>,
     ) -> Result<Self, StartError> {
-        let mut chain = load_settlement_chain(context, false, None, records)?;
-        let committee = chain.application.validators.clone();
+        let (mut chain, ledger) = load_settlement_chain(context, false, None, records)?;
+        let committee = ledger.get_validators().clone();
         let mut row = Vec::new();
         if let Some(member) = committee.find_member(&context.environment.node_key) {
             let key = context.load_epoch_key(&committee).ok_or(StartError::ValidatorKey)?;
             let grid = Grid::new(&committee);
             row.extend(grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)));
-            chain.start_voting(context, committee, key);
+            chain.start_voting(context, &ledger, &committee, key);
         }
         let mut validator = Self {
             chain,
+            ledger,
+            current_matchers: Vec::new(),
             row,
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
@@ -72,33 +77,41 @@ impl Validator {
             unchecked_transactions: VecDeque::new(),
             is_checking_transactions: false,
         };
-        validator.refresh_matchers(context);
+        validator.handle_ledger_events(context);
         Ok(validator)
     }
 
-    fn refresh_matchers(&mut self, context: &mut Context<'_>) {
-        let application = &mut self.chain.application;
-        if !std::mem::take(&mut application.has_epoch_change) {
-            return;
+    fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
+        while let Some(event) = self.ledger.take_event() {
+            match event {
+                SettlementEvent::EpochsChanged => self.refresh_matchers(context),
+                SettlementEvent::TransactionsChecked(checked) => {
+                    self.finish_transaction_checks(context, checked);
+                }
+                SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
+            }
         }
-        let members = application.list_recent_sets().flat_map(|set| &set.members);
+    }
+
+    fn refresh_matchers(&mut self, context: &mut Context<'_>) {
+        let members = self.ledger.list_recent_sets().flat_map(|set| &set.members);
         self.matchers = members
             .inspect(|member| context.register_peer(member.node_key, &member.peer_address, false))
             .map(|member| member.node_key)
             .collect();
-        let last_epoch = application.get_last_epoch();
+        let last_epoch = self.ledger.get_last_epoch();
         context.set_gauge("matcher_epoch", last_epoch.matcher_set.epoch.0);
         self.last_set_keys = last_epoch.matcher_set.members.iter().map(|m| m.node_key).collect();
         let active_set =
             (last_epoch.status == EpochStatus::Active).then_some(&last_epoch.matcher_set);
-        let sets = active_set.into_iter().chain(application.get_scheduled_set());
-        self.chain.proposal_subscribers =
-            sets.flat_map(|set| &set.members).map(|m| m.node_key).collect();
+        let sets = active_set.into_iter().chain(self.ledger.get_scheduled_set());
+        self.current_matchers = sets.flat_map(|set| &set.members).map(|m| m.node_key).collect();
+        self.chain.set_proposal_subscribers(self.current_matchers.clone());
     }
 
     fn is_committee_member(&self, node_key: &NodeKey) -> bool {
         self.matchers.contains(node_key)
-            || self.chain.application.validators.find_member(node_key).is_some()
+            || self.ledger.get_validators().find_member(node_key).is_some()
     }
 
     fn handle_delivery(
@@ -108,7 +121,7 @@ impl Validator {
         delivery: BatchDelivery,
     ) {
         let (batch, origin) = (&delivery.certified.batch, delivery.origin);
-        if batch.get_header().batch_sequence < self.chain.application.get_next_batch_sequence()
+        if batch.get_header().batch_sequence < self.ledger.get_next_batch_sequence()
             || !self.is_committee_member(&sender)
             || (origin != sender && !self.matchers.contains(&origin))
         {
@@ -138,7 +151,7 @@ impl Validator {
     ) {
         let CertifiedBatch { batch, certificate } = certified;
         self.chain.offer_payload(&batch);
-        let batches = &mut self.chain.application.batches;
+        let batches = self.ledger.get_batch_pool();
         batches.insert_batch(context.now, source, batch, Some(certificate), is_verified);
     }
 }
@@ -146,7 +159,9 @@ impl Validator {
 impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         match message {
-            PeerMessage::Settlement(message) => self.chain.handle_message(context, sender, message),
+            PeerMessage::Settlement(message) => {
+                self.chain.handle_message(context, &self.ledger, sender, message)
+            }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
                 let free_count = MAX_RECEIVED_TRANSACTION_COUNT
@@ -172,29 +187,36 @@ impl RoleLogic for Validator {
         peer: &NodeKey,
         is_connected: bool,
     ) {
-        self.chain.handle_link_change(context, peer, is_connected);
+        self.chain.handle_link_change(context, &self.ledger, peer, is_connected);
     }
 
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
-        self.chain.handle_vote_log_sync(context);
+        self.chain.handle_vote_log_sync(context, &self.ledger);
     }
 
     fn handle_low_disk_space(&mut self, context: &mut Context<'_>) {
-        let matchers = self.chain.proposal_subscribers.iter().copied();
+        let matchers = self.current_matchers.iter().copied();
         context.send_message(matchers, &PeerMessage::Matcher(crate::MatcherMessage::DiskSpaceLow));
     }
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
         match completion {
-            Completion::Settlement(completion) => self.chain.handle_completion(context, completion),
+            Completion::Settlement(completion) => {
+                self.chain.handle_completion(context, &mut self.ledger, completion);
+                self.handle_ledger_events(context);
+            }
             Completion::Validator(ValidatorCompletion::CertificateChecked(checked)) => {
-                self.chain.application.batches.finish_certificate_check(context, checked);
+                self.ledger.get_batch_pool().finish_certificate_check(context, checked);
             }
             Completion::Validator(ValidatorCompletion::SubmissionChecked(checked)) => {
                 self.finish_submission(context, checked);
             }
             _ => unreachable!("a validator starts no other job"),
         }
+    }
+
+    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, _: SignedRequest) {
+        context.send_response(caller, Response::Error(CallError::Unsupported));
     }
 
     fn answer_query(
@@ -223,25 +245,20 @@ impl RoleLogic for Validator {
                 });
                 Ok(None)
             }
-            query => answer_ledger_query(context, &self.chain, caller, query),
+            query => answer_ledger_query(context, &self.chain, &self.ledger, caller, query),
         }
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
-        self.chain.poll(context);
-        // A late history response adds to this list, which only a matcher reads.
-        self.chain.fetched_history.clear();
-        self.refresh_matchers(context);
-        if let Some(checked) = self.chain.application.checked_transactions.take() {
-            self.finish_transaction_checks(context, checked);
-        }
+        self.chain.poll(context, &mut self.ledger);
+        self.handle_ledger_events(context);
         self.start_transaction_checks(context);
         if self.chain.is_leader() {
-            let missing_sequences = self.chain.application.prepare_batches(context);
+            let missing_sequences = self.ledger.prepare_batches(context);
             self.puller.poll(context, missing_sequences, &self.last_set_keys);
         }
         let leader = self.chain.get_leader();
-        self.chain.application.forward_transactions(context, leader);
+        self.ledger.forward_transactions(context, leader);
     }
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {

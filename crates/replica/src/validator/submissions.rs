@@ -43,11 +43,10 @@ impl Validator {
         certified: CertifiedBatch,
     ) -> Result<(), CallError> {
         let digest = certified.batch.get_digest();
-        let committee =
-            self.chain.application.find_batch_committee(&certified.batch).map_err(|error| {
-                context.increment_counter("batches_refused_total", 1);
-                CallError::BatchRefused { reason: error.to_string() }
-            })?;
+        let committee = self.ledger.find_batch_committee(&certified.batch).map_err(|error| {
+            context.increment_counter("batches_refused_total", 1);
+            CallError::BatchRefused { reason: error.to_string() }
+        })?;
         let submitter = Submitter::Client { connection_id: caller.connection_id };
         if self.submission_job_count >= MAX_SUBMISSION_JOB_COUNT
             || !self.invalid_submissions.has_allowance(context.now, &submitter)
@@ -112,7 +111,7 @@ impl Validator {
         }
         if !group.is_empty() {
             self.is_checking_transactions = true;
-            let executor = self.chain.application.get_executor();
+            let executor = self.ledger.get_executor();
             executor.submit_task(context, move |machine| machine.add_transactions(now, group));
         }
     }

@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// The replicas' log lines that mark a recovery path, by prefix.
-const LOGGED_PATHS: [(&str, &str); 5] = [
+const LOGGED_PATHS: [(&str, &str); 6] = [
+    ("hashed a snapshot", "replica.snapshot_only_hashed"),
     ("the vote log is complete", "replica.key_requalified"),
     ("downloading a snapshot", "replica.state_sync"),
     ("installing a state", "replica.state_installed"),

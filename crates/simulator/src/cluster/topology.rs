@@ -138,6 +138,11 @@ impl Simulation {
             chain.is_archive = archives.contains(&node);
             chain.archives = archives.iter().map(create_address).collect();
             chain.required_archive_count = archives.len();
+            chain.snapshot_phase = self.nodes[node].key_index % chain.snapshot_stride;
+        }
+        // As in a generated cluster, an order log archive stores every snapshot of the log.
+        if config.order_log.is_archive {
+            (config.order_log.snapshot_stride, config.order_log.snapshot_phase) = (1, 0);
         }
         config
     }

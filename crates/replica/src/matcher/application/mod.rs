@@ -2,17 +2,19 @@
 
 mod proposals;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestError, SettlementBlock, Tier,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestError, RequestResult, SettlementBlock, Tier,
 };
 
 use super::{
-    ingress::Ingress,
     machine::{EngineCommand, EngineMachine, EngineOutcome, EngineView, UnresolvedBatches},
     request_pool::RequestPool,
 };
@@ -30,21 +32,34 @@ use crate::{
 /// The limit on settlement blocks that are held ahead of the log.
 const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
 
+/// What the matcher acts on, in this order.
+pub(super) enum OrderLogEvent {
+    /// The final results of the request batch `digest`.
+    RequestsExecuted {
+        digest: Digest,
+        results: Vec<RequestResult>,
+    },
+    BatchClosed(ReceiptBatch),
+    /// An installation or a replay has replaced the engine's receipt batches.
+    BatchesReplaced(UnresolvedBatches),
+    /// A snapshot or empty books replaced the engine, so pending requests get no results.
+    EngineReplaced,
+    /// The engine's verdicts on new requests, by arrival sequence.
+    RequestsChecked(Vec<(u64, Result<(), RequestError>)>),
+    /// A proposal embeds this block, which this node has not verified.
+    SettlementBlockProposed(Arc<SettlementBlock>),
+}
+
 pub(crate) struct OrderLogApplication {
     executor: Executor<EngineMachine>,
-    pub(super) requests: RequestPool,
-    pub(super) ingress: Ingress,
+    requests: RequestPool,
+    events: VecDeque<OrderLogEvent>,
     /// Every epoch that has been active, by the settlement chain.
-    pub committees: BTreeMap<Epoch, Arc<Committee>>,
+    committees: BTreeMap<Epoch, Arc<Committee>>,
     /// `None` while the settlement chain is behind, or no epoch is active.
-    pub(super) active_epoch: Option<ActiveEpoch>,
+    active_epoch: Option<ActiveEpoch>,
     /// Whether a quorum of the scheduled set has reported to this node that it has caught up.
-    pub may_end_epoch: bool,
-    /// The matcher drains these: batches to certify, and blocks that only a proposal has shown.
-    pub closed_batches: Vec<ReceiptBatch>,
-    pub unverified_settlement: Vec<Arc<SettlementBlock>>,
-    /// Set when an installation or a replay has replaced the engine's batches.
-    pub new_batches: Option<UnresolvedBatches>,
+    may_end_epoch: bool,
     /// The height of the last block that went to the executor.
     committed_height: BlockHeight,
     validators: Arc<Committee>,
@@ -72,20 +87,37 @@ impl OrderLogApplication {
         let machine = EngineMachine::new(header, engine, records_events);
         let create_completion = || Completion::OrderLog(ChainCompletion::ExecutorAdvanced);
         Self {
-            new_batches: Some(machine.list_unresolved_batches()),
+            events: [OrderLogEvent::BatchesReplaced(machine.list_unresolved_batches())].into(),
             committed_height: header.height,
             executor: Executor::new(machine, JobPriority::Execution, create_completion),
             requests: RequestPool::new(),
-            ingress: Ingress::new(),
             committees: BTreeMap::new(),
             active_epoch: None,
             may_end_epoch: false,
-            closed_batches: Vec::new(),
-            unverified_settlement: Vec::new(),
             validators,
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
         }
+    }
+
+    pub(super) fn take_event(&mut self) -> Option<OrderLogEvent> {
+        self.events.pop_front()
+    }
+
+    pub(super) fn get_request_pool(&mut self) -> &mut RequestPool {
+        &mut self.requests
+    }
+
+    pub fn add_committee(&mut self, committee: Arc<Committee>) {
+        self.committees.insert(committee.get_epoch(), committee);
+    }
+
+    pub(super) fn set_active_epoch(&mut self, active_epoch: Option<ActiveEpoch>) {
+        self.active_epoch = active_epoch;
+    }
+
+    pub fn set_may_end_epoch(&mut self, may_end_epoch: bool) {
+        self.may_end_epoch = may_end_epoch;
     }
 
     pub fn get_view(&self) -> &EngineView {
@@ -131,7 +163,9 @@ impl OrderLogApplication {
 
     fn replace_batches(&mut self, batches: UnresolvedBatches) {
         self.discard_applied_settlement();
-        self.new_batches = Some(batches);
+        // A replay replaces them after each block.
+        self.events.pop_back_if(|event| matches!(event, OrderLogEvent::BatchesReplaced(_)));
+        self.events.push_back(OrderLogEvent::BatchesReplaced(batches));
     }
 }
 
@@ -176,10 +210,10 @@ impl Application for OrderLogApplication {
                 closed_batches,
                 book_events,
             } => {
-                for (digest, results) in block.get_header().payload_digests.iter().zip(results) {
-                    self.ingress.complete_batch(context, digest, results);
+                for (&digest, results) in block.get_header().payload_digests.iter().zip(results) {
+                    self.events.push_back(OrderLogEvent::RequestsExecuted { digest, results });
                 }
-                self.closed_batches.extend(closed_batches);
+                self.events.extend(closed_batches.into_iter().map(OrderLogEvent::BatchClosed));
                 let duration_us = context.now.get_us_since(committed_at);
                 context.record_duration("stage_match_seconds", duration_us);
                 if let Some(book_events) = book_events {
@@ -192,11 +226,12 @@ impl Application for OrderLogApplication {
             EngineOutcome::Replayed(batches) => self.replace_batches(batches),
             EngineOutcome::Installed(batches) => {
                 self.committed_height = self.executor.get_finalized_height();
-                self.ingress.refuse_all(context, RequestError::Syncing);
-                self.closed_batches.clear();
+                self.events.push_back(OrderLogEvent::EngineReplaced);
                 self.replace_batches(batches);
             }
-            EngineOutcome::RequestsChecked(verdicts) => self.ingress.record_verdicts(verdicts),
+            EngineOutcome::RequestsChecked(verdicts) => {
+                self.events.push_back(OrderLogEvent::RequestsChecked(verdicts));
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use bexley_types::{
     OrderLogContent, Payload, SettlementBlock,
 };
 
-use super::OrderLogApplication;
+use super::{OrderLogApplication, OrderLogEvent};
 use crate::{
     chain::{Branch, CompleteBlock, Verdict},
     context::Context,
@@ -167,7 +167,8 @@ impl OrderLogApplication {
                 }
                 None => {
                     if std::mem::replace(&mut self.last_unverified_digest, digest) != digest {
-                        self.unverified_settlement.push(Arc::clone(block));
+                        self.events
+                            .push_back(OrderLogEvent::SettlementBlockProposed(Arc::clone(block)));
                     }
                     return Verdict::Pending;
                 }

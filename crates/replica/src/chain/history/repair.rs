@@ -12,13 +12,18 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeight, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, compute_quorum_size,
+    BlockHeight, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US,
+    client_protocol::EpochStart, compute_quorum_size,
 };
 use rand::seq::IndexedRandom;
 use rangemap::RangeSet;
 
-use super::{Application, Chain, ChainCompletion, ancestors::AncestorVerifier};
-use crate::{ChainMessage, JobPriority, context::Context};
+use super::{ancestors::AncestorVerifier, scrub::Scrubber};
+use crate::{
+    ChainMessage, JobPriority,
+    chain::{Application, ChainCompletion, state::ChainState},
+    context::Context,
+};
 
 const MIN_QUERY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 /// An archive's interval doubles up to 200 ms << 7, or 26 s, while no peer has a missing block.
@@ -47,6 +52,19 @@ pub(super) struct Repairer {
     /// fetched blocks, because an archive confirms an old block only at the second request.
     confirmation_end: BlockHeight,
     next_confirmation_at: MonotonicTime,
+    /// The further nodes that an archive asks for missing blocks.
+    history_peers: Vec<NodeKey>,
+    /// Where each epoch of the order log starts, by the ledger.
+    epoch_starts: Vec<EpochStart>,
+}
+
+/// What the repairer reads of the chain and of the stored blocks.
+#[derive(Clone, Copy)]
+pub(super) struct RepairInputs<'a> {
+    pub state: &'a ChainState,
+    pub scrubber: &'a Scrubber,
+    /// Enough archives have confirmed the block before this height.
+    pub archived_end: BlockHeight,
 }
 
 pub(crate) struct BlocksInserted {
@@ -56,6 +74,10 @@ pub(crate) struct BlocksInserted {
 }
 
 impl Repairer {
+    pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
+        (self.epoch_starts, self.history_peers) = (epoch_starts, history_peers);
+    }
+
     pub fn reset_backoff(&mut self) {
         self.backoff_exponent = 0;
     }
@@ -77,119 +99,123 @@ impl Repairer {
         });
         members.count() >= compute_quorum_size(self.predecessors.len())
     }
-}
 
-impl<A: Application> Chain<A> {
-    /// Returns whether every block of this generation is stored here or by the archives. If not,
-    /// it starts to fetch them from `predecessors`, until it is called without any.
-    pub fn retain_unarchived_blocks(
+    /// Until it is called without any, fetches the blocks that the archives lack from `predecessors`.
+    pub fn set_predecessors(&mut self, predecessors: &[NodeKey]) {
+        if self.predecessors != predecessors {
+            (self.predecessors, self.pruned_end) = (predecessors.to_vec(), BlockHeight(0));
+        }
+    }
+
+    /// Returns the heights to ask the archives for, if that is due. `unarchived_end` is the end of
+    /// the result of `find_unarchived_heights`.
+    pub fn take_due_confirmation(
         &mut self,
         context: &mut Context<'_>,
-        predecessors: &[NodeKey],
-    ) -> bool {
-        if self.repairer.predecessors != predecessors {
-            self.repairer.predecessors = predecessors.to_vec();
-            self.repairer.pruned_end = BlockHeight(0);
-        }
-        if predecessors.is_empty() {
-            return false;
-        }
-        let Some(heights) = self.find_unarchived_heights(&self.list_held_heights(context)) else {
-            return true;
-        };
-        let repairer = &mut self.repairer;
-        if context.take_interval(&mut repairer.next_confirmation_at, MIN_QUERY_INTERVAL_US) {
-            repairer.confirmation_end = repairer.confirmation_end.max(heights.end);
-            let end_height = repairer.confirmation_end;
-            self.request_confirmation(context, BlockHeight(end_height.0 - 1)..end_height);
-        }
-        false
+        unarchived_end: BlockHeight,
+    ) -> Option<Range<BlockHeight>> {
+        context.take_interval(&mut self.next_confirmation_at, MIN_QUERY_INTERVAL_US).then(|| {
+            self.confirmation_end = self.confirmation_end.max(unarchived_end);
+            BlockHeight(self.confirmation_end.0 - 1)..self.confirmation_end
+        })
     }
 
     /// Returns the heights below this node's newest run of blocks, unless they are archived.
-    fn find_unarchived_heights(&self, held: &RangeSet<BlockHeight>) -> Option<Range<BlockHeight>> {
-        let height = self.get_height();
+    pub fn find_unarchived_heights(
+        &self,
+        inputs: RepairInputs<'_>,
+        held: &RangeSet<BlockHeight>,
+    ) -> Option<Range<BlockHeight>> {
+        let height = inputs.state.get_height();
         let held_start = held.get(&height).map_or(height.next(), |run| run.start);
-        let archived_end = self.pruner.archived_end.max(self.repairer.pruned_end);
+        let archived_end = inputs.archived_end.max(self.pruned_end);
         let heights = archived_end.max(height.round_down_to_anchor().next())..held_start;
-        (!heights.is_empty() && !self.repairer.predecessors.is_empty()).then_some(heights)
+        (!heights.is_empty() && !self.predecessors.is_empty()).then_some(heights)
     }
 
-    fn list_missing_heights(&self, held: &RangeSet<BlockHeight>) -> Vec<Range<BlockHeight>> {
-        let required = match self.config.is_archive {
-            true => Some(BlockHeight(1)..self.get_height().next()),
-            false => self.find_unarchived_heights(held),
+    fn list_missing_heights(
+        &self,
+        inputs: RepairInputs<'_>,
+        held: &RangeSet<BlockHeight>,
+    ) -> Vec<Range<BlockHeight>> {
+        let required = match inputs.state.config.is_archive {
+            true => Some(BlockHeight(1)..inputs.state.get_height().next()),
+            false => self.find_unarchived_heights(inputs, held),
         };
         required.iter().flat_map(|heights| held.gaps(heights)).collect()
     }
 
-    /// It precedes the commits of a poll, so that the store has every committed block.
-    pub(super) fn poll_repair(&mut self, context: &mut Context<'_>) {
-        let repairer = &mut self.repairer;
-        if let Some((peer, ..)) = repairer.request.take_if(|request| context.is_due(request.2)) {
-            repairer.peer_heights.remove(&peer);
-            repairer.has_new_input = true;
+    pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, inputs: RepairInputs<'_>) {
+        if let Some((peer, ..)) = self.request.take_if(|request| context.is_due(request.2)) {
+            self.peer_heights.remove(&peer);
+            self.has_new_input = true;
         }
-        let is_successor = !repairer.predecessors.is_empty();
-        if !(self.config.is_archive || is_successor)
-            || repairer.request.is_some()
-            || repairer.is_inserting
+        let is_successor = !self.predecessors.is_empty();
+        if !(inputs.state.config.is_archive || is_successor)
+            || self.request.is_some()
+            || self.is_inserting
         {
             return;
         }
-        let exponent = if is_successor { 0 } else { repairer.backoff_exponent };
+        let exponent = if is_successor { 0 } else { self.backoff_exponent };
         let is_query_due =
-            context.is_due(repairer.queried_at.add_us(MIN_QUERY_INTERVAL_US << exponent));
-        if std::mem::take(&mut repairer.has_new_input) || is_query_due {
-            let held = self.list_held_heights(context);
-            let gaps = self.list_missing_heights(&held);
-            if !self.request_blocks(context, &gaps) && is_query_due {
-                self.query_peers(context, &held, !gaps.is_empty());
+            context.is_due(self.queried_at.add_us(MIN_QUERY_INTERVAL_US << exponent));
+        if std::mem::take(&mut self.has_new_input) || is_query_due {
+            let held = inputs.scrubber.list_held_heights(context);
+            let gaps = self.list_missing_heights(inputs, &held);
+            if !self.request_blocks::<A>(context, inputs.state, &gaps) && is_query_due {
+                self.query_peers::<A>(context, inputs, &held, !gaps.is_empty());
             }
         }
     }
 
-    fn query_peers(
+    fn query_peers<A: Application>(
         &mut self,
         context: &mut Context<'_>,
+        inputs: RepairInputs<'_>,
         held: &RangeSet<BlockHeight>,
         has_gap: bool,
     ) {
-        if let Some(Range { end, .. }) = self.find_unarchived_heights(held)
-            && self.repairer.is_archived(BlockHeight(end.0 - 1), &self.list_archive_keys())
+        if let Some(Range { end, .. }) = self.find_unarchived_heights(inputs, held)
+            && self.is_archived(BlockHeight(end.0 - 1), &inputs.state.list_archive_keys())
         {
-            self.repairer.pruned_end = end;
+            self.pruned_end = end;
         }
         let mut peers = BTreeSet::new();
         if has_gap {
-            peers.extend(&self.repairer.predecessors);
+            peers.extend(&self.predecessors);
         }
-        if has_gap && self.config.is_archive {
+        if has_gap && inputs.state.config.is_archive {
             let rng = &mut context.environment.rng;
-            peers.extend(self.sync_peers.choose_multiple(rng, SYNC_PEERS_PER_QUERY));
+            peers.extend(inputs.state.sync_peers.choose_multiple(rng, SYNC_PEERS_PER_QUERY));
             peers.extend(context.environment.config.followers.iter().map(|it| it.node_key));
-            peers.extend(self.history_peers.iter().copied().chain(self.list_archive_keys()));
+            peers
+                .extend(self.history_peers.iter().copied().chain(inputs.state.list_archive_keys()));
         }
-        Self::send_to(context, peers.iter().copied(), ChainMessage::GetStoredHeights);
-        let repairer = &mut self.repairer;
+        A::send_message(context, peers.iter().copied(), ChainMessage::GetStoredHeights);
         let own_answer = (context.environment.node_key, held.iter().cloned().collect());
-        (repairer.queried_peers, repairer.peer_heights) = (peers, [own_answer].into());
-        repairer.queried_at = context.now;
-        repairer.backoff_exponent =
-            if has_gap { MAX_BACKOFF_EXPONENT.min(repairer.backoff_exponent + 1) } else { 2 };
+        (self.queried_peers, self.peer_heights) = (peers, [own_answer].into());
+        self.queried_at = context.now;
+        self.backoff_exponent =
+            if has_gap { MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1) } else { 2 };
         context.schedule_poll(context.now.add_us(MIN_QUERY_INTERVAL_US));
     }
 
     /// Returns whether a peer claims blocks of `gaps` that this node can verify. Blocks whose
     /// child is known go first.
-    fn request_blocks(&mut self, context: &mut Context<'_>, gaps: &[Range<BlockHeight>]) -> bool {
-        let closed_end = self.get_height().round_down_to_anchor();
+    fn request_blocks<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        gaps: &[Range<BlockHeight>],
+    ) -> bool {
+        let closed_end = state.get_height().round_down_to_anchor();
         let (mut linked, mut unlinked) = (Vec::new(), Vec::new());
         let mut skipped_peers = vec![context.environment.node_key];
-        if !self.config.is_archive {
-            skipped_peers.extend(self.list_archive_keys());
+        if !state.config.is_archive {
+            skipped_peers.extend(state.list_archive_keys());
         }
-        let answers = self.repairer.peer_heights.iter();
+        let answers = self.peer_heights.iter();
         for (peer, runs) in answers.filter(|(peer, _)| !skipped_peers.contains(peer)) {
             for (gap, run) in gaps.iter().flat_map(|gap| runs.iter().map(move |run| (gap, run))) {
                 let heights = gap.start.max(run.start)..gap.end.min(run.end);
@@ -206,47 +232,50 @@ impl<A: Application> Chain<A> {
         };
         let expires_at = context.now.add_us(REQUEST_TIMEOUT_US);
         context.schedule_poll(expires_at);
-        self.repairer.request = Some((peer, heights.clone(), expires_at));
-        Self::send_to(context, [peer], ChainMessage::GetAncestors { heights });
+        self.request = Some((peer, heights.clone(), expires_at));
+        A::send_message(context, [peer], ChainMessage::GetAncestors { heights });
         true
     }
 
-    pub(super) fn handle_ancestors(
+    pub fn handle_ancestors<A: Application>(
         &mut self,
         context: &mut Context<'_>,
+        state: &ChainState,
+        application: &A,
         peer: NodeKey,
         end_height: BlockHeight,
         encoded_blocks: Vec<Vec<u8>>,
     ) {
-        let request = self.repairer.request.take_if(|it| (it.0, it.1.end) == (peer, end_height));
+        let request = self.request.take_if(|it| (it.0, it.1.end) == (peer, end_height));
         let Some((_, heights, _)) = request else { return };
-        let committees = (0..).map_while(|epoch| self.application.get_committee(Epoch(epoch)));
+        let committees = (0..).map_while(|epoch| application.get_committee(Epoch(epoch)));
         let verifier = AncestorVerifier {
-            check_payload: self.application.create_payload_check(),
+            check_payload: application.create_payload_check(),
             tier: A::TIER,
             committees: committees.collect(),
             epoch_starts: self.epoch_starts.clone(),
-            committed: (self.get_height(), self.committed.get_digest()),
+            committed: (state.get_height(), state.committed.get_digest()),
         };
-        self.repairer.is_inserting = true;
+        self.is_inserting = true;
         context.run_job(JobPriority::Background, move |store| {
             let heights = verifier.insert_blocks(store, heights, encoded_blocks);
             ChainCompletion::<A>::BlocksInserted(BlocksInserted { peer, heights })
         });
     }
 
-    pub(super) fn handle_inserted_blocks(
+    /// Returns the heights that are now stored, if any.
+    pub fn handle_inserted_blocks(
         &mut self,
         context: &mut Context<'_>,
         BlocksInserted { peer, heights }: BlocksInserted,
-    ) {
-        (self.repairer.is_inserting, self.repairer.has_new_input) = (false, true);
+    ) -> Option<Range<BlockHeight>> {
+        (self.is_inserting, self.has_new_input) = (false, true);
         if heights.is_empty() {
-            self.repairer.peer_heights.remove(&peer);
-        } else {
-            context.increment_counter("inserted_blocks_total", heights.end.0 - heights.start.0);
-            self.repairer.reset_backoff();
-            self.scrubber.mark_readable(heights);
+            self.peer_heights.remove(&peer);
+            return None;
         }
+        context.increment_counter("inserted_blocks_total", heights.end.0 - heights.start.0);
+        self.reset_backoff();
+        Some(heights)
     }
 }

@@ -13,7 +13,7 @@ use bexley_types::{
     client_protocol::EpochStart, decode_value,
 };
 
-use super::{PayloadCheck, fetch::has_bounded_overhead, serving::MAX_HISTORY_BLOCK_COUNT};
+use crate::chain::{PayloadCheck, backlog::has_bounded_overhead, server::MAX_HISTORY_BLOCK_COUNT};
 
 pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,

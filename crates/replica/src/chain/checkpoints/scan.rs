@@ -65,7 +65,7 @@ impl SnapshotScan {
 }
 
 /// When each byte of a scan is due.
-pub(super) struct ScanSchedule {
+pub(in crate::chain) struct ScanSchedule {
     started_at: MonotonicTime,
     /// Zero if the whole scan is due.
     duration_us: u64,

@@ -31,7 +31,7 @@ impl SpoolJob {
     }
 }
 
-pub(super) struct ChunkSpool {
+pub(in crate::chain) struct ChunkSpool {
     checkpoint: Checkpoint,
     /// The verified chunks from `next_index` on.
     chunks: BTreeMap<u32, Vec<u8>>,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    marker::PhantomData,
     mem::discriminant,
 };
 
@@ -10,7 +11,10 @@ use bexley_types::{
     SnapshotId, Store,
 };
 
-use super::{Application, Chain, ChainCompletion};
+use super::{
+    Application, ChainCompletion, backlog::BlockPool, history::History, state::ChainState,
+    voter::Voter,
+};
 use crate::{
     ChainMessage, JobPriority, ProvenBlock,
     budget::Budget,
@@ -35,20 +39,49 @@ struct Subscriber {
     expires_at: MonotonicTime,
 }
 
-pub(super) struct Server {
+/// What the answers come from.
+pub(super) struct ServedData<'a, A: Application> {
+    pub state: &'a ChainState,
+    pub application: &'a A,
+    pub pool: &'a BlockPool<A::Payload>,
+    pub voter: &'a Voter<A>,
+    pub history: &'a mut History<A>,
+}
+
+impl<A: Application> ServedData<'_, A> {
+    /// Scans the pool once, whatever the number of `digests`.
+    fn find_payloads(&self, mut digests: BTreeSet<Digest>) -> impl Iterator<Item = A::Payload> {
+        let pooled = self.pool.iter_payloads().filter(|it| digests.remove(&it.get_digest()));
+        let pooled: Vec<_> = pooled.cloned().collect();
+        let others =
+            digests.into_iter().filter_map(|digest| self.application.find_payload(&digest));
+        pooled.into_iter().chain(others)
+    }
+}
+
+pub(super) struct Server<A> {
     response_bytes: Budget<Requester>,
     /// The peers with a read job in progress. The requester is charged even if the link closes.
     readers: BTreeMap<NodeKey, Requester>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
+    /// The nodes that get an announcement of each block that this node proposed.
+    proposal_subscribers: Vec<NodeKey>,
+    application: PhantomData<A>,
 }
 
-impl Server {
+impl<A: Application> Server<A> {
     pub fn new() -> Self {
         Self {
             response_bytes: Budget::new(RESPONSE_BYTES_PER_SECOND),
             readers: BTreeMap::new(),
             subscribers: BTreeMap::new(),
+            proposal_subscribers: Vec::new(),
+            application: PhantomData,
         }
+    }
+
+    pub fn set_proposal_subscribers(&mut self, node_keys: Vec<NodeKey>) {
+        self.proposal_subscribers = node_keys;
     }
 
     /// Returns whether `requester` may add a subscription. At the limit of its class, it displaces
@@ -66,26 +99,9 @@ impl Server {
             largest.max().filter(|(count, _)| *count > count_subscriptions(requester) + 1);
         displaced.and_then(|(_, key)| self.subscribers.remove(&key)).is_some()
     }
-}
 
-/// Collects items until their sizes reach `RESPONSE_BYTE_TARGET`.
-fn collect_response<T>(
-    mut items: impl Iterator<Item = T>,
-    count_bytes: impl Fn(&T) -> usize,
-) -> Vec<T> {
-    let (mut response, mut byte_count) = (Vec::new(), 0);
-    while byte_count < RESPONSE_BYTE_TARGET
-        && let Some(item) = items.next()
-    {
-        byte_count += count_bytes(&item);
-        response.push(item);
-    }
-    response
-}
-
-impl<A: Application> Chain<A> {
     pub fn list_subscribers(&self) -> Vec<NodeKey> {
-        self.server.subscribers.keys().copied().collect()
+        self.subscribers.keys().copied().collect()
     }
 
     /// Returns whether `peer` is within its budget, and if so charges it for `request_count` requests.
@@ -96,7 +112,7 @@ impl<A: Application> Chain<A> {
         request_count: usize,
     ) -> bool {
         let (budget, requester) =
-            (&mut self.server.response_bytes, context.environment.get_requester(peer));
+            (&mut self.response_bytes, context.environment.get_requester(peer));
         let is_admitted = budget.has_allowance(context.now, &requester);
         if is_admitted {
             budget.charge_sender(context.now, requester, request_count * REQUEST_COST_BYTES);
@@ -104,9 +120,10 @@ impl<A: Application> Chain<A> {
         is_admitted
     }
 
-    pub(super) fn serve_request(
+    pub fn serve_request(
         &mut self,
         context: &mut Context<'_>,
+        data: ServedData<'_, A>,
         peer: NodeKey,
         request: ChainMessage<A::Payload>,
     ) {
@@ -115,55 +132,48 @@ impl<A: Application> Chain<A> {
         }
         let response = match request {
             ChainMessage::GetBlock { digest } => {
-                self.pool.find_block(&digest).cloned().map(ChainMessage::Block)
+                data.pool.find_block(&digest).cloned().map(ChainMessage::Block)
             }
             ChainMessage::GetPayloads { digests } => {
                 let digests = digests.into_iter().take(MAX_PAYLOADS_PER_BLOCK).collect();
-                let payloads = collect_response(self.find_payloads(digests), Payload::count_bytes);
+                let payloads = collect_response(data.find_payloads(digests), Payload::count_bytes);
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
             }
-            ChainMessage::GetDurableHeights { heights } => {
-                self.confirm_heights(context, heights).map(ChainMessage::DurableHeights)
-            }
+            ChainMessage::GetDurableHeights { heights } => data
+                .history
+                .confirm_heights(context, data.state, heights)
+                .map(ChainMessage::DurableHeights),
             ChainMessage::GetStoredHeights => {
-                let held = self.list_held_heights(context);
+                let held = data.history.list_held_heights(context);
                 let runs = held.into_iter().rev().take(MAX_HISTORY_BLOCK_COUNT);
                 Some(ChainMessage::StoredHeights(runs.collect()))
             }
-            ChainMessage::GetView { nonce } => (self.voting.get_view())
-                .filter(|_| self.voting.is_voting())
+            ChainMessage::GetView { nonce } => (data.voter.get_view())
+                .filter(|_| data.voter.is_voting())
                 .map(|view| ChainMessage::CurrentView { nonce, view }),
             ChainMessage::Subscribe { with_payloads } => {
                 return self.add_subscriber(context, peer, with_payloads);
             }
-            request => return self.start_read_job(context, peer, request),
+            request => return self.start_read_job(context, data.state, peer, request),
         };
         if let Some(response) = response {
             self.send_response(context, peer, context.environment.get_requester(&peer), response);
         }
     }
 
-    /// Scans the pool once, whatever the number of `digests`.
-    fn find_payloads(&self, mut digests: BTreeSet<Digest>) -> impl Iterator<Item = A::Payload> {
-        let pooled = self.pool.iter_payloads().filter(|it| digests.remove(&it.get_digest()));
-        let pooled: Vec<_> = pooled.cloned().collect();
-        let others =
-            digests.into_iter().filter_map(|digest| self.application.find_payload(&digest));
-        pooled.into_iter().chain(others)
-    }
-
     fn start_read_job(
         &mut self,
         context: &mut Context<'_>,
+        state: &ChainState,
         peer: NodeKey,
         request: ChainMessage<A::Payload>,
     ) {
         let job_limit = MAX_READ_JOB_COUNT >> u32::from(!context.environment.is_registered(&peer));
-        if self.server.readers.len() >= job_limit || self.server.readers.contains_key(&peer) {
+        if self.readers.len() >= job_limit || self.readers.contains_key(&peer) {
             return;
         }
-        self.server.readers.insert(peer, context.environment.get_requester(&peer));
-        let (tip, height) = (self.tip.clone(), self.get_height());
+        self.readers.insert(peer, context.environment.get_requester(&peer));
+        let (tip, height) = (state.tip.clone(), state.get_height());
         context.run_job(JobPriority::Read, move |store| {
             let response = Self::read_response(store, request, tip, height);
             ChainCompletion::<A>::ResponseRead { peer, response }
@@ -211,13 +221,13 @@ impl<A: Application> Chain<A> {
         }
     }
 
-    pub(super) fn send_read_response(
+    pub fn send_read_response(
         &mut self,
         context: &mut Context<'_>,
         peer: NodeKey,
         response: ChainMessage<A::Payload>,
     ) {
-        let requester = self.server.readers.remove(&peer).expect("each read job has a reader");
+        let requester = self.readers.remove(&peer).expect("each read job has a reader");
         self.send_response(context, peer, requester, response);
     }
 
@@ -229,40 +239,39 @@ impl<A: Application> Chain<A> {
         response: ChainMessage<A::Payload>,
     ) {
         let byte_count = borsh::object_length(&response).unwrap_or_default();
-        self.server.response_bytes.charge_sender(context.now, requester, byte_count);
-        Self::send_to(context, [peer], response);
+        self.response_bytes.charge_sender(context.now, requester, byte_count);
+        A::send_message(context, [peer], response);
     }
 
     fn add_subscriber(&mut self, context: &Context<'_>, peer: NodeKey, with_payloads: bool) {
         let requester = context.environment.get_requester(&peer);
         let followers = &context.environment.config.followers;
-        let subscribers = &mut self.server.subscribers;
+        let subscribers = &mut self.subscribers;
         subscribers.retain(|key, subscriber| *key != peer && subscriber.expires_at > context.now);
         if followers.iter().any(|follower| follower.node_key == peer)
-            || self.server.reserve_subscription(requester)
+            || self.reserve_subscription(requester)
         {
             let expires_at = context.now.add_us(SUBSCRIPTION_LEASE_US);
             let subscriber = Subscriber { with_payloads, requester, expires_at };
-            self.server.subscribers.insert(peer, subscriber);
+            self.subscribers.insert(peer, subscriber);
         }
     }
 
-    pub(super) fn announce_block(
+    pub fn announce_block(
         &mut self,
         context: &mut Context<'_>,
         block: &ProvenBlock,
         payloads: &[A::Payload],
+        is_proposer: bool,
     ) {
-        self.server.subscribers.retain(|_, subscriber| subscriber.expires_at > context.now);
-        let proposer = block.block.get_header().proposer;
-        let is_proposer = self.voting.voter.as_ref().is_some_and(|v| v.member_index == proposer);
+        self.subscribers.retain(|_, subscriber| subscriber.expires_at > context.now);
         let proposal_subscribers = if is_proposer { &self.proposal_subscribers[..] } else { &[] };
         if is_proposer && A::TIER == bexley_types::Tier::Settlement {
             let duration_us = context.wall_time.get_us_since(block.block.get_header().timestamp);
             context.record_duration("stage_finalize_seconds", duration_us);
         }
         for with_payloads in [false, true] {
-            let subscribers = self.server.subscribers.iter();
+            let subscribers = self.subscribers.iter();
             let recipients: BTreeSet<_> = subscribers
                 .filter(|(_, subscriber)| subscriber.with_payloads == with_payloads)
                 .map(|(key, _)| key)
@@ -272,7 +281,7 @@ impl<A: Application> Chain<A> {
             if !recipients.is_empty() {
                 let payloads = if with_payloads { payloads.to_vec() } else { Vec::new() };
                 let (block, sent_at) = (block.clone(), context.wall_time);
-                Self::send_to(
+                A::send_message(
                     context,
                     recipients,
                     ChainMessage::Announcement { block, payloads, sent_at },
@@ -280,4 +289,19 @@ impl<A: Application> Chain<A> {
             }
         }
     }
+}
+
+/// Collects items until their sizes reach `RESPONSE_BYTE_TARGET`.
+fn collect_response<T>(
+    mut items: impl Iterator<Item = T>,
+    count_bytes: impl Fn(&T) -> usize,
+) -> Vec<T> {
+    let (mut response, mut byte_count) = (Vec::new(), 0);
+    while byte_count < RESPONSE_BYTE_TARGET
+        && let Some(item) = items.next()
+    {
+        byte_count += count_bytes(&item);
+        response.push(item);
+    }
+    response
 }

@@ -7,7 +7,7 @@ use std::{
 
 use bexley_types::{Block, BlockHeader, Digest, FinalizedBlock, NodeKey, Payload};
 
-use super::application::{Branch, CompleteBlock};
+use crate::chain::{Branch, CompleteBlock};
 
 /// The limit on proposals that are neither in the vote log nor known to be final.
 const MAX_EVICTABLE_BLOCK_COUNT: usize = 32;
@@ -15,7 +15,7 @@ const MAX_EVICTABLE_BLOCK_COUNT: usize = 32;
 const MAX_RECENT_BLOCK_COUNT: usize = 64;
 const MAX_RECENT_PAYLOAD_BYTES: usize = 8 << 20;
 
-pub(super) struct PooledBlock<P> {
+pub(in crate::chain) struct PooledBlock<P> {
     pub block: Block,
     /// One slot per payload digest.
     payloads: Vec<Option<P>>,
@@ -46,14 +46,14 @@ impl<P: Payload> PooledBlock<P> {
     }
 }
 
-pub(super) enum BranchError {
+pub(in crate::chain) enum BranchError {
     /// This block, or one of its payloads, must be fetched.
     Incomplete(Digest),
     /// The branch does not descend from the committed block.
     Stale,
 }
 
-pub(super) struct BlockPool<P> {
+pub(in crate::chain) struct BlockPool<P> {
     blocks: BTreeMap<Digest, PooledBlock<P>>,
     recent: VecDeque<(Arc<FinalizedBlock<P>>, usize)>,
 }
@@ -171,8 +171,7 @@ impl<P: Payload> BlockPool<P> {
         });
     }
 
-    pub fn record_commit(&mut self, finalized: Arc<FinalizedBlock<P>>) {
-        self.discard_stale_blocks(finalized.block.get_header());
+    pub fn retain_recent_block(&mut self, finalized: Arc<FinalizedBlock<P>>) {
         let byte_count = finalized.payloads.iter().map(Payload::count_bytes).sum();
         self.recent.push_back((finalized, byte_count));
         while self.recent.len() > MAX_RECENT_BLOCK_COUNT

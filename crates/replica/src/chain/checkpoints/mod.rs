@@ -1,0 +1,211 @@
+//! Checkpoints: when they start and are published, and the snapshots behind them.
+//!
+//! A block starts a checkpoint of the state after it. Each node scans that state in the
+//! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
+//! voters compare it with their own. A snapshot's chunk 0 is the block's header.
+
+mod loading;
+mod rules;
+mod scan;
+mod stride;
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    BlockHeader, BlockHeight, Checkpoint, Digest, SnapshotId, Tier, encode_value,
+    merkle::MerkleTree,
+};
+
+use self::scan::SnapshotScan;
+pub(super) use self::{
+    loading::restore_snapshot,
+    rules::advance_checkpoints,
+    scan::{ScanSchedule, SliceResult},
+    stride::SnapshotStride,
+};
+pub(crate) use self::{
+    loading::{load_genesis_state, load_newest_snapshot},
+    rules::apply_checkpoint_suspension,
+};
+use super::{Application, ChainCompletion};
+use crate::{ChainConfig, JobPriority, Output, context::Context, executor::CapturedState};
+
+struct ActiveScan {
+    height: BlockHeight,
+    schedule: ScanSchedule,
+    /// `None` while a job holds it.
+    scan: Option<SnapshotScan>,
+    is_cancelled: bool,
+}
+
+pub(super) struct Checkpoints {
+    tier: Tier,
+    slice_bytes: u64,
+    stride: SnapshotStride,
+    /// The roots of the snapshots in the store.
+    roots: BTreeMap<BlockHeight, Digest>,
+    /// The newest checkpoint that this node only hashed.
+    unstored: Option<Checkpoint>,
+    captured_height: Option<BlockHeight>,
+    /// No job runs during a replay, so a captured state would duplicate each account that changes.
+    /// While this is set, a captured state is not scanned, and is dropped once it is published.
+    skips_published: bool,
+    active: Option<ActiveScan>,
+    /// Only the newest waits, so a long replay holds at most two captured states.
+    queued: Option<(BlockHeader, CapturedState)>,
+}
+
+impl Checkpoints {
+    pub fn load(context: &Context<'_>, tier: Tier, config: &ChainConfig) -> Self {
+        let store = &context.environment.store;
+        let roots = store.list_snapshots(tier).into_iter().filter_map(|height| {
+            let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
+            Some((height, MerkleTree::new(manifest).get_root()))
+        });
+        Self {
+            tier,
+            slice_bytes: config.snapshot_slice_bytes,
+            stride: SnapshotStride::new(config, None),
+            roots: roots.collect(),
+            unstored: None,
+            captured_height: None,
+            skips_published: false,
+            active: None,
+            queued: None,
+        }
+    }
+
+    pub fn set_stride(&mut self, stride: SnapshotStride) {
+        self.stride = stride;
+    }
+
+    pub fn set_skips_published(&mut self, skips_published: bool) {
+        self.skips_published = skips_published;
+    }
+
+    pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
+        let unstored = self.unstored.filter(|unstored| unstored.height == height);
+        self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
+    }
+
+    /// Returns whether the state after `header` must be captured, and counts it as captured.
+    pub fn begin_capture(&mut self, header: &BlockHeader) -> bool {
+        let height = header.height;
+        header.checkpoints.started_height == height
+            && (SnapshotId { tier: self.tier, height }) != SnapshotId::GENESIS
+            && !self.roots.contains_key(&height)
+            && self.captured_height.replace(height) != Some(height)
+    }
+
+    /// `state` is the one after `header`.
+    pub fn queue_scan<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        header: BlockHeader,
+        mut state: CapturedState,
+    ) {
+        state.chunks = Box::new(std::iter::once(encode_value(&header)).chain(state.chunks));
+        self.queued = Some((header, state));
+        self.active.iter_mut().for_each(|active| active.schedule.stop_pacing());
+        context.outputs.push(Output::SyncBlocks);
+        self.poll::<A>(context);
+    }
+
+    /// Discards the captured states. A job in progress is the last of its scan.
+    pub fn cancel_scans(&mut self) {
+        self.queued = None;
+        self.active.take_if(|active| active.scan.is_some());
+        self.active.iter_mut().for_each(|active| active.is_cancelled = true);
+    }
+
+    fn start_queued_scan(&mut self, context: &Context<'_>) -> Option<ActiveScan> {
+        let (BlockHeader { height, timestamp, .. }, state) = self.queued.take()?;
+        let parameters = &context.environment.genesis.parameters;
+        let is_stored = self.stride.stores_checkpoint(parameters, timestamp);
+        let schedule = ScanSchedule::new(
+            context.now,
+            (context.wall_time.get_us_since(timestamp), parameters.checkpoint_delay_us),
+            state.estimated_bytes,
+            self.slice_bytes,
+        );
+        let scan = SnapshotScan::new(SnapshotId { tier: self.tier, height }, state, is_stored);
+        Some(ActiveScan { height, schedule, scan: Some(scan), is_cancelled: false })
+    }
+
+    pub fn poll<A: Application>(&mut self, context: &mut Context<'_>) {
+        if self.active.is_none() && !self.skips_published {
+            self.active = self.start_queued_scan(context);
+        }
+        if let Some(ActiveScan { schedule, scan, .. }) = &mut self.active
+            && let Some(scanned_bytes) = scan.as_ref().map(|scan| scan.scanned_bytes)
+            && let Some(end_bytes) = schedule.poll_slice(context, scanned_bytes)
+            && let Some(scan) = scan.take()
+        {
+            context.run_job(JobPriority::Background, move |store| {
+                ChainCompletion::<A>::SliceScanned(scan.run_slice(store, end_bytes))
+            });
+        }
+    }
+
+    /// Returns whether the scan has found its root.
+    pub fn handle_scanned_slice(&mut self, result: SliceResult) -> bool {
+        let active = self.active.take().expect("a scan stays active during its job");
+        match result {
+            SliceResult::Unfinished(scan) => {
+                let resumed = ActiveScan { scan: Some(scan), ..active };
+                self.active = (!resumed.is_cancelled).then_some(resumed);
+                false
+            }
+            SliceResult::Finished { root, is_stored } => {
+                let (tier, height) = (self.tier, active.height);
+                if is_stored {
+                    tracing::debug!(?tier, %height, "stored a snapshot");
+                    self.roots.insert(height, root);
+                } else {
+                    tracing::debug!(?tier, %height, "hashed a snapshot");
+                    self.unstored = Some(Checkpoint { height, root });
+                }
+                true
+            }
+        }
+    }
+
+    /// Returns `false` if this node's root differs from the one that `committed` publishes.
+    pub fn check_published_root(&mut self, committed: &BlockHeader) -> bool {
+        let Some(published) = committed.checkpoints.published else { return true };
+        if self.skips_published {
+            self.queued.take_if(|(header, _)| header.height == published.height);
+        }
+        self.get_root(published.height).is_none_or(|own| own == published.root)
+    }
+
+    /// `checkpoint` is a downloaded snapshot that replaces the state.
+    pub fn record_download(&mut self, checkpoint: Checkpoint) {
+        (self.captured_height, self.unstored) = (None, None);
+        // Later local snapshots come from the diverged state, and are written again.
+        self.roots.retain(|height, _| *height < checkpoint.height);
+        self.roots.insert(checkpoint.height, checkpoint.root);
+    }
+
+    /// If the snapshot that `committed` publishes is stored, deletes the older ones and returns
+    /// its height.
+    pub fn delete_superseded_snapshots<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        committed: &BlockHeader,
+    ) -> Option<BlockHeight> {
+        let published = (committed.checkpoints.published)
+            .filter(|published| self.roots.get(&published.height) == Some(&published.root))?;
+        let retained = self.roots.split_off(&published.height);
+        let deleted = std::mem::replace(&mut self.roots, retained);
+        if !deleted.is_empty() {
+            context.run_job(JobPriority::Background, move |store| {
+                for height in deleted.into_keys() {
+                    store.delete_snapshot(SnapshotId { tier: A::TIER, height });
+                }
+                ChainCompletion::<A>::SnapshotsDeleted
+            });
+        }
+        Some(published.height)
+    }
+}

@@ -1,0 +1,208 @@
+//! The stored blocks of a chain: appending, pruning, and an archive's scrubbing and repair.
+
+mod ancestors;
+mod pruning;
+mod repair;
+mod scrub;
+
+use std::{marker::PhantomData, ops::Range};
+
+use bexley_types::{
+    BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart, decode_value, encode_value,
+};
+use rangemap::RangeSet;
+
+use self::{
+    ancestors::decode_header,
+    pruning::Pruner,
+    repair::{RepairInputs, Repairer},
+    scrub::Scrubber,
+};
+pub(super) use self::{repair::BlocksInserted, scrub::BlocksRead};
+use super::{Application, checkpoints::Checkpoints, state::ChainState};
+use crate::{ChainConfig, Output, context::Context};
+
+pub(super) struct History<A> {
+    pruner: Pruner,
+    repairer: Repairer,
+    scrubber: Scrubber,
+    /// The end of an archive's blocks at the start. A gap can stop the replay before it.
+    stored_end: BlockHeight,
+    application: PhantomData<A>,
+}
+
+impl<A: Application> History<A> {
+    pub fn load(context: &Context<'_>) -> Self {
+        Self {
+            pruner: Pruner::default(),
+            repairer: Repairer::default(),
+            scrubber: Scrubber::new(&*context.environment.store, A::TIER),
+            stored_end: BlockHeight(0),
+            application: PhantomData,
+        }
+    }
+
+    /// Follows the replay at the start, which can find damaged blocks.
+    pub fn record_stored_end(&mut self, context: &Context<'_>, config: &ChainConfig) {
+        if config.is_archive {
+            self.stored_end = context.environment.store.get_durable_end(A::TIER);
+        }
+    }
+
+    pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
+        self.repairer.set_epochs(epoch_starts, history_peers);
+    }
+
+    pub fn is_pruning_blocked(&self) -> bool {
+        self.pruner.is_blocked()
+    }
+
+    pub fn list_held_heights(&self, context: &Context<'_>) -> RangeSet<BlockHeight> {
+        self.scrubber.list_held_heights(context)
+    }
+
+    /// Returns the stored child of the committed block.
+    pub fn read_next_block(
+        context: &Context<'_>,
+        state: &ChainState,
+    ) -> Option<FinalizedBlock<A::Payload>> {
+        let height = state.get_height().next();
+        let bytes = context.environment.store.read_block(A::TIER, height)?;
+        let next: FinalizedBlock<A::Payload> = decode_value(&bytes).ok()?;
+        let header = next.block.get_header();
+        (header.height == height && header.parent_digest == state.committed.get_digest())
+            .then_some(next)
+    }
+
+    /// An append discards the blocks above it, of which an archive may hold the only copies. An
+    /// archive thus leaves a gap to the repairer, and appends there only in place of a different
+    /// block. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
+    pub fn append_block(
+        &mut self,
+        context: &mut Context<'_>,
+        finalized: &FinalizedBlock<A::Payload>,
+    ) -> bool {
+        let (header, store) = (finalized.block.get_header(), &context.environment.store);
+        let height = header.height;
+        if height < self.stored_end
+            && (store.read_block(A::TIER, height))
+                .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header))
+        {
+            self.repairer.reset_backoff();
+            return false;
+        }
+        self.stored_end = BlockHeight(0);
+        let encoded_block = encode_value(finalized);
+        context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
+        true
+    }
+
+    /// Returns the prefix of `heights` that this node confirms as an archive, and starts to read
+    /// or to fetch the rest.
+    pub fn confirm_heights(
+        &mut self,
+        context: &Context<'_>,
+        state: &ChainState,
+        heights: Range<BlockHeight>,
+    ) -> Option<Range<BlockHeight>> {
+        if !state.config.is_archive || heights.is_empty() {
+            return None;
+        }
+        let held = self.list_held_heights(context);
+        let held_end = held.get(&heights.start).map_or(heights.start, |run| run.end);
+        if held_end < heights.end && held_end <= state.get_height() {
+            self.repairer.reset_backoff();
+        }
+        self.scrubber.confirm_heights(context, heights, held_end)
+    }
+
+    /// Returns whether every block of this generation is stored here or by the archives. If not,
+    /// it starts to fetch them from `predecessors`, until it is called without any.
+    pub fn retain_unarchived_blocks(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        predecessors: &[NodeKey],
+    ) -> bool {
+        self.repairer.set_predecessors(predecessors);
+        if predecessors.is_empty() {
+            return false;
+        }
+        let archived_end = self.pruner.get_archived_end();
+        let inputs = RepairInputs { state, scrubber: &self.scrubber, archived_end };
+        let held = self.list_held_heights(context);
+        let Some(unarchived) = self.repairer.find_unarchived_heights(inputs, &held) else {
+            return true;
+        };
+        if let Some(heights) = self.repairer.take_due_confirmation(context, unarchived.end) {
+            self.pruner.request_confirmation::<A>(context, state, heights);
+        }
+        false
+    }
+
+    /// It precedes the commits of a poll, so that the store has every committed block.
+    pub fn poll_repair(&mut self, context: &mut Context<'_>, state: &ChainState) {
+        let archived_end = self.pruner.get_archived_end();
+        let inputs = RepairInputs { state, scrubber: &self.scrubber, archived_end };
+        self.repairer.poll::<A>(context, inputs);
+    }
+
+    /// Prunes and scrubs.
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        checkpoints: &mut Checkpoints,
+    ) {
+        if self.pruner.take_round(context) {
+            let height = checkpoints.delete_superseded_snapshots::<A>(context, state.get_header());
+            self.pruner.run_round::<A>(context, state, height);
+        }
+        self.scrubber.poll::<A>(context, state);
+    }
+
+    pub fn handle_durable_heights(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        archive: NodeKey,
+        heights: Range<BlockHeight>,
+    ) {
+        self.pruner.handle_durable_heights::<A>(context, state, archive, heights);
+    }
+
+    pub fn handle_stored_heights(&mut self, peer: NodeKey, runs: Vec<Range<BlockHeight>>) {
+        self.repairer.handle_peer_heights(peer, runs);
+    }
+
+    pub fn handle_ancestors(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        application: &A,
+        peer: NodeKey,
+        end_height: BlockHeight,
+        encoded_blocks: Vec<Vec<u8>>,
+    ) {
+        self.repairer.handle_ancestors(
+            context,
+            state,
+            application,
+            peer,
+            end_height,
+            encoded_blocks,
+        );
+    }
+
+    pub fn handle_inserted_blocks(&mut self, context: &mut Context<'_>, inserted: BlocksInserted) {
+        if let Some(heights) = self.repairer.handle_inserted_blocks(context, inserted) {
+            self.scrubber.mark_readable(heights);
+        }
+    }
+
+    pub fn handle_read_blocks(&mut self, context: &mut Context<'_>, read: BlocksRead) {
+        if self.scrubber.handle_read_blocks(context, read) {
+            self.repairer.reset_backoff();
+        }
+    }
+}

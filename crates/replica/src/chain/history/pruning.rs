@@ -1,0 +1,116 @@
+//! Deletes the blocks that are no longer needed.
+//!
+//! A block is pruned only below a published snapshot that this node holds, and only if
+//! `required_archive_count` archives report that very height as durable. Each run of consecutive
+//! blocks is confirmed and pruned by itself, so a run that no archive holds stays and blocks no other.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bexley_types::{BlockHeight, MonotonicTime, NodeKey, SECOND_US};
+
+use crate::{
+    ChainMessage, Output,
+    chain::{Application, state::ChainState},
+    context::Context,
+};
+
+const MAX_PRUNING_INTERVAL_US: u64 = 5 * SECOND_US;
+/// Pruning counts as blocked after this many rounds that leave a prunable block.
+const BLOCKED_ROUND_COUNT: u32 = 6;
+/// The newest runs, for which one round asks the archives.
+const MAX_RUNS_PER_ROUND: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Pruner {
+    next_round_at: MonotonicTime,
+    /// Blocks below this height are covered by a published local snapshot.
+    snapshot_end: BlockHeight,
+    /// Each archive's report, by the `first_height` of an open query.
+    durable_ends: BTreeMap<BlockHeight, BTreeMap<NodeKey, BlockHeight>>,
+    /// Enough archives have confirmed the block before this height.
+    archived_end: BlockHeight,
+    unconfirmed_round_count: u32,
+}
+
+impl Pruner {
+    pub fn is_blocked(&self) -> bool {
+        self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT
+    }
+
+    pub fn get_archived_end(&self) -> BlockHeight {
+        self.archived_end
+    }
+
+    /// Returns whether a round is due, and if so schedules the next.
+    pub fn take_round(&mut self, context: &mut Context<'_>) -> bool {
+        if !context.is_due(self.next_round_at) {
+            return false;
+        }
+        let checkpoint_interval_us = context.environment.genesis.parameters.checkpoint_interval_us;
+        let interval_us = context.add_jitter(checkpoint_interval_us.min(MAX_PRUNING_INTERVAL_US));
+        context.take_interval(&mut self.next_round_at, interval_us.max(1))
+    }
+
+    /// `snapshot_height` is that of the published snapshot, if this node stores it.
+    pub fn run_round<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        snapshot_height: Option<BlockHeight>,
+    ) {
+        let mut runs = context.environment.store.list_block_ranges(A::TIER);
+        let block_count = runs.iter().map(|run| run.end.0 - run.start.0).sum();
+        context.set_gauge(A::METRIC_NAMES.retained_blocks, block_count);
+        self.snapshot_end = snapshot_height.unwrap_or(self.snapshot_end);
+        runs.retain(|run| !state.config.is_archive && run.start < self.snapshot_end);
+        self.unconfirmed_round_count =
+            if runs.is_empty() { 0 } else { self.unconfirmed_round_count.saturating_add(1) };
+        self.durable_ends.retain(|height, _| runs.iter().any(|run| run.start == *height));
+        for run in runs.into_iter().rev().take(MAX_RUNS_PER_ROUND) {
+            let heights = run.start..run.end.min(self.snapshot_end);
+            self.request_confirmation::<A>(context, state, heights);
+        }
+    }
+
+    pub fn request_confirmation<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        heights: Range<BlockHeight>,
+    ) {
+        self.durable_ends.entry(heights.start).or_default();
+        let request = ChainMessage::GetDurableHeights { heights };
+        A::send_message(context, state.list_archive_keys(), request);
+    }
+
+    /// `archive` reports that it durably holds `heights`.
+    pub fn handle_durable_heights<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        archive: NodeKey,
+        heights: Range<BlockHeight>,
+    ) {
+        let archives = state.list_archive_keys();
+        let reports = self.durable_ends.get_mut(&heights.start);
+        let Some(reports) = reports.filter(|_| archives.contains(&archive)) else { return };
+        reports.insert(archive, heights.end);
+        let mut ends: Vec<_> = reports.values().copied().collect();
+        ends.sort_unstable_by(|left, right| right.cmp(left));
+        let required_count = state.config.required_archive_count.clamp(1, archives.len());
+        let Some(&confirmed_end) = ends.get(required_count - 1).filter(|end| **end > heights.start)
+        else {
+            return;
+        };
+        self.archived_end = self.archived_end.max(confirmed_end);
+        let end_height = self.snapshot_end.min(confirmed_end);
+        if end_height > heights.start && !state.config.is_archive {
+            self.durable_ends.remove(&heights.start);
+            if self.durable_ends.is_empty() {
+                self.unconfirmed_round_count = 0;
+            }
+            let heights = heights.start..end_height;
+            context.outputs.push(Output::PruneBlocks { tier: A::TIER, heights });
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Passes a chain's messages, completions and polls to its components, and acts on their events.
+
+use bexley_types::{FinalizedBlock, NodeKey};
+
+use super::{
+    Application, Chain, ChainCompletion,
+    proposer::{BuildRequest, ProposalInputs, VerificationRequest},
+    server::ServedData,
+    state::Lifecycle,
+    sync::{Announcement, ReceivedHistory, SyncEvent},
+    voter::VoterEvent,
+};
+use crate::{ChainMessage, ProvenBlock, context::Context};
+
+impl<A: Application> Chain<A> {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &A,
+        sender: NodeKey,
+        message: ChainMessage<A::Payload>,
+    ) {
+        let Self { state, backlog, voter, synchronizer, history, server, .. } = self;
+        match message {
+            ChainMessage::Consensus { epoch, message } => {
+                let events = voter.handle_message(context, state, sender, epoch, message);
+                self.handle_voter_events(context, application, events);
+            }
+            ChainMessage::Block(block) => {
+                backlog.handle_fetched_block(state, application, sender, block);
+            }
+            ChainMessage::Payloads(payloads) => backlog.handle_fetched_payloads(&payloads),
+            ChainMessage::Announcement { block, payloads, sent_at } => {
+                let announced = Announcement { block, payloads, sent_at };
+                synchronizer.handle_announcement(
+                    context,
+                    state,
+                    application,
+                    backlog,
+                    sender,
+                    announced,
+                );
+            }
+            ChainMessage::History { from_height, encoded_blocks, tip } => {
+                let received = ReceivedHistory { from_height, encoded_blocks, tip };
+                synchronizer.handle_history(context, state, application, sender, received);
+            }
+            ChainMessage::Manifest { height, chunk_digests } => {
+                if let Some(download) = synchronizer.get_download_mut() {
+                    download.handle_manifest(sender, height, chunk_digests);
+                }
+            }
+            ChainMessage::Chunks { height, first_index, chunks } => {
+                if let Some(download) = synchronizer.get_download_mut() {
+                    download.handle_chunks(sender, height, first_index, chunks);
+                }
+            }
+            ChainMessage::DurableHeights(heights) => {
+                history.handle_durable_heights(context, state, sender, heights);
+            }
+            ChainMessage::StoredHeights(runs) => history.handle_stored_heights(sender, runs),
+            ChainMessage::Ancestors { end_height, encoded_blocks: blocks } => {
+                history.handle_ancestors(context, state, application, sender, end_height, blocks);
+            }
+            // The matcher role takes the answers to its own query.
+            ChainMessage::CurrentView { .. } => {}
+            request => {
+                let data =
+                    ServedData { state, application, pool: backlog.get_pool(), voter, history };
+                server.serve_request(context, data, sender, request);
+            }
+        }
+    }
+
+    pub fn handle_link_change(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &A,
+        peer: &NodeKey,
+        is_connected: bool,
+    ) {
+        let events = self.voter.handle_link_change(context, peer, is_connected);
+        self.handle_voter_events(context, application, events);
+        if !is_connected {
+            self.synchronizer.handle_link_loss(peer);
+        }
+    }
+
+    pub fn handle_vote_log_sync(&mut self, context: &mut Context<'_>, application: &A) {
+        let events = self.voter.handle_vote_log_sync(context);
+        self.handle_voter_events(context, application, events);
+    }
+
+    pub fn handle_completion(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &mut A,
+        completion: ChainCompletion<A>,
+    ) {
+        match completion {
+            ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context, application),
+            ChainCompletion::CertificateVerified { certificate, is_valid } => {
+                let events = self.voter.handle_certificate_verdict(context, certificate, is_valid);
+                self.handle_voter_events(context, application, events);
+            }
+            ChainCompletion::BlocksVerified(verified) => {
+                let events = (self.synchronizer).handle_verified_blocks(
+                    context,
+                    &self.state,
+                    application,
+                    *verified,
+                );
+                events.into_iter().for_each(|event| self.handle_sync_event(application, event));
+            }
+            ChainCompletion::ResponseRead { peer, response } => {
+                self.server.send_read_response(context, peer, response);
+            }
+            ChainCompletion::SliceScanned(result) => {
+                if self.checkpoints.handle_scanned_slice(result) {
+                    self.check_published_root();
+                }
+                self.checkpoints.poll::<A>(context);
+            }
+            ChainCompletion::ChunksWritten(job) => {
+                if let Some(download) = self.synchronizer.get_download_mut() {
+                    download.handle_written_chunks(job);
+                }
+            }
+            ChainCompletion::DownloadStored => {
+                if let Some(download) = self.find_restoring_download() {
+                    download.restore_stored_snapshot::<A>(context);
+                }
+            }
+            ChainCompletion::SnapshotRestored(restored) => {
+                self.install_download(context, application, restored.map(|boxed| *boxed));
+            }
+            ChainCompletion::BlocksRead(read) => self.history.handle_read_blocks(context, read),
+            ChainCompletion::BlocksInserted(inserted) => {
+                self.history.handle_inserted_blocks(context, inserted);
+            }
+            ChainCompletion::SnapshotsDeleted => {}
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context<'_>, application: &mut A) {
+        let (events, yields) = self.voter.poll(context);
+        self.handle_voter_events(context, application, events);
+        if yields {
+            return context.schedule_poll(context.now);
+        }
+        if self.synchronizer.discard_untrusted_tip(application) {
+            self.backlog.reset_final_height(self.get_height());
+        }
+        self.history.poll_repair(context, &self.state);
+        self.backlog.begin_fetch_round();
+        if !self.commit_next_block(context, application) {
+            self.poll_proposals(context, application);
+            self.backlog.send_due_fetches(context, &self.state, application, &self.voter);
+            self.synchronizer.poll_catch_up(context, &self.state, self.backlog.get_final_height());
+        } else if !self.is_executor_full() {
+            context.schedule_poll(context.now);
+        }
+        if self.voter.get_committee().is_none() {
+            self.synchronizer.poll_subscription(context, &self.state);
+        }
+        self.checkpoints.poll::<A>(context);
+        self.poll_download(context, application);
+        self.history.poll(context, &self.state, &mut self.checkpoints);
+    }
+
+    /// Votes on the current proposal, and builds this node's, as far as their inputs are here.
+    fn poll_proposals(&mut self, context: &mut Context<'_>, application: &mut A) {
+        let Some(view) = self.voter.get_view().filter(|_| self.accepts_blocks()) else { return };
+        let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
+        let inputs = ProposalInputs { state, checkpoints, backlog, application };
+        let events = match proposer.poll_verification(context, inputs, view) {
+            Some(Ok(proposal)) => {
+                backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
+                voter.accept_block(context, proposal)
+            }
+            Some(Err(block)) => voter.reject_block(context, block),
+            None => Vec::new(),
+        };
+        self.handle_voter_events(context, application, events);
+
+        let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
+        let inputs = ProposalInputs { state, checkpoints, backlog, application };
+        let view = voter.get_view().unwrap_or(view);
+        if let Some(proposal) = proposer.poll_build(context, inputs, view) {
+            backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
+            let events = voter.propose_block(context, proposal);
+            self.handle_voter_events(context, application, events);
+        }
+    }
+
+    pub(super) fn handle_voter_events(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &A,
+        events: Vec<VoterEvent>,
+    ) {
+        let epoch = self.voter.get_committee().map(|committee| committee.get_epoch());
+        let Some((epoch, proposer)) = epoch.zip(self.voter.get_member_index()) else { return };
+        for event in events {
+            context.schedule_poll(context.now);
+            match event {
+                VoterEvent::BuildRequested { view, parent, consensus_data } => {
+                    let requested_at = context.now;
+                    let request = BuildRequest {
+                        epoch,
+                        view,
+                        proposer,
+                        parent,
+                        consensus_data,
+                        requested_at,
+                    };
+                    self.proposer.request_build(request);
+                }
+                VoterEvent::BlockReceived(block) => {
+                    self.backlog.add_block(&self.state, application, block);
+                }
+                VoterEvent::VerificationRequested(block) => {
+                    let received_at = context.wall_time;
+                    self.proposer.request_verification(VerificationRequest { block, received_at });
+                }
+                VoterEvent::Finalized(certificate) => {
+                    self.backlog.record_finalization(&self.state, certificate);
+                }
+            }
+        }
+    }
+
+    fn handle_sync_event(&mut self, application: &mut A, event: SyncEvent<A::Payload>) {
+        match event {
+            SyncEvent::TipSeen(height) => self.backlog.record_final_height(height),
+            SyncEvent::FellBehind => {
+                if self.is_ready() {
+                    self.state.lifecycle = Lifecycle::CatchingUp;
+                }
+            }
+            SyncEvent::BlockVerified { sender, block, is_old_history } => {
+                let is_new = self.backlog.add_final_block(&self.state, application, sender, &block);
+                let (ProvenBlock { block, proof }, payloads) = *block;
+                if !is_new && is_old_history && block.get_header().height <= self.get_height() {
+                    application.handle_old_block(FinalizedBlock { block, proof, payloads });
+                }
+            }
+        }
+    }
+
+    fn poll_download(&mut self, context: &mut Context<'_>, application: &mut A) {
+        let download = self.synchronizer.get_download_mut().filter(|it| !it.is_restoring());
+        let Some(download) = download else { return };
+        // The new state reuses the memory of the old one.
+        let discards_state = download.has_manifest()
+            && self.state.lifecycle != Lifecycle::Discarded
+            && application.discard_state(context);
+        if discards_state {
+            self.state.lifecycle = Lifecycle::Discarded;
+        }
+        download.poll::<A>(context, &self.state);
+        if discards_state || download.is_restoring() {
+            self.checkpoints.cancel_scans();
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Builds this node's proposals and verifies other leaders', when consensus asks.
+
+use bexley_types::{
+    Block, BlockHeader, BlockReference, Digest, Epoch, MemberIndex, MonotonicTime, Timestamp, View,
+};
+
+use super::{
+    Application, Build, CompleteBlock, Verdict,
+    backlog::Backlog,
+    checkpoints::{Checkpoints, advance_checkpoints, apply_checkpoint_suspension},
+    state::ChainState,
+};
+use crate::context::Context;
+
+pub(super) struct BuildRequest {
+    pub epoch: Epoch,
+    pub view: View,
+    pub proposer: MemberIndex,
+    pub parent: Option<BlockReference>,
+    pub consensus_data: Vec<u8>,
+    pub requested_at: MonotonicTime,
+}
+
+pub(super) struct VerificationRequest {
+    pub block: Block,
+    pub received_at: Timestamp,
+}
+
+/// What a proposal is built from and checked against.
+pub(super) struct ProposalInputs<'a, A: Application> {
+    pub state: &'a ChainState,
+    pub checkpoints: &'a Checkpoints,
+    pub backlog: &'a mut Backlog<A>,
+    pub application: &'a mut A,
+}
+
+/// Holds the newest request of each kind, until it is answered or its view has passed.
+#[derive(Default)]
+pub(super) struct Proposer {
+    build_request: Option<BuildRequest>,
+    /// When the executor began the requested block.
+    build_started_at: Option<MonotonicTime>,
+    /// When the last proposal was begun.
+    proposed_at: MonotonicTime,
+    verification_request: Option<VerificationRequest>,
+}
+
+impl Proposer {
+    pub fn request_build(&mut self, request: BuildRequest) {
+        (self.build_request, self.build_started_at) = (Some(request), None);
+    }
+
+    pub fn request_verification(&mut self, request: VerificationRequest) {
+        self.verification_request = Some(request);
+    }
+
+    pub fn cancel_requests(&mut self) {
+        (self.build_request, self.verification_request) = (None, None);
+    }
+
+    /// Returns the requested block once it is built.
+    pub fn poll_build<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        mut inputs: ProposalInputs<'_, A>,
+        current_view: View,
+    ) -> Option<CompleteBlock<A::Payload>> {
+        // After the block that ends the epoch is committed, the epoch needs no more blocks.
+        let committed = inputs.state.get_header();
+        self.build_request.take_if(|request| {
+            request.view < current_view
+                || (committed.ends_epoch() && committed.epoch == request.epoch)
+        });
+        let request = self.build_request.as_ref()?;
+        if !context.is_due(self.proposed_at.add_us(inputs.state.config.min_block_interval_us)) {
+            return None;
+        }
+        match inputs.build_block(context, request)? {
+            Build::Finished(complete) => {
+                self.proposed_at = self.build_started_at.unwrap_or(context.now);
+                self.build_request = None;
+                return Some(complete);
+            }
+            Build::Running => _ = self.build_started_at.get_or_insert(context.now),
+            Build::Waiting => self.build_started_at = None,
+        }
+        None
+    }
+
+    /// Returns the requested block once it is known to be valid, or its reference if it is invalid.
+    pub fn poll_verification<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        mut inputs: ProposalInputs<'_, A>,
+        current_view: View,
+    ) -> Option<Result<CompleteBlock<A::Payload>, BlockReference>> {
+        self.verification_request.take_if(|request| request.block.get_header().view < current_view);
+        let request = self.verification_request.as_ref()?;
+        let result = match inputs.verify_proposal(context, request) {
+            Verdict::Pending => return None,
+            Verdict::Valid => Ok(inputs.backlog.complete_proposal(
+                inputs.state,
+                inputs.application,
+                &request.block,
+            )?),
+            Verdict::Invalid(reason) => {
+                let BlockHeader { view, proposer, .. } = request.block.get_header();
+                tracing::warn!(tier = ?A::TIER, %view, %proposer, reason, "invalid proposal");
+                Err(request.block.get_reference())
+            }
+        };
+        self.verification_request = None;
+        Some(result)
+    }
+}
+
+fn get_parent_view(parent: &BlockHeader, epoch: Epoch) -> View {
+    if parent.epoch == epoch { parent.view } else { View(0) }
+}
+
+impl<A: Application> ProposalInputs<'_, A> {
+    /// Returns `None` until the block is due and its ancestors are here.
+    fn build_block(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &BuildRequest,
+    ) -> Option<Build<A::Payload>> {
+        let parent_digest = request.parent.map_or(self.state.committed.get_digest(), |p| p.digest);
+        let branch = self.backlog.collect_branch(self.state, parent_digest)?;
+        let wait_us = self
+            .state
+            .config
+            .max_finality_wait_us
+            .min(self.state.config.idle_block_interval_us / 2);
+        if !branch.ancestors.is_empty() && !context.is_due(request.requested_at.add_us(wait_us)) {
+            return None;
+        }
+        // The announcement of a block that this poll committed leaves before the build.
+        if !context.is_due(self.state.committed_at.add_us(1)) {
+            return None;
+        }
+        let (parent, epoch) = (branch.parent.get_header(), request.epoch);
+        let parent_view = get_parent_view(parent, epoch);
+        if parent_view != request.parent.map_or(View(0), |parent| parent.view) {
+            return None;
+        }
+        let (height, timestamp) = (parent.height.next(), context.wall_time.max(parent.timestamp));
+        let root = self.checkpoints.get_root(parent.checkpoints.started_height);
+        let parameters = &context.environment.genesis.parameters;
+        let header = BlockHeader {
+            epoch,
+            view: request.view,
+            height,
+            parent_view,
+            parent_digest,
+            proposer: request.proposer,
+            timestamp,
+            consensus_data: request.consensus_data.clone(),
+            checkpoints: advance_checkpoints(parameters, parent, timestamp, root),
+            payload_digests: Vec::new(),
+            transactions_digest: Digest::ZERO,
+            content: parent.content.clone(),
+        };
+        let allows_empty =
+            context.is_due(request.requested_at.add_us(self.state.config.idle_block_interval_us));
+        Some(self.application.build_block(context, &branch, header, allows_empty))
+    }
+
+    pub fn verify_proposal(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &VerificationRequest,
+    ) -> Verdict {
+        let header = request.block.get_header();
+        let tolerance_us = context.environment.config.clock_tolerance_us;
+        if header.timestamp > request.received_at.add_us(tolerance_us) {
+            return Verdict::Invalid("timestamp is ahead of this node's clock".into());
+        }
+        if A::REFUSES_LAGGING_TIMESTAMP
+            && header.timestamp.add_us(tolerance_us) < request.received_at
+        {
+            return Verdict::Invalid("timestamp lags this node's clock".into());
+        }
+        // Ancestors are trusted, because consensus accepts only a notarized parent. It has no
+        // certificate for the parent of an epoch's first block.
+        if header.parent_view == View(0)
+            && header.parent_digest != self.state.committed.get_digest()
+        {
+            return Verdict::Invalid("parent_view is 0, but the parent is not committed".into());
+        }
+        let complete = self.backlog.complete_proposal(self.state, self.application, &request.block);
+        let Some(branch) = self.backlog.collect_branch(self.state, header.parent_digest) else {
+            return Verdict::Pending;
+        };
+        let verdict = self.verify_header(context, branch.parent.get_header(), header);
+        if !matches!(verdict, Verdict::Valid) {
+            return verdict;
+        }
+        let Some(complete) = complete else { return Verdict::Pending };
+        self.application.verify_block(context, &branch, &complete)
+    }
+
+    fn verify_header(
+        &self,
+        context: &Context<'_>,
+        parent: &BlockHeader,
+        header: &BlockHeader,
+    ) -> Verdict {
+        if header.get_tier() != A::TIER
+            || header.height != parent.height.next()
+            || header.parent_view != get_parent_view(parent, header.epoch)
+            || header.timestamp < parent.timestamp
+        {
+            return Verdict::Invalid("tier, height, parent_view or timestamp is wrong".into());
+        }
+        let publishes = header.checkpoints.published != parent.checkpoints.published;
+        let claimed_root = header.checkpoints.published.filter(|_| publishes).map(|new| new.root);
+        let parameters = &context.environment.genesis.parameters;
+        let advanced = advance_checkpoints(parameters, parent, header.timestamp, claimed_root);
+        if header.checkpoints != apply_checkpoint_suspension(parent, header, advanced) {
+            return Verdict::Invalid("checkpoints do not follow from the parent's".into());
+        }
+        match (claimed_root, self.checkpoints.get_root(parent.checkpoints.started_height)) {
+            (Some(_), None) => Verdict::Pending,
+            (Some(claimed), Some(own)) if claimed != own => {
+                Verdict::Invalid(format!("checkpoint root {claimed} differs from {own}"))
+            }
+            _ => Verdict::Valid,
+        }
+    }
+}

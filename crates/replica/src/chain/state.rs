@@ -1,0 +1,47 @@
+//! What every component of a chain reads: the settings, the committed block and the lifecycle.
+
+use bexley_types::{Block, BlockHeader, BlockHeight, MonotonicTime, NodeKey};
+
+use crate::{ChainConfig, ProvenBlock};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lifecycle {
+    /// The state is right, but may be old. The node answers `Syncing`.
+    CatchingUp,
+    Ready,
+    /// The state contradicts a final block. Only a snapshot replaces it.
+    Diverged,
+    /// The state was freed for the snapshot that is being downloaded.
+    Discarded,
+}
+
+/// Only `Chain` changes it.
+pub(super) struct ChainState {
+    pub config: ChainConfig,
+    /// Without its transactions after a snapshot is loaded; only `tip` is served.
+    pub committed: Block,
+    pub committed_at: MonotonicTime,
+    pub tip: Option<ProvenBlock>,
+    pub lifecycle: Lifecycle,
+    /// The nodes to ask for blocks and snapshots, besides the archives.
+    pub sync_peers: Vec<NodeKey>,
+}
+
+impl ChainState {
+    pub fn get_header(&self) -> &BlockHeader {
+        self.committed.get_header()
+    }
+
+    pub fn get_height(&self) -> BlockHeight {
+        self.get_header().height
+    }
+
+    /// Returns whether the next block can execute on the state.
+    pub fn is_intact(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::CatchingUp | Lifecycle::Ready)
+    }
+
+    pub fn list_archive_keys(&self) -> Vec<NodeKey> {
+        self.config.archives.iter().map(|archive| archive.node_key).collect()
+    }
+}

@@ -1,0 +1,141 @@
+//! Decides when a node that is behind asks for history, and whom.
+
+use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
+use rand::Rng;
+
+use crate::{
+    ChainMessage,
+    chain::{
+        Application,
+        state::{ChainState, Lifecycle},
+    },
+    context::Context,
+};
+
+const HISTORY_TIMEOUT_US: u64 = SECOND_US;
+/// The least delay after a history request that brought nothing.
+const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
+
+struct HistoryRequest {
+    peer: NodeKey,
+    from_height: BlockHeight,
+    expires_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    request: Option<HistoryRequest>,
+    is_verifying: bool,
+    next_request_at: MonotonicTime,
+    /// The last peer's history was useful, so the next request goes to it without delay.
+    productive_peer: Option<NodeKey>,
+    /// The `from_height` of the last history with blocks.
+    last_history_start: Option<BlockHeight>,
+    is_urgent: bool,
+    prefers_archive: bool,
+}
+
+impl CatchUp {
+    pub fn new() -> Self {
+        Self { is_urgent: true, ..Self::default() }
+    }
+
+    /// The next request does not wait for commits to stall.
+    pub fn mark_urgent(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn request_promptly(&mut self) {
+        (self.is_urgent, self.next_request_at) = (true, MonotonicTime(0));
+    }
+
+    pub fn prefer_archive(&mut self) {
+        self.prefers_archive = true;
+    }
+
+    pub fn handle_link_loss(&mut self, peer: &NodeKey) {
+        self.request.take_if(|request| request.peer == *peer);
+    }
+
+    /// Returns whether commits have stalled: soon if a later block is known to be final.
+    pub fn is_stalled(
+        &self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        final_height: BlockHeight,
+    ) -> bool {
+        let config = &state.config;
+        let stall_us = if self.is_urgent {
+            0
+        } else if final_height > state.get_height() {
+            (4 * config.min_block_interval_us).max(MIN_RETRY_DELAY_US)
+        } else {
+            2 * config.idle_block_interval_us + config.min_view_timeout_us
+        };
+        context.is_due(state.committed_at.add_us(stall_us))
+    }
+
+    /// Sends one request, unless one is in progress or the last one was too recent. With
+    /// `expects_blocks`, the next may follow sooner.
+    pub fn request_history<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+        from_height: BlockHeight,
+        expects_blocks: bool,
+    ) {
+        self.request.take_if(|request| context.is_due(request.expires_at));
+        if self.request.is_some() || self.is_verifying || !context.is_due(self.next_request_at) {
+            return;
+        }
+        let archive = context.environment.choose_peer(&state.list_archive_keys());
+        // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
+        let keeps_peer = context.environment.rng.random_ratio(3, 4);
+        let peer = (self.productive_peer.take().filter(|_| keeps_peer))
+            .or(archive.filter(|_| self.prefers_archive))
+            .or_else(|| context.environment.choose_peer(&state.sync_peers));
+        // Alternating reaches the archives even if every sync peer is gone.
+        self.prefers_archive = !self.prefers_archive && state.lifecycle != Lifecycle::Ready;
+        let config = &state.config;
+        let interval_us = if expects_blocks {
+            config.min_block_interval_us
+        } else {
+            config.idle_block_interval_us
+        };
+        self.is_urgent = false;
+        self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
+        context.schedule_poll(self.next_request_at);
+        let expires_at = context.now.add_us(HISTORY_TIMEOUT_US + config.min_view_timeout_us);
+        self.request = peer.map(|peer| HistoryRequest { peer, from_height, expires_at });
+        A::send_message(context, peer, ChainMessage::GetHistory { from_height });
+    }
+
+    /// Returns whether this history was requested, and if so ends the request.
+    pub fn take_request(&mut self, sender: NodeKey, from_height: BlockHeight) -> bool {
+        self.request.take_if(|it| (it.peer, it.from_height) == (sender, from_height)).is_some()
+    }
+
+    /// No request leaves until `finish_verification`.
+    pub fn start_verification(&mut self) {
+        self.is_verifying = true;
+    }
+
+    /// `last_height` is that of the last valid block in `peer`'s history.
+    pub fn finish_verification(
+        &mut self,
+        peer: NodeKey,
+        from_height: BlockHeight,
+        last_height: Option<BlockHeight>,
+        tip_height: Option<BlockHeight>,
+    ) {
+        self.is_verifying = false;
+        // The same history again brings no progress, so the next request keeps its delay.
+        if last_height.is_some()
+            && self.last_history_start.replace(from_height) != Some(from_height)
+        {
+            (self.productive_peer, self.next_request_at) = (Some(peer), MonotonicTime(0));
+            self.is_urgent = tip_height > last_height;
+        }
+        self.prefers_archive |= tip_height.is_some() && last_height.is_none();
+    }
+}

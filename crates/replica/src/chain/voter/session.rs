@@ -1,0 +1,174 @@
+//! This node's consensus instance for one committee, connected to the vote log and the peers.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bexley_consensus::{
+    Broadcast, Consensus, ConsensusConfig, Grid, Input, Message, Output, VoteRecord,
+};
+use bexley_crypto::Committee;
+use bexley_types::{MemberIndex, NodeKey, Vote};
+
+use super::{
+    VoterEvent,
+    trace::{describe_input, describe_output},
+};
+use crate::{
+    ChainMessage, ChainRecord, JobPriority,
+    chain::{Application, ChainCompletion},
+    context::Context,
+};
+
+/// A record of the consensus instance that is not yet durable.
+struct UnsyncedRecord {
+    /// The vote log's length after it.
+    end: u64,
+    vote: Option<Vote>,
+}
+
+pub(super) struct Session {
+    pub consensus: Consensus,
+    pub committee: Arc<Committee>,
+    pub member_index: MemberIndex,
+    pub neighbors: Vec<NodeKey>,
+    grid: Grid,
+    unsynced_records: VecDeque<UnsyncedRecord>,
+    synced_record_count: u64,
+}
+
+impl Session {
+    pub fn new(
+        context: &mut Context<'_>,
+        config: ConsensusConfig,
+        records: Vec<VoteRecord>,
+    ) -> Self {
+        let (committee, member_index) = (config.committee.clone(), config.member_index);
+        let consensus = Consensus::new(config, records, context.now);
+        let neighbors = (consensus.list_neighbors().into_iter())
+            .map(|neighbor| &committee.get_members()[usize::from(neighbor.0)])
+            .inspect(|member| context.register_peer(member.node_key, &member.peer_address, true))
+            .map(|member| member.node_key)
+            .collect();
+        Self {
+            consensus,
+            grid: Grid::new(&committee),
+            committee,
+            member_index,
+            neighbors,
+            unsynced_records: VecDeque::new(),
+            synced_record_count: 0,
+        }
+    }
+
+    pub fn has_unsynced_record(&self) -> bool {
+        !self.unsynced_records.is_empty()
+    }
+
+    /// Returns `proposer` if it is a neighbor, and otherwise the member of this node's column in
+    /// its row. A batch that one row missed is thus pulled from another row.
+    pub fn find_neighbor_toward(&self, proposer: MemberIndex) -> Option<NodeKey> {
+        let proposer_key = self.committee.find_node_key(proposer)?;
+        if self.neighbors.contains(&proposer_key) {
+            return Some(proposer_key);
+        }
+        let proposer_row = self.grid.get_row(proposer);
+        let column = self.grid.list_column(self.member_index);
+        self.committee.find_node_key(column.into_iter().find(|it| proposer_row.contains(it))?)
+    }
+
+    /// Returns the input that reports the records among the vote log's first `synced_end`.
+    pub fn record_sync(&mut self, synced_end: u64) -> Option<Input> {
+        let synced_count = self.unsynced_records.partition_point(|it| it.end <= synced_end);
+        self.unsynced_records.drain(..synced_count);
+        self.synced_record_count += synced_count as u64;
+        (synced_count > 0)
+            .then_some(Input::RecordsSynced { record_count: self.synced_record_count })
+    }
+
+    pub fn handle_input<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        input: Input,
+    ) -> Vec<VoterEvent> {
+        tracing::trace!(tier = ?A::TIER, "{}", describe_input(&input));
+        let mut outputs = Vec::new();
+        self.consensus.handle_input(context.now, input, &mut outputs);
+        self.apply_outputs::<A>(context, outputs)
+    }
+
+    /// Also returns whether it sent a message or appended a record.
+    pub fn poll<A: Application>(&mut self, context: &mut Context<'_>) -> (Vec<VoterEvent>, bool) {
+        let mut outputs = Vec::new();
+        self.consensus.poll(context.now, &mut outputs);
+        let has_io =
+            outputs.iter().any(|it| matches!(it, Output::Send { .. } | Output::Persist(_)));
+        (self.apply_outputs::<A>(context, outputs), has_io)
+    }
+
+    fn apply_outputs<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        outputs: Vec<Output>,
+    ) -> Vec<VoterEvent> {
+        context.schedule_poll(self.consensus.get_deadline());
+        outputs.into_iter().filter_map(|output| self.apply_output::<A>(context, output)).collect()
+    }
+
+    fn apply_output<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        output: Output,
+    ) -> Option<VoterEvent> {
+        tracing::trace!(tier = ?A::TIER, "{}", describe_output(&output));
+        let epoch = self.committee.get_epoch();
+        match output {
+            Output::Send { recipients, message } => {
+                assert!(
+                    !self.has_unsynced_vote(&message),
+                    "a vote leaves before its record is synced"
+                );
+                let keys = recipients.into_iter().filter_map(|it| self.committee.find_node_key(it));
+                A::send_message(context, keys, ChainMessage::Consensus { epoch, message });
+                None
+            }
+            Output::Persist(record) => {
+                let vote = if let VoteRecord::Vote(vote) = record { Some(vote) } else { None };
+                context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
+                let end = context.environment.appended_record_count;
+                self.unsynced_records.push_back(UnsyncedRecord { end, vote });
+                context.outputs.push(crate::Output::SyncVoteLog);
+                None
+            }
+            Output::VerifyCertificate { certificate, is_urgent } => {
+                let committee = self.committee.clone();
+                let priority =
+                    if is_urgent { JobPriority::Critical } else { JobPriority::Deferred };
+                context.run_job(priority, move |_| {
+                    let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
+                    ChainCompletion::<A>::CertificateVerified { certificate, is_valid }
+                });
+                None
+            }
+            Output::BuildBlock { view, parent, consensus_data } => {
+                Some(VoterEvent::BuildRequested { view, parent, consensus_data })
+            }
+            Output::BlockReceived(block) => Some(VoterEvent::BlockReceived(block)),
+            Output::VerifyBlock(block) => Some(VoterEvent::VerificationRequested(block)),
+            Output::Finalized(certificate) => Some(VoterEvent::Finalized(certificate)),
+        }
+    }
+
+    /// Returns whether `message` holds a vote of this node whose record is not durable. No peer
+    /// has that signature yet, so none can make this node relay it.
+    fn has_unsynced_vote(&self, message: &Message) -> bool {
+        let vote = match message {
+            Message::Vote(signed) => signed.vote,
+            Message::Broadcast { content: Broadcast::Proposal(proposal), .. }
+                if proposal.block.get_header().proposer == self.member_index =>
+            {
+                Vote::Notarize(proposal.block.get_reference())
+            }
+            _ => return false,
+        };
+        self.unsynced_records.iter().any(|record| record.vote == Some(vote))
+    }
+}

@@ -1,0 +1,122 @@
+//! A matcher's two chains with their applications, and what passes from settlement to the order log.
+
+use std::sync::Arc;
+
+use bexley_matching::MatchingEngine;
+use bexley_types::{BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SettlementBlock};
+
+use super::application::OrderLogApplication;
+use crate::{
+    ChainMessage, ChainRecord, ProvenBlock, StartError,
+    chain::{Application, Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
+    context::Context,
+    settlement::{
+        BatchSource, BookStart, SettlementApplication, SettlementChain, load_settlement_chain,
+    },
+};
+
+pub(super) type OrderLogChain = Chain<OrderLogApplication>;
+
+pub(super) struct Chains {
+    pub settlement: SettlementChain,
+    /// The application of `settlement`.
+    pub ledger: SettlementApplication,
+    pub order_log: OrderLogChain,
+    /// The application of `order_log`.
+    pub books: OrderLogApplication,
+}
+
+impl Chains {
+    /// Loads both states, and replays the stored blocks.
+    pub fn load(
+        context: &mut Context<'_>,
+        records: Vec<ChainRecord<LogPayload>>,
+    ) -> Result<Self, StartError> {
+        let config = context.environment.config.order_log.clone();
+        let restored = load_newest_snapshot::<OrderLogApplication>(
+            context.environment,
+            config.is_archive,
+            None,
+        );
+        let generation = restored.as_ref().map(|(header, _)| get_book_generation(header));
+        let archived_generation = config.is_archive.then_some(generation.unwrap_or_default());
+        let (settlement, mut ledger) =
+            load_settlement_chain(context, true, archived_generation, Vec::new())?;
+        let (header, engine) = match restored {
+            Some(restored) => restored,
+            None => create_genesis_engine(context, &mut ledger)?,
+        };
+        let validators = ledger.get_validators().clone();
+        let mut books = OrderLogApplication::new(context, &header, engine, validators);
+        let order_log = Chain::new(context, config, &mut books, header, records);
+        Ok(Self { settlement, ledger, order_log, books })
+    }
+
+    /// Returns whether the active epoch or the last seal authenticates the committed log block.
+    pub fn is_log_trusted(&self) -> bool {
+        self.books.is_trusted_tip(self.order_log.get_committed())
+    }
+
+    pub fn find_last_settlement_proposer(&self) -> Option<NodeKey> {
+        let proposer = self.settlement.get_committed().get_header().proposer;
+        self.ledger.get_validators().find_node_key(proposer)
+    }
+
+    /// Passes a final settlement block to the order log, as a payload.
+    pub fn add_settlement_block(&mut self, context: &Context<'_>, block: Arc<SettlementBlock>) {
+        self.order_log.offer_payload(&LogPayload::Settlement(block.clone()));
+        self.books.add_settlement_block(context.now, block);
+    }
+
+    /// Passes a batch that this node closed to the settlement chain, as a payload.
+    pub fn add_receipt_batch(&mut self, context: &Context<'_>, batch: ReceiptBatch) {
+        let node_key = context.environment.node_key;
+        self.settlement.offer_payload(&batch);
+        let source = BatchSource { is_indirect: false, sender: node_key, origin: node_key };
+        self.ledger.get_batch_pool().insert_batch(context.now, source, batch, None, false);
+    }
+
+    /// Verifies a settlement block from the leader's proposal, as if the leader had announced it.
+    pub fn verify_proposed_block(&mut self, context: &mut Context<'_>, block: &SettlementBlock) {
+        let Some(leader) = self.order_log.get_leader() else { return };
+        let announcement = ChainMessage::Announcement {
+            block: ProvenBlock { block: block.block.clone(), proof: block.proof.clone() },
+            payloads: block.payloads.clone(),
+            sent_at: context.wall_time,
+        };
+        self.settlement.handle_message(context, &self.ledger, leader, announcement);
+    }
+
+    /// Fetches the committed settlement blocks that a voter needs for the order log and lacks.
+    pub fn fetch_missing_settlement(&mut self, context: &mut Context<'_>) {
+        if self.order_log.get_voting_committee().is_some()
+            && let Some(height) = self.books.find_missing_settlement_height()
+            && height <= self.settlement.get_height()
+        {
+            self.settlement.request_history(context, height);
+        }
+    }
+
+    /// Restarts the order log with empty books after a forced closure. An archive fetches the rest
+    /// of the closed generation afterwards.
+    pub fn restart_books(&mut self, context: &mut Context<'_>, start: BookStart) {
+        if start.anchor.height > self.order_log.get_height() {
+            self.order_log.stop_voting();
+            let engine = MatchingEngine::new(start.ledger, &start.anchor);
+            self.order_log.install_state(context, &mut self.books, start.anchor, engine);
+        }
+    }
+}
+
+fn create_genesis_engine(
+    context: &Context<'_>,
+    application: &mut SettlementApplication,
+) -> Result<(BlockHeader, MatchingEngine), StartError> {
+    let genesis_header = BlockHeader::from_genesis(&context.environment.genesis);
+    let anchor = BlockHeader::create_order_log_anchor(&genesis_header, Epoch(0));
+    let ledger = (application.take_book_start(&anchor))
+        .or_else(|| load_genesis_state::<SettlementApplication>(context.environment))
+        .ok_or(StartError::GenesisSnapshot)?;
+    let engine = MatchingEngine::new(ledger, &anchor);
+    Ok((anchor, engine))
+}

@@ -1,0 +1,167 @@
+//! An order's path through a matcher, from top to bottom: admit, order, execute, certify and
+//! disseminate.
+
+use bexley_types::{
+    Digest, EpochStatus, LogPayload, NodeKey, RequestBatch, RequestError, SignedRequest,
+};
+
+use super::{
+    Matcher, application::OrderLogEvent, certifier::CertificateFormed, ingress::refuse_request,
+    request_pool::CheckState,
+};
+use crate::{
+    Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
+};
+
+impl Matcher {
+    /// Admit: queues a client's request, or refuses it at once.
+    pub(super) fn receive_request(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        signed: SignedRequest,
+    ) {
+        self.chains.ledger.get_keys().prefetch_account(signed.request.account);
+        let result = (self.availability.check_request(context.now, &signed.request))
+            .and_then(|()| self.ingress.add_request(context.now, caller, signed));
+        if let Err(error) = result {
+            refuse_request(context, caller, error);
+        }
+    }
+
+    /// Admit: checks the queued requests and their signatures, and sends them on in batches.
+    ///
+    /// Execution checks each request again, so the two views may admit one. Only the engine refuses.
+    pub(super) fn admit_requests(&mut self, context: &mut Context<'_>) {
+        if !self.availability.accepts_requests() {
+            return;
+        }
+        let (keys, books) = (self.chains.ledger.get_keys(), &self.chains.books);
+        let (rule, now) = (books.get_view().admission_rule, context.wall_time);
+        let undecided = self
+            .ingress
+            .validate_requests(context, |request| rule.admits_request(keys, request, now));
+        if !undecided.is_empty() {
+            let executor = books.get_executor();
+            executor.submit_task(context, move |machine| machine.check_requests(undecided, now));
+        }
+        let is_vote_syncing = self.chains.order_log.has_unsynced_vote();
+        self.ingress.start_checks(context, is_vote_syncing);
+        self.send_request_batches(context, is_vote_syncing);
+    }
+
+    pub(super) fn send_request_batches(
+        &mut self,
+        context: &mut Context<'_>,
+        is_vote_syncing: bool,
+    ) {
+        let (pool, matchers) =
+            (self.chains.books.get_request_pool(), self.membership.get_last_set_keys());
+        self.ingress.send_new_batches(context, pool, matchers, is_vote_syncing);
+    }
+
+    /// Order: takes another matcher's batch, to propose it or to vote on a block with it.
+    pub(super) fn receive_request_batch(
+        &mut self,
+        context: &Context<'_>,
+        sender: NodeKey,
+        batch: RequestBatch,
+        previous: Option<Digest>,
+    ) {
+        self.chains.order_log.offer_payload(&LogPayload::Requests(batch.clone()));
+        if self.chains.order_log.get_voting_committee().is_some() {
+            let pool = self.chains.books.get_request_pool();
+            pool.add_batch(context.now, sender, batch, previous, CheckState::Queued);
+        }
+    }
+
+    /// Order: proposes, votes and commits. A committed block goes to the executor.
+    pub(super) fn order_requests(&mut self, context: &mut Context<'_>) {
+        self.chains.order_log.poll(context, &mut self.chains.books);
+        self.handle_order_log_events(context);
+        let refusal = self.availability.poll(context, &self.chains, &self.membership);
+        let (leader, pool) =
+            (self.chains.order_log.get_leader(), self.chains.books.get_request_pool());
+        match (refusal, leader) {
+            (Some(refusal), _) => self.ingress.refuse_all(context, refusal),
+            (None, Some(leader)) => self.ingress.resend_batches(context, pool, leader),
+            (None, None) => {}
+        }
+        // A final block executes without a check, so a node that cannot vote saves its CPU.
+        if !self.chains.order_log.is_voting_paused() {
+            pool.start_checks(context, leader == Some(context.environment.node_key));
+        }
+    }
+
+    /// Execute: acks the executor's results, and passes its receipt batches to the certifier.
+    pub(super) fn handle_order_log_events(&mut self, context: &mut Context<'_>) {
+        while let Some(event) = self.chains.books.take_event() {
+            match event {
+                OrderLogEvent::RequestsExecuted { digest, results } => {
+                    self.ingress.complete_batch(context, &digest, results);
+                }
+                OrderLogEvent::BatchClosed(batch) => {
+                    self.certifier.add_batch(context.now, &batch);
+                    self.chains.add_receipt_batch(context, batch);
+                    let receipt_count = self.chains.books.get_view().unresolved_receipt_count;
+                    context.set_gauge("unresolved_receipts", receipt_count);
+                }
+                OrderLogEvent::BatchesReplaced(new) => {
+                    self.certifier.reset_batches(new.batches.iter(), new.next_batch_sequence);
+                }
+                OrderLogEvent::EngineReplaced => {
+                    self.ingress.refuse_all(context, RequestError::Syncing);
+                }
+                OrderLogEvent::RequestsChecked(verdicts) => self.ingress.record_verdicts(verdicts),
+                OrderLogEvent::SettlementBlockProposed(block) => {
+                    self.chains.verify_proposed_block(context, &block);
+                }
+            }
+        }
+    }
+
+    /// Certify: signs the closed batches. It waits for a poll, so that their acks leave first.
+    pub(super) fn sign_batches(&mut self, context: &mut Context<'_>) {
+        self.certifier.sign_new_batches(context, self.membership.get_epochs());
+    }
+
+    /// Certify: sums the shares. After a forced closure the last set may be gone, so any recent
+    /// matcher or archive is asked for the certificates of an earlier seal's backlog.
+    pub(super) fn certify_batches(&mut self, context: &mut Context<'_>) {
+        let epochs = self.membership.get_epochs();
+        if self.chains.ledger.get_last_epoch().status == EpochStatus::Active {
+            self.certifier.poll(context, epochs, self.membership.get_last_set_keys());
+        } else {
+            let matchers = self.membership.get_matchers().iter().copied();
+            let peers: Vec<_> = matchers.chain(self.chains.order_log.list_archive_keys()).collect();
+            self.certifier.poll(context, epochs, &peers);
+        }
+    }
+
+    /// Disseminate: sends a batch that has just been certified to the validators and the followers.
+    pub(super) fn disseminate_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        formed: CertificateFormed,
+    ) {
+        let Some(certified) = self.certifier.finish_check(context, formed) else { return };
+        let header = certified.batch.get_header();
+        let committee = &self.membership.get_epochs()[&header.epoch].committee;
+        let inputs = (&self.chains, &**committee, &self.certifier);
+        self.disseminator.send_new_batch(context, inputs, &certified);
+        let (batch_sequence, certificate) = (header.batch_sequence, certified.certificate);
+        let message = MatcherMessage::BatchCertificate { batch_sequence, certificate };
+        context
+            .send_message(self.chains.order_log.list_subscribers(), &PeerMessage::Matcher(message));
+    }
+
+    /// Disseminate: resends the batches that the ledger has not resolved in time.
+    pub(super) fn resend_overdue_batches(&mut self, context: &mut Context<'_>) {
+        let book_generation = self.chains.books.get_view().position.book_generation;
+        if let Some(committee) = self.membership.find_resending_committee(&self.chains)
+            && book_generation == create_status(&self.chains.settlement).book_generation
+        {
+            self.disseminator.resend_batches(context, (&self.chains, committee, &self.certifier));
+        }
+    }
+}
