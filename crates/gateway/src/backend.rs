@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bexley_client::{Client, ClientError, FinalTransaction};
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    BlockHeight, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier, Transaction,
+    BlockHeight, ChainId, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier,
+    Transaction,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -15,6 +16,8 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use tokio::sync::SetOnce;
+
+use crate::signatures::{verify_request, verify_transaction};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How long a relayed call waits for the first connection to the cluster.
@@ -52,12 +55,13 @@ pub trait Backend: Send + Sync {
 
 pub struct NodeBackend {
     node: NodeHandle,
+    chain_id: ChainId,
     client: SetOnce<Client>,
 }
 
 impl NodeBackend {
     pub fn new(node: NodeHandle) -> Self {
-        Self { node, client: SetOnce::new() }
+        Self { chain_id: node.get_genesis().compute_chain_id(), node, client: SetOnce::new() }
     }
 
     /// Retries until a node answers, because a gateway may start before the cluster.
@@ -114,13 +118,21 @@ impl Backend for NodeBackend {
         &self,
         request: SignedRequest,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
-        async { Ok(self.get_client().await?.submit_request(request).await?) }.boxed()
+        let submit = async {
+            verify_request(&self.chain_id, &request)?;
+            Ok(self.get_client().await?.submit_request(request).await?)
+        };
+        submit.boxed()
     }
 
     fn submit_transaction(
         &self,
         transaction: Transaction,
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
-        async { self.get_client().await?.submit_transaction(transaction).await }.boxed()
+        let submit = async {
+            verify_transaction(&self.chain_id, &transaction)?;
+            self.get_client().await?.submit_transaction(transaction).await
+        };
+        submit.boxed()
     }
 }

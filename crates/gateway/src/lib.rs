@@ -9,7 +9,10 @@ mod backfill;
 mod error;
 mod feeds;
 pub mod index;
+mod limits;
+mod listener;
 mod server;
+mod signatures;
 mod state;
 mod web;
 

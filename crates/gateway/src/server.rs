@@ -5,7 +5,8 @@
 //! | `gateway-stage` | Reads and stages settlement blocks |
 //! | `gateway-index` | Writes the index |
 //! | `gateway-fills`, `gateway-orders` | Encode and publish the feeds |
-//! | `gateway` | HTTP and WebSocket connections |
+//! | `gateway` | HTTP and WebSocket connections, and submissions |
+//! | `gateway-read` | Every read, at a lower priority |
 
 use std::{
     io,
@@ -16,45 +17,35 @@ use std::{
     time::Duration,
 };
 
-use axum::{Extension, Router};
 use bexley_api::DemoKey;
-use bexley_node::{GatewaySettings, NodeHandle, keys::read_seed_file};
+use bexley_node::{GatewaySettings, NodeHandle, keys::read_seed_file, restore_time_slice};
 use bexley_replica::Event;
-use governor::{Quota, RateLimiter};
-use hyper::server::conn::http1;
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{
-    net::{TcpListener, TcpSocket},
     runtime::{self, Runtime},
     sync::{Semaphore, broadcast},
 };
-use tower_layer::Layer;
 
 use crate::{
     Backend, GatewayError,
-    api::{ClientAddress, create_router},
+    api::create_router,
     backend::NodeBackend,
     backfill::index_earlier_transactions,
     feeds::{FeedThreads, Feeds, end_stale_subscriptions},
     index::{Index, IndexError},
+    limits::Limits,
+    listener::{accept_connections, bind_listener},
     state::{GatewayState, SharedState},
 };
 
 /// A new format gets a new name, and is rebuilt from the archives.
 const INDEX_DIRECTORY: &str = "index-v2";
 const MAX_WORKER_COUNT: usize = 8;
+const MAX_READ_WORKER_COUNT: usize = 4;
 const MAX_READER_THREAD_COUNT: usize = 16;
-const LISTEN_BACKLOG: u32 = 4_096;
-/// Fixed, so that clients that stop reading cannot grow the kernel's buffers.
-const SEND_BUFFER_BYTES: u32 = 128 << 10;
-/// Also closes an idle keep-alive connection.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_HEADER_BYTES: usize = 32 << 10;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const RATE_LIMITER_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
+/// A third of the share of a busy core.
+const READ_NICE_INCREMENT: i32 = 5;
+const ADDRESS_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves until `node` stops. An index error stops the node.
 pub fn run_gateway(
@@ -86,6 +77,7 @@ pub fn run_gateway(
 pub struct Gateway {
     _feed_threads: FeedThreads,
     runtime: Runtime,
+    _read_runtime: Runtime,
     state: SharedState,
     address: SocketAddr,
 }
@@ -99,19 +91,19 @@ impl Gateway {
         index_directory: &Path,
         on_failure: impl FnOnce(IndexError) + Send + 'static,
     ) -> Result<Self, GatewayError> {
-        let runtime = create_runtime()?;
+        let (runtime, read_runtime) = create_runtimes()?;
         let _runtime_guard = runtime.enter();
         let (listener, address) = bind_listener(settings.http_address)
             .map_err(|source| GatewayError::Bind { address: settings.http_address, source })?;
-        let state = create_state(backend, settings, index_directory)?;
-        runtime.spawn(clean_rate_limiter(state.clone()));
+        let state = create_state(backend, settings, index_directory, read_runtime.handle())?;
+        runtime.spawn(remove_idle_addresses(state.clone()));
         runtime.spawn(end_stale_subscriptions(state.clone()));
-        runtime.spawn(index_earlier_transactions(state.clone()));
+        read_runtime.spawn(index_earlier_transactions(state.clone()));
         let router = create_router(state.clone());
-        runtime.spawn(accept_connections(listener, router, settings.max_http_connections));
+        runtime.spawn(accept_connections(state.clone(), listener, router, settings.clone()));
         let _feed_threads = FeedThreads::spawn(state.clone(), events, on_failure)?;
         tracing::info!(%address, "the gateway is listening");
-        Ok(Self { _feed_threads, runtime, state, address })
+        Ok(Self { _feed_threads, runtime, _read_runtime: read_runtime, state, address })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -123,20 +115,39 @@ impl Gateway {
     }
 }
 
-fn create_runtime() -> io::Result<Runtime> {
+/// Returns the runtime of the connections, and that of the reads.
+fn create_runtimes() -> io::Result<(Runtime, Runtime)> {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
-    runtime::Builder::new_multi_thread()
+    let runtime = runtime::Builder::new_multi_thread()
         .thread_name("gateway")
         .worker_threads(core_count.min(MAX_WORKER_COUNT))
-        .max_blocking_threads(MAX_READER_THREAD_COUNT)
         .enable_all()
-        .build()
+        .build()?;
+    let read_runtime = runtime::Builder::new_multi_thread()
+        .thread_name("gateway-read")
+        .worker_threads((core_count / 2).clamp(1, MAX_READ_WORKER_COUNT))
+        .max_blocking_threads(MAX_READER_THREAD_COUNT)
+        .on_thread_start(lower_thread_priority)
+        .enable_all()
+        .build()?;
+    Ok((runtime, read_runtime))
+}
+
+/// A thread inherits the priority of the one that starts it, so the value is absolute.
+fn lower_thread_priority() {
+    restore_time_slice();
+    let lowered = getpriority_process(Some(getpid()))
+        .and_then(|nice| setpriority_process(None, nice + READ_NICE_INCREMENT));
+    if let Err(error) = lowered {
+        tracing::warn!(%error, "cannot lower the priority of a read thread");
+    }
 }
 
 fn create_state(
     backend: Arc<dyn Backend>,
     settings: &GatewaySettings,
     index_directory: &Path,
+    read_runtime: &runtime::Handle,
 ) -> Result<SharedState, GatewayError> {
     let demo_seed = settings.demo_key_file.as_ref().map(read_seed_file).transpose();
     Ok(Arc::new(GatewayState {
@@ -144,50 +155,17 @@ fn create_state(
         backend,
         index: Index::open(index_directory, settings.fill_retention_hours)?,
         feeds: Feeds::default(),
-        rate_limiter: RateLimiter::keyed(Quota::per_second(settings.max_weight_per_second)),
+        limits: Limits::new(settings.max_weight_per_second, read_runtime.clone()),
+        connection_runtime: runtime::Handle::current(),
         websocket_permits: Arc::new(Semaphore::new(settings.max_websocket_connections as usize)),
         demo_key: demo_seed.map_err(Arc::new)?.map(|seed| DemoKey { seed: hex::encode(seed.0) }),
-        market_count: 0.into(),
+        ledger: Default::default(),
     }))
 }
 
-fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    socket.bind(address)?;
-    let bound_address = socket.local_addr()?;
-    Ok((socket.listen(LISTEN_BACKLOG)?, bound_address))
-}
-
-/// A connection above `max_connection_count` is closed at once. An upgraded one no longer counts.
-async fn accept_connections(listener: TcpListener, router: Router, max_connection_count: u32) {
-    let permits = Arc::new(Semaphore::new(max_connection_count as usize));
-    let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    builder.max_buf_size(MAX_HEADER_BYTES);
+async fn remove_idle_addresses(state: SharedState) {
     loop {
-        let (stream, address) = match listener.accept().await {
-            Ok(connection) => connection,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an HTTP connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        let service = Extension(ClientAddress(address.ip())).layer(router.clone());
-        let connection = builder
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
-            .with_upgrades();
-        tokio::spawn(async move { drop((connection.await, permit)) });
-    }
-}
-
-async fn clean_rate_limiter(state: SharedState) {
-    loop {
-        tokio::time::sleep(RATE_LIMITER_CLEANUP_INTERVAL).await;
-        state.rate_limiter.retain_recent();
+        tokio::time::sleep(ADDRESS_CLEANUP_INTERVAL).await;
+        state.limits.remove_idle_addresses();
     }
 }

@@ -1,14 +1,6 @@
 //! What the handlers and the feeds share, with typed reads of the follower and the index.
 
-use std::{
-    net::IpAddr,
-    num::NonZeroU32,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bexley_api::{ApiError, ApiResult, BookSnapshot, DemoKey, ErrorCode};
 use bexley_types::{
@@ -16,8 +8,9 @@ use bexley_types::{
     client_protocol::{CallError, LedgerView, LogPosition, Query, Response, TradingAccountView},
 };
 use futures_util::StreamExt;
-use governor::DefaultKeyedRateLimiter;
+use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
@@ -26,6 +19,7 @@ use crate::{
     Backend,
     feeds::Feeds,
     index::{Index, IndexError},
+    limits::Limits,
 };
 
 /// How long a read waits for the follower to reach `min_height` or `min_log_height`.
@@ -40,11 +34,12 @@ pub struct GatewayState {
     pub chain_id: ChainId,
     pub index: Index,
     pub feeds: Feeds,
-    pub rate_limiter: DefaultKeyedRateLimiter<IpAddr>,
+    pub limits: Limits,
+    pub connection_runtime: Handle,
     pub websocket_permits: Arc<Semaphore>,
     pub demo_key: Option<DemoKey>,
-    /// A lower bound, which is valid because markets are never removed.
-    pub market_count: AtomicUsize,
+    /// The last view that the follower gave.
+    pub ledger: Mutex<Option<Arc<LedgerView>>>,
 }
 
 /// Sends `$query` to the follower, and evaluates to `$value` from the matching response.
@@ -59,18 +54,6 @@ macro_rules! query_follower {
 pub(crate) use query_follower;
 
 impl GatewayState {
-    /// Takes `weight` units from the budget of `address`.
-    pub fn check_rate_limit(&self, address: IpAddr, weight: u32) -> ApiResult<()> {
-        let weight = NonZeroU32::new(weight).expect("every call has a positive weight");
-        match self.rate_limiter.check_key_n(&address, weight) {
-            Ok(Ok(())) => Ok(()),
-            _ => Err(ApiError::new(
-                ErrorCode::RateLimited,
-                format!("{address} exceeds max_weight_per_second; retry in one second"),
-            )),
-        }
-    }
-
     pub async fn query(&self, query: Query) -> ApiResult<Response> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
@@ -99,17 +82,26 @@ impl GatewayState {
         }
     }
 
-    pub async fn get_ledger(&self) -> ApiResult<Box<LedgerView>> {
-        let query = Query::GetLedger { min_height: BlockHeight(0) };
-        let ledger = query_follower!(self, query, Response::Ledger(ledger) => ledger);
-        self.market_count.fetch_max(ledger.markets.len(), Relaxed);
+    /// Asks the follower once for each of its heights.
+    pub async fn get_ledger(&self) -> ApiResult<Arc<LedgerView>> {
+        let (status, cached) = (self.backend.get_status(), self.ledger.lock().clone());
+        let min_height = status.settlement.height;
+        if let Some(ledger) = cached.filter(|ledger| status.is_ready && ledger.height >= min_height)
+        {
+            return Ok(ledger);
+        }
+        let query = Query::GetLedger { min_height };
+        let ledger: Arc<LedgerView> =
+            query_follower!(self, query, Response::Ledger(it) => it.into());
+        *self.ledger.lock() = Some(ledger.clone());
         Ok(ledger)
     }
 
     pub async fn check_market(&self, market: u16) -> ApiResult<MarketId> {
-        let index = usize::from(market);
-        if index < self.market_count.load(Relaxed) || index < self.get_ledger().await?.markets.len()
-        {
+        let is_listed = |ledger: &Arc<LedgerView>| usize::from(market) < ledger.markets.len();
+        // A market is never removed, so any view that lists it suffices.
+        let is_known = self.ledger.lock().as_ref().is_some_and(is_listed);
+        if is_known || is_listed(&self.get_ledger().await?) {
             return Ok(MarketId(market));
         }
         Err(self.describe_missing(format!("market {market}")))

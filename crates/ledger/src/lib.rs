@@ -39,5 +39,5 @@ pub use replay_record::{ReplayPosition, ReplayRecord};
 pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,
 };
-pub use verifier::SignatureVerifier;
+pub use verifier::{SignatureVerifier, append_signature_checks};
 pub use views::{KeyChanges, KeyDirectory, LedgerHead};

@@ -173,7 +173,7 @@ impl SignatureVerifier {
             if let Transaction::Governance { approvals, .. } = &transactions[index] {
                 ledger.check_approvals(approvals).map_err(|error| (index, error))?;
             }
-            append_checks(&mut checks, &transactions[index], &self.chain_id);
+            append_signature_checks(&mut checks, &transactions[index], &self.chain_id);
             transaction_indexes.resize(checks.len(), index);
         }
         if let Some(&check_index) = self.crypto.find_invalid_ed25519(&checks).first() {
@@ -209,7 +209,12 @@ fn hash_certificate(message: &SigningMessage, certificate: &AggregateCertificate
     hash_value(HashDomain::BatchHeader, &(message.as_bytes(), certificate))
 }
 
-fn append_checks(checks: &mut Vec<Ed25519Check>, transaction: &Transaction, chain_id: &ChainId) {
+/// Appends the Ed25519 signatures of `transaction`.
+pub fn append_signature_checks(
+    checks: &mut Vec<Ed25519Check>,
+    transaction: &Transaction,
+    chain_id: &ChainId,
+) {
     let mut append_check = |public_key, message, signature| {
         checks.push(Ed25519Check { public_key, message, signature });
     };

@@ -2,10 +2,18 @@
 
 use std::sync::Arc;
 
-use bexley_types::{GenesisHeader, Store};
+use bexley_types::{
+    GenesisHeader, Store,
+    client_protocol::{CallError, Query, Response},
+};
+use tokio::sync::oneshot;
 
 use crate::{
-    NodeConfig, clients::QueryRouter, driver::Inbox, feeds::Feeds, metrics::NodeMetrics,
+    NodeConfig,
+    clients::{Destination, LOCAL_CONNECTION_ID, QueryRouter, ReadLimits},
+    driver::Inbox,
+    feeds::Feeds,
+    metrics::NodeMetrics,
     status::SharedStatus,
 };
 
@@ -15,12 +23,22 @@ pub(crate) struct NodeContext {
     pub store: Arc<dyn Store>,
     pub inbox: Inbox,
     pub router: QueryRouter,
+    pub read_limits: Arc<ReadLimits>,
     pub feeds: Feeds,
     pub status: SharedStatus,
     pub metrics: NodeMetrics,
 }
 
 impl NodeContext {
+    pub async fn query_replica(&self, query: Query) -> Response {
+        let (sender, receiver) = oneshot::channel();
+        let queries = vec![(query, Destination::Local(sender))];
+        self.router.submit_queries(self, LOCAL_CONNECTION_ID, queries);
+        receiver.await.unwrap_or_else(|_| {
+            Response::Error(CallError::Unavailable { reason: "the node stopped".into() })
+        })
+    }
+
     /// A stale node with a peer may be on a halted chain, whose last state is the current one.
     pub fn is_cut_off(&self) -> bool {
         self.metrics.peer_connections.get() == 0 && self.status.get_staleness().is_any_stale()

@@ -8,15 +8,11 @@ use std::{
 use bexley_replica::Event;
 use bexley_types::{
     GenesisHeader, Store,
-    client_protocol::{CallError, NodeStatus, Query, Response},
+    client_protocol::{NodeStatus, Query, Response},
 };
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::broadcast;
 
-use crate::{
-    NodeError, Staleness,
-    clients::{Destination, LOCAL_CONNECTION_ID},
-    context::NodeContext,
-};
+use crate::{NodeError, Staleness, context::NodeContext};
 
 /// The bound addresses, which differ from the configured ones if those have port 0.
 #[derive(Clone, Copy, Debug)]
@@ -65,14 +61,9 @@ impl NodeHandle {
         }
     }
 
-    /// Answers like a client connection, under the node-wide limit. It runs on any executor.
+    /// Answers under the node-wide limit, without the pacing of client reads. It runs on any executor.
     pub async fn query(&self, query: Query) -> Response {
-        let (sender, receiver) = oneshot::channel();
-        let queries = vec![(query, Destination::Local(sender))];
-        self.context.router.submit_queries(&self.context, LOCAL_CONNECTION_ID, queries);
-        receiver.await.unwrap_or_else(|_| {
-            Response::Error(CallError::Unavailable { reason: "the node stopped".into() })
-        })
+        self.context.query_replica(query).await
     }
 
     /// Receives the events after this call. A receiver that lags loses the oldest ones, and can

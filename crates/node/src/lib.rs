@@ -25,6 +25,7 @@ mod scheduling;
 mod start;
 mod status;
 
+pub use clients::{ConnectionLimit, ConnectionPermit};
 pub use config::*;
 pub use error::NodeError;
 pub use genesis::{read_genesis, verify_genesis_snapshot};

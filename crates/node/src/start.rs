@@ -17,7 +17,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::{
     ListenAddresses, NodeConfig, NodeError, NodeHandle, NodeOptions,
-    clients::{QueryRouter, serve_clients},
+    clients::{QueryRouter, ReadLimits, serve_clients},
     context::NodeContext,
     driver::{Driver, Effects, Inbox},
     feeds::Feeds,
@@ -136,12 +136,14 @@ fn create_context(
     transport: &PeerTransport,
 ) -> Arc<NodeContext> {
     let waker = transport.create_waker();
+    let read_limits = Arc::new(ReadLimits::new(&config));
     Arc::new(NodeContext {
         genesis: Arc::clone(&setup.genesis),
         store: Arc::clone(&setup.store),
         inbox: Inbox::new(move || waker.wake()),
         router: QueryRouter::default(),
-        feeds: Feeds::new(runtime.handle().clone(), &setup.store),
+        feeds: Feeds::new(runtime.handle().clone(), &setup.store, Arc::clone(&read_limits)),
+        read_limits,
         status: SharedStatus::new(&setup.genesis, &config),
         metrics: NodeMetrics::new(),
         config,

@@ -1,10 +1,10 @@
 //! Balances and orders.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{Account, ApiError, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
+use bexley_api::{Account, ApiError, ApiResult, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
     client_protocol::{AccountSelector, OrderStatus, Query as NodeQuery, Response},
@@ -12,7 +12,7 @@ use bexley_types::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::JsonResult;
+use super::{JsonResult, guard::ExtraWeight, paging::check_optional_limit};
 use crate::state::{SharedState, query_follower};
 
 #[derive(Deserialize, IntoParams)]
@@ -33,6 +33,28 @@ pub struct OrderParameters {
     min_log_height: Option<Uint64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OrderListParameters {
+    /// Waits up to two seconds for this order log height, such as an ack's `log_height`.
+    min_log_height: Option<Uint64>,
+    /// Returns the orders with a greater `client_order_id`.
+    after: Option<Uint64>,
+    /// 1 to 1000; the default is every order. Pages ascend by `client_order_id`, and a shorter one is
+    /// the last.
+    limit: Option<u32>,
+}
+
+/// The follower copies every resting order for any view of an account.
+const COPIED_ORDERS_PER_WEIGHT: usize = 500;
+
+type WeightedResult<T> = ApiResult<(Extension<ExtraWeight>, Json<T>)>;
+
+fn weigh_orders(order_count: usize) -> Extension<ExtraWeight> {
+    Extension(ExtraWeight((order_count / COPIED_ORDERS_PER_WEIGHT) as u32))
+}
+
 fn to_height(height: Option<Uint64>) -> BlockHeight {
     BlockHeight(height.unwrap_or_default().0)
 }
@@ -41,7 +63,7 @@ async fn read_account(
     state: &SharedState,
     selector: AccountSelector,
     parameters: AccountParameters,
-) -> JsonResult<Account> {
+) -> WeightedResult<Account> {
     state.check_ledger_current()?;
     let min_height = to_height(parameters.min_height);
     let query = NodeQuery::GetAccount { selector, min_height };
@@ -54,7 +76,8 @@ async fn read_account(
     state.wait_for_matchers(min_height).await?;
     let min_log_height = to_height(parameters.min_log_height);
     let (position, trading) = state.get_trading_account(view.account, min_log_height).await?;
-    Ok(Json(Account::new((height, &view), (position, trading.as_deref()))))
+    let weight = weigh_orders(trading.as_ref().map_or(0, |trading| trading.open_orders.len()));
+    Ok((weight, Json(Account::new((height, &view), (position, trading.as_deref())))))
 }
 
 /// An account's balances, keys and nonce
@@ -66,7 +89,7 @@ pub async fn get_account(
     State(state): State<SharedState>,
     Path(account): Path<u32>,
     Query(parameters): Query<AccountParameters>,
-) -> JsonResult<Account> {
+) -> WeightedResult<Account> {
     read_account(&state, AccountSelector::Id(AccountId(account)), parameters).await
 }
 
@@ -80,25 +103,31 @@ pub async fn get_account_by_owner(
     State(state): State<SharedState>,
     Path(owner_key): Path<Ed25519PublicKey>,
     Query(parameters): Query<AccountParameters>,
-) -> JsonResult<Account> {
+) -> WeightedResult<Account> {
     read_account(&state, AccountSelector::OwnerKey(owner_key), parameters).await
 }
 
 /// An account's resting orders
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/orders", tag = "accounts",
-    params(("account" = u32, Path), OrderParameters), responses((status = OK, body = OrderList))
+    params(("account" = u32, Path), OrderListParameters), responses((status = OK, body = OrderList))
 )]
 pub async fn list_open_orders(
     State(state): State<SharedState>,
     Path(account): Path<u32>,
-    Query(OrderParameters { min_log_height }): Query<OrderParameters>,
-) -> JsonResult<OrderList> {
+    Query(OrderListParameters { min_log_height, after, limit }): Query<OrderListParameters>,
+) -> WeightedResult<OrderList> {
     state.check_log_current()?;
-    let account = AccountId(account);
+    let (account, max_count) = (AccountId(account), check_optional_limit(limit)?);
     let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
     let view = view.ok_or_else(|| ApiError::for_missing(format!("account {account}")))?;
-    Ok(Json(OrderList::new(account, &position, view.open_orders)))
+    let (weight, mut orders) = (weigh_orders(view.open_orders.len()), view.open_orders);
+    if after.is_some() || limit.is_some() {
+        orders.retain(|view| after.is_none_or(|id| view.order.client_order_id.0 > id.0));
+        orders.sort_unstable_by_key(|view| view.order.client_order_id);
+        orders.truncate(max_count);
+    }
+    Ok((weight, Json(OrderList::new(account, &position, orders))))
 }
 
 /// A resting or recently closed order

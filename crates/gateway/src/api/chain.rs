@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::{
     JsonResult,
-    paging::{check_limit, select_range},
+    paging::{ListParameters, check_limit, select_range},
 };
 use crate::{index::PageRange, state::SharedState};
 
@@ -58,21 +58,31 @@ pub async fn get_genesis(State(state): State<SharedState>) -> Json<Encoded> {
 
 /// The validators, in member order
 #[utoipa::path(
-    get, path = "/v1/validators", tag = "chain", responses((status = OK, body = Vec<Member>))
+    get, path = "/v1/validators", tag = "chain", params(ListParameters),
+    responses((status = OK, body = Vec<Member>))
 )]
-pub async fn list_validators(State(state): State<SharedState>) -> Json<Vec<Member>> {
-    Json(state.backend.get_genesis().validators.iter().map(Member::from).collect())
+pub async fn list_validators(
+    State(state): State<SharedState>,
+    Query(list): Query<ListParameters>,
+) -> JsonResult<Vec<Member>> {
+    let genesis = state.backend.get_genesis();
+    Ok(Json(list.select_page(&genesis.validators)?.map(Member::from).collect()))
 }
 
 /// Every matcher epoch that has been active, then the scheduled one
 #[utoipa::path(
-    get, path = "/v1/epochs", tag = "chain", responses((status = OK, body = Vec<MatcherEpoch>))
+    get, path = "/v1/epochs", tag = "chain", params(ListParameters),
+    responses((status = OK, body = Vec<MatcherEpoch>))
 )]
-pub async fn list_epochs(State(state): State<SharedState>) -> JsonResult<Vec<MatcherEpoch>> {
+pub async fn list_epochs(
+    State(state): State<SharedState>,
+    Query(list): Query<ListParameters>,
+) -> JsonResult<Vec<MatcherEpoch>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let scheduled = ledger.scheduled_set.iter().map(MatcherEpoch::from);
-    Ok(Json(ledger.epochs.iter().map(MatcherEpoch::from).chain(scheduled).collect()))
+    let epochs = ledger.epochs.iter().map(MatcherEpoch::from).chain(scheduled);
+    Ok(Json(list.select_page(epochs)?.collect()))
 }
 
 #[derive(Deserialize, IntoParams)]

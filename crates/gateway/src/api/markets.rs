@@ -11,30 +11,42 @@ use bexley_types::{BlockHeight, MarketId, SECOND_US, client_protocol::MAX_BOOK_L
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{JsonResult, paging::check_count};
+use super::{
+    JsonResult,
+    paging::{ListParameters, check_count},
+};
 use crate::{index::Index, state::SharedState};
 
 const DEFAULT_BOOK_DEPTH: u32 = 100;
 
 /// Every asset with its supply
 #[utoipa::path(
-    get, path = "/v1/assets", tag = "markets", responses((status = OK, body = Vec<Asset>))
+    get, path = "/v1/assets", tag = "markets", params(ListParameters),
+    responses((status = OK, body = Vec<Asset>))
 )]
-pub async fn list_assets(State(state): State<SharedState>) -> JsonResult<Vec<Asset>> {
+pub async fn list_assets(
+    State(state): State<SharedState>,
+    Query(list): Query<ListParameters>,
+) -> JsonResult<Vec<Asset>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
-    Ok(Json((0..).zip(&ledger.assets).map(|(asset, view)| Asset::new(asset, view)).collect()))
+    let assets = list.select_page((0..).zip(&ledger.assets))?;
+    Ok(Json(assets.map(|(asset, view)| Asset::new(asset, view)).collect()))
 }
 
 /// Every market with its units, limits and fees
 #[utoipa::path(
-    get, path = "/v1/markets", tag = "markets", responses((status = OK, body = Vec<Market>))
+    get, path = "/v1/markets", tag = "markets", params(ListParameters),
+    responses((status = OK, body = Vec<Market>))
 )]
-pub async fn list_markets(State(state): State<SharedState>) -> JsonResult<Vec<Market>> {
+pub async fn list_markets(
+    State(state): State<SharedState>,
+    Query(list): Query<ListParameters>,
+) -> JsonResult<Vec<Market>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
     let create_market = |(market, listing)| Market::new(market, listing, &ledger.assets);
-    Ok(Json((0..).zip(&ledger.markets).map(create_market).collect()))
+    Ok(Json(list.select_page((0..).zip(&ledger.markets))?.map(create_market).collect()))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -106,11 +118,15 @@ pub async fn get_ticker(
 
 /// The ticker of every market
 #[utoipa::path(
-    get, path = "/v1/tickers", tag = "markets", responses((status = OK, body = Vec<Ticker>))
+    get, path = "/v1/tickers", tag = "markets", params(ListParameters),
+    responses((status = OK, body = Vec<Ticker>))
 )]
-pub async fn list_tickers(State(state): State<SharedState>) -> JsonResult<Vec<Ticker>> {
+pub async fn list_tickers(
+    State(state): State<SharedState>,
+    Query(list): Query<ListParameters>,
+) -> JsonResult<Vec<Ticker>> {
     let market_count = state.get_ledger().await?.markets.len() as u16;
-    read_tickers(&state, 0..market_count).await.map(Json)
+    read_tickers(&state, list.select_page(0..market_count)?).await.map(Json)
 }
 
 async fn read_tickers(

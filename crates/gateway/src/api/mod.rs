@@ -4,20 +4,26 @@ mod accounts;
 mod candles;
 mod chain;
 mod fills;
+mod guard;
 mod markets;
-mod middleware;
 mod paging;
 mod receipts;
+mod rejections;
 mod relay;
+mod stream;
 mod transactions;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get};
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    middleware::{from_fn, from_fn_with_state},
+    routing::get,
+};
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
-pub use middleware::ClientAddress;
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -72,7 +78,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(relay::submit_request))
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::get_transaction))
-        .routes(routes!(relay::open_stream))
+        .routes(routes!(stream::open_stream))
 }
 
 pub fn create_openapi_document() -> Value {
@@ -94,11 +100,11 @@ pub fn create_openapi_document() -> Value {
 
 pub fn create_router(state: SharedState) -> Router {
     let document = Json(create_openapi_document());
-    let routes = Arc::new(middleware::list_routes_without_query(&document));
-    Router::from(create_api().with_state(state.clone()))
-        .route_layer(from_fn_with_state(routes, middleware::refuse_unexpected_query))
+    let routes = Arc::new(rejections::list_routes_without_query(&document));
+    Router::from(create_api().with_state(state))
+        .route_layer(from_fn_with_state(routes, rejections::refuse_unexpected_query))
         .route("/openapi.json", get(async move || document))
         .merge(create_web_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn_with_state(state, middleware::guard_request))
+        .layer(from_fn(guard::guard_request))
 }

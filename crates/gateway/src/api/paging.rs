@@ -1,6 +1,8 @@
 //! The parameters that every list shares.
 
 use bexley_api::{ApiError, ApiResult};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use crate::index::PageRange;
 
@@ -24,4 +26,30 @@ pub fn select_range<C>(after: Option<C>, before: Option<C>) -> ApiResult<PageRan
         (None, before) => Ok(PageRange::Before(before)),
         (after, None) => Ok(PageRange::After(after)),
     }
+}
+
+/// Pages a list whose items are numbered from 0.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListParameters {
+    /// Returns the items after this index, which is the number of an asset or a market.
+    after: Option<u32>,
+    /// 1 to 1000; the default is every item. A shorter page is the last.
+    limit: Option<u32>,
+}
+
+impl ListParameters {
+    pub fn select_page<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+    ) -> ApiResult<impl Iterator<Item = T>> {
+        let first_index = self.after.map_or(0, |index| index as usize + 1);
+        Ok(items.into_iter().skip(first_index).take(check_optional_limit(self.limit)?))
+    }
+}
+
+/// For a list that is whole without a `limit`.
+pub fn check_optional_limit(limit: Option<u32>) -> ApiResult<usize> {
+    limit.map_or(Ok(usize::MAX), |limit| check_limit(Some(limit)))
 }

@@ -143,13 +143,14 @@ pub async fn get_fill_proof(
     let (block, ledger) = (state.read_block(height).await?, state.get_ledger().await?);
     let entry = find_receipt(&block, id.0.market, sequence)?;
     let epoch = entry.run.epoch;
-    let view = ledger.epochs.into_iter().find(|view| view.matcher_set.epoch == epoch);
+    let view = ledger.epochs.iter().find(|view| view.matcher_set.epoch == epoch);
     Ok(Json(Encoded::new(&FillProof {
         protocol_version: PROOF_FORMAT_VERSION,
         fill_id: id.0,
         block: extract_receipt(&block, &entry),
         matcher_set: view
             .ok_or_else(|| ApiError::for_missing(format!("epoch {epoch}")))?
-            .matcher_set,
+            .matcher_set
+            .clone(),
     })))
 }

@@ -1,21 +1,14 @@
-//! Relays signed bytes to the cluster, and opens WebSocket connections.
+//! Relays signed requests to the matchers.
 
-use axum::{
-    Extension, Json,
-    extract::{State, WebSocketUpgrade},
-    response::Response,
-};
-use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
+use axum::{Json, extract::State};
+use bexley_api::{ApiError, ApiResult, RequestAck};
 use bexley_types::decode_value;
 use borsh::BorshDeserialize;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::{ClientAddress, JsonResult};
-use crate::{feeds::serve_connection, state::SharedState};
-
-const MAX_CLIENT_MESSAGE_BYTES: usize = 1 << 10;
-const WRITE_BUFFER_BYTES: usize = 32 << 10;
+use super::JsonResult;
+use crate::state::SharedState;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -43,28 +36,4 @@ pub async fn submit_request(
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
     Ok(Json(state.backend.submit_request(body.decode_value()?).await?.into()))
-}
-
-/// A WebSocket that takes `ClientMessage` and sends `ServerMessage`, each as one text frame
-#[utoipa::path(
-    get, path = "/v1/stream", tag = "stream",
-    responses((status = SWITCHING_PROTOCOLS, description = "The WebSocket is open"))
-)]
-pub async fn open_stream(
-    State(state): State<SharedState>,
-    Extension(ClientAddress(address)): Extension<ClientAddress>,
-    upgrade: WebSocketUpgrade,
-) -> ApiResult<Response> {
-    let permit = state.websocket_permits.clone().try_acquire_owned().map_err(|_| {
-        ApiError::new(ErrorCode::Unavailable, "the gateway is at max_websocket_connections")
-    })?;
-    Ok(upgrade
-        .read_buffer_size(MAX_CLIENT_MESSAGE_BYTES)
-        .max_frame_size(MAX_CLIENT_MESSAGE_BYTES)
-        .max_message_size(MAX_CLIENT_MESSAGE_BYTES)
-        .write_buffer_size(WRITE_BUFFER_BYTES)
-        .on_upgrade(async move |socket| {
-            serve_connection(state, address, socket).await;
-            drop(permit);
-        }))
 }

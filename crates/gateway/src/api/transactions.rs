@@ -1,7 +1,7 @@
 //! Relays ledger transactions, and looks them up by digest.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, State},
 };
 use bexley_api::{
@@ -16,8 +16,11 @@ use bexley_types::{
 };
 use std::sync::Arc;
 
-use super::{JsonResult, relay::SignedBytes};
-use crate::state::{SharedState, query_follower};
+use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
+use crate::{
+    listener::ClientConnection,
+    state::{SharedState, query_follower},
+};
 
 /// Returns the block that executed the transaction, and its outcome.
 async fn find_execution(
@@ -123,11 +126,15 @@ async fn find_known_outcome(
 )]
 pub async fn submit_transaction(
     State(state): State<SharedState>,
+    Extension(client): Extension<Arc<ClientConnection>>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<TransactionResult> {
     let transaction = body.decode_value()?;
     let result = match find_known_outcome(&state, &transaction).await {
-        Some(result) => result,
+        Some(result) => {
+            client.limits.submissions.add_weight(STORAGE_READ_WEIGHT);
+            result
+        }
         None => state.backend.submit_transaction(transaction).await,
     };
     Ok(Json(result?.into()))

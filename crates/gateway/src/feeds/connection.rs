@@ -2,45 +2,46 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    net::IpAddr,
+    sync::Arc,
     time::Duration,
 };
 
-use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
 use bexley_api::{ApiError, ApiResult, ClientMessage, ErrorCode, MessageBody, Topic};
-use futures_util::SinkExt;
+use futures_util::future::OptionFuture;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, interval_at, sleep, timeout, timeout_at},
+    time::{Instant, interval_at, sleep_until},
 };
+use tokio_tungstenite::tungstenite::Message;
 
 use super::{
     hub::{Content, Delivery, MAX_LAG},
     item::Item,
-    replay::read_replay_page,
+    replay::{ReplayPage, read_replay_page},
+    socket::{Closure, Socket},
 };
-use crate::state::SharedState;
+use crate::{
+    limits::{AddressLimits, ByteReservation},
+    listener::ClientConnection,
+    state::SharedState,
+};
 
 const MAX_SUBSCRIPTION_COUNT: usize = 1_024;
 const MAX_DELIVERIES_PER_WRITE: usize = 256;
 const REPLAY_PAGE_WEIGHT: u32 = 4;
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(10);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-
-enum Closure {
-    Disconnected,
-    Refused { reason: &'static str },
-}
 
 struct Connection {
     state: SharedState,
-    address: IpAddr,
-    socket: WebSocket,
+    limits: Arc<AddressLimits>,
+    socket: Socket,
     queue: UnboundedSender<Delivery>,
     /// Each subscription's last sent position, or `None` while it is in `replays`.
     positions: HashMap<Topic, Option<u64>>,
     replays: VecDeque<Replay>,
+    /// Set while the address is over a limit.
+    next_replay_at: Option<Instant>,
 }
 
 struct Replay {
@@ -49,18 +50,18 @@ struct Replay {
     needs_confirmation: bool,
 }
 
-pub async fn serve_connection(state: SharedState, address: IpAddr, socket: WebSocket) {
+pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>, socket: Socket) {
     let (queue, deliveries) = unbounded_channel();
-    let (positions, replays) = Default::default();
-    let mut connection = Connection { state, address, socket, queue, positions, replays };
+    let (limits, (positions, replays)) = (client.limits.clone(), Default::default());
+    let mut connection =
+        Connection { state, limits, socket, queue, positions, replays, next_replay_at: None };
     let Err(closure) = connection.run_loop(deliveries).await;
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
     }
     if let Closure::Refused { reason } = closure {
-        tracing::debug!(%address, reason, "dropping a WebSocket client");
-        let frame = CloseFrame { code: close_code::POLICY, reason: reason.into() };
-        let _ = timeout(CLOSE_TIMEOUT, connection.socket.send(Message::Close(Some(frame)))).await;
+        tracing::debug!(reason, "dropping a WebSocket client");
+        connection.socket.close(reason).await;
     }
 }
 
@@ -76,16 +77,13 @@ impl Connection {
                 _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE) => {
                     self.send_deliveries(&mut deliveries).await?;
                 }
-                message = self.socket.recv() => match message {
-                    Some(Ok(message)) => self.handle_message(message).await?,
-                    _ => return Err(Closure::Disconnected),
-                },
-                () = std::future::ready(()), if !self.replays.is_empty() => {
+                message = self.socket.read_message() => self.handle_message(message?).await?,
+                _ = OptionFuture::from(self.next_replay_at.map(sleep_until)), if !self.replays.is_empty() => {
                     self.replay_page().await?;
                 }
                 _ = ping_timer.tick() => {
                     let ping = Message::Ping(Default::default());
-                    self.write_messages([ping], Instant::now() + MAX_LAG).await?;
+                    self.socket.write_messages([ping], Instant::now() + MAX_LAG).await?;
                 }
             }
         }
@@ -95,7 +93,7 @@ impl Connection {
         match message {
             Message::Text(_) | Message::Binary(_) => {}
             // Each ping queues a pong, even if the client does not read.
-            Message::Ping(_) if self.state.check_rate_limit(self.address, 1).is_err() => {
+            Message::Ping(_) if self.limits.reads.take_weight(1).is_err() => {
                 return Err(Closure::Refused { reason: "rate_limited" });
             }
             _ => return Ok(()),
@@ -112,7 +110,7 @@ impl Connection {
     }
 
     fn subscribe(&mut self, topic: Topic, after: Option<String>) -> ApiResult<()> {
-        self.state.check_rate_limit(self.address, 1)?;
+        self.limits.reads.take_weight(1)?;
         self.remove_subscription(topic);
         if self.positions.len() == MAX_SUBSCRIPTION_COUNT {
             let message = format!("a connection has at most {MAX_SUBSCRIPTION_COUNT} topics");
@@ -143,13 +141,19 @@ impl Connection {
 
     /// Sends one page, so that a long replay does not hold up the other subscriptions.
     async fn replay_page(&mut self) -> Result<(), Closure> {
-        if self.state.check_rate_limit(self.address, REPLAY_PAGE_WEIGHT).is_err() {
-            sleep(REPLAY_RETRY_DELAY).await;
+        self.next_replay_at = None;
+        let Replay { topic, after, .. } = &self.replays[0];
+        let read =
+            read_limited_page(self.state.clone(), self.limits.clone(), *topic, after.clone());
+        let result = self.limits.run_read(REPLAY_PAGE_WEIGHT, read).await.flatten();
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::RateLimited) {
+            let delay = self.limits.reads.get_delay() + REPLAY_RETRY_DELAY;
+            self.next_replay_at = Some(Instant::now() + delay);
             return Ok(());
         }
-        let Replay { topic, after, needs_confirmation } =
+        let Replay { topic, needs_confirmation, .. } =
             self.replays.pop_front().expect("the caller checks for a replay");
-        let page = match read_replay_page(&self.state, topic, after.as_deref()).await {
+        let (page, _reservation) = match result {
             Ok(page) => page,
             Err(error) => return self.end_subscription(Some(topic), Err(error)).await,
         };
@@ -193,29 +197,23 @@ impl Connection {
                 }
             }
         }
-        self.write_messages(messages, deadline).await
+        self.socket.write_messages(messages, deadline).await
     }
 
     async fn write_items(&mut self, items: impl IntoIterator<Item = Item>) -> Result<(), Closure> {
         let messages: Vec<_> = items.into_iter().map(|item| Message::Text(item.text)).collect();
-        self.write_messages(messages, Instant::now() + MAX_LAG).await
+        self.socket.write_messages(messages, Instant::now() + MAX_LAG).await
     }
+}
 
-    async fn write_messages(
-        &mut self,
-        messages: impl IntoIterator<Item = Message>,
-        deadline: Instant,
-    ) -> Result<(), Closure> {
-        let write = async {
-            for message in messages {
-                self.socket.feed(message).await?;
-            }
-            self.socket.flush().await
-        };
-        match timeout_at(deadline, write).await {
-            Ok(Ok(())) if Instant::now() < deadline => Ok(()),
-            Ok(Err(_)) => Err(Closure::Disconnected),
-            _ => Err(Closure::Refused { reason: "slow_client" }),
-        }
-    }
+async fn read_limited_page(
+    state: SharedState,
+    limits: Arc<AddressLimits>,
+    topic: Topic,
+    after: Option<String>,
+) -> ApiResult<(ReplayPage, Option<ByteReservation>)> {
+    let page = read_replay_page(&state, topic, after.as_deref()).await?;
+    let byte_count = page.items.iter().map(|item| item.text.len()).sum();
+    limits.charge_read_bytes(byte_count);
+    Ok((page, limits.reserve_bytes(byte_count)?))
 }

@@ -1,7 +1,7 @@
 //! A stream message in its encoded form.
 
-use axum::extract::ws::Utf8Bytes;
 use bexley_api::{MessageBody, ServerMessage, Topic, TopicName};
+use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 /// An encoded message, shared by every connection that sends it.
 #[derive(Clone)]

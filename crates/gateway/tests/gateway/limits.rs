@@ -1,7 +1,12 @@
 //! Bad input, rate limits and slow clients.
 
-use std::num::NonZeroU32;
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    num::NonZeroU32,
+};
 
+use bexley_types::*;
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
 
@@ -139,4 +144,91 @@ fn a_client_that_stops_reading_is_dropped_and_another_gets_every_fill() {
     });
     let received_count = std::iter::from_fn(|| stalled.0.read().ok()).count() as u64;
     assert!(received_count < 2 * fill_count);
+}
+
+/// Its list of orders takes about 2 MB.
+fn start_with_10000_orders(max_weight_per_second: u32) -> TestGateway {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(max_weight_per_second).unwrap()
+    });
+    for _ in 0..50 {
+        let create_ask = |_| Action::Place(gateway.create_order(Side::Sell, 100, 1));
+        gateway.execute_actions(SELLER, (0..200).map(create_ask));
+    }
+    gateway
+}
+
+#[test]
+fn a_large_answer_exhausts_the_weight_of_reads_and_not_that_of_orders() {
+    let gateway = start_with_10000_orders(2);
+    wait_until("the list is admitted", || {
+        gateway.send_call("/v1/accounts/1/orders", None).0 == 200
+    });
+    assert_eq!(gateway.call("/v1/markets", None, 429)["code"], "rate_limited");
+    let order = Action::Place(gateway.create_order(Side::Buy, 1, 1));
+    let request = gateway.cluster.lock().create_request(BUYER, vec![order]);
+    gateway.relay_value("/v1/requests", &request, 200);
+}
+
+#[test]
+fn unread_answers_are_bounded_and_their_connections_are_closed() {
+    let gateway = start_with_10000_orders(1_000_000);
+    let mut streams = Vec::new();
+    wait_until("the address is at its byte limit", || {
+        let mut stream = TcpStream::connect(gateway.get_address()).unwrap();
+        stream.write_all(b"GET /v1/accounts/1/orders HTTP/1.1\r\nHost: test\r\n\r\n").unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        streams.push(stream);
+        assert!(streams.len() < 100);
+        &status_line == b"HTTP/1.1 429"
+    });
+    gateway.get_json("/v1/accounts/1");
+    wait_until("the bytes are free", || gateway.send_call("/v1/accounts/1/orders", None).0 == 200);
+}
+
+#[test]
+fn pages_of_a_list_add_up_to_the_whole_list() {
+    let gateway = TestGateway::start_with(|config, _| config.market_count = 100);
+    let pairs = (1..=100).flat_map(|base| (1..base).map(move |quote| [base, quote].map(AssetId)));
+    for [base_asset, quote_asset] in pairs.take(2_900) {
+        let mut cluster = gateway.cluster.lock();
+        let market = Market { base_asset, quote_asset, ..cluster.chain.genesis.config.market };
+        let listing = cluster.chain.create_proposal(GovernanceOperation::ListMarket(market));
+        cluster.commit_block(0, &[listing]);
+    }
+    gateway.make_trades(1);
+    gateway.settle_fills();
+    (0..2_100).for_each(|_| gateway.place_order(SELLER, Side::Sell, 100, 1));
+    for (path, field, key, count) in [
+        ("tickers", "", "market", 3_000),
+        ("markets", "", "market", 3_000),
+        ("accounts/1/orders", "/orders", "client_order_id", 2_100),
+    ] {
+        let read_list = |query: &str| {
+            let body = gateway.send_call(&format!("/v1/{path}?{query}"), None).1;
+            body.pointer(field).unwrap().as_array().unwrap().clone()
+        };
+        let mut items = read_list("limit=1000");
+        for _ in 0..3 {
+            let cursor = items.last().unwrap()[key].to_string().replace('"', "");
+            items.extend(read_list(&format!("limit=1000&after={cursor}")));
+        }
+        let mut expected = read_list("");
+        assert_eq!(expected.len(), count);
+        items.sort_by_cached_key(ToString::to_string);
+        expected.sort_by_cached_key(ToString::to_string);
+        assert!(items == expected, "{path}");
+    }
+}
+
+#[test]
+fn an_address_has_a_limited_number_of_connections() {
+    let gateway = TestGateway::start_with(|_, settings| settings.max_connections_per_address = 8);
+    let mut sockets = Vec::new();
+    wait_until("8 sockets are open", || {
+        sockets.extend(gateway.try_connect());
+        sockets.len() == 8
+    });
+    assert!(gateway.try_connect().is_none());
 }

@@ -1,16 +1,19 @@
-//! One client connection. Its queries reach the replica in the order of their frames.
+//! One client connection. Its submissions reach the replica in the order of their frames, and never
+//! wait for its reads.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use bexley_network::{FrameReader, FrameWriter, NetworkError};
 use bexley_types::{
-    client_protocol::{Call, CallError, ClientFrame, MAX_BOOK_LEVEL_COUNT, Query, Response},
+    client_protocol::{Call, CallError, ClientFrame, Query, Response},
     decode_value,
 };
 use prometheus::IntCounter;
 use tokio::time::timeout;
 
-use super::{ClientService, Destination, Outbox, subscriptions::Subscriptions};
+use super::{
+    ClientService, Destination, Outbox, PacedSender, reads::ReadQueue, subscriptions::Subscriptions,
+};
 
 /// After a group of this size, the writer and the other connections run first.
 const YIELD_BYTES: usize = 16 << 10;
@@ -28,19 +31,27 @@ type DropReason = &'static str;
 pub(super) async fn serve_connection(
     service: &ClientService,
     connection_id: u64,
+    source: IpAddr,
     reader: FrameReader,
     writer: FrameWriter,
 ) -> Result<(), DropReason> {
     let outbox = Arc::new(Outbox::new(Arc::clone(&service.outbox_byte_count)));
+    let sender =
+        Arc::new(PacedSender::new(Arc::clone(&service.context), Arc::clone(&outbox), source));
+    let (reads, answer_reads) = ReadQueue::new(&sender);
     let calls = CallHandler {
         service,
         connection_id,
-        outbox: &outbox,
+        sender: &sender,
+        reads,
         subscriptions: Subscriptions::default(),
         queries: Vec::new(),
     };
     let reading = async {
-        calls.read_calls(reader).await;
+        tokio::select! {
+            () = calls.read_calls(reader) => {}
+            () = answer_reads => {}
+        }
         std::future::pending().await
     };
     let outcome = tokio::select! {
@@ -55,7 +66,8 @@ pub(super) async fn serve_connection(
 struct CallHandler<'a> {
     service: &'a ClientService,
     connection_id: u64,
-    outbox: &'a Arc<Outbox>,
+    sender: &'a Arc<PacedSender>,
+    reads: ReadQueue<'a>,
     subscriptions: Subscriptions,
     /// The queries of one socket read, which go to the replica together.
     queries: Vec<(Query, Destination)>,
@@ -86,7 +98,7 @@ impl CallHandler<'_> {
             self.refuse_call(UNKNOWN_CALL_ID, CallError::FrameTooLarge { byte_count, limit });
             context.metrics.record_dropped_client("frame_too_large");
         }
-        self.outbox.close();
+        self.sender.outbox.close();
     }
 
     fn submit_queries(&mut self) {
@@ -105,17 +117,20 @@ impl CallHandler<'_> {
             }
         };
         match call {
-            Call::Query(mut query) => {
-                if let Query::GetOrderBook { max_level_count, .. } = &mut query {
-                    *max_level_count = MAX_BOOK_LEVEL_COUNT.min(*max_level_count);
+            Call::Query(query) if is_paced_read(&query) => {
+                if !self.reads.push_read(call_id, query) {
+                    self.service.context.metrics.queries_overloaded.inc();
+                    self.refuse_call(call_id, CallError::Overloaded);
                 }
-                let outbox = Arc::clone(self.outbox);
+            }
+            Call::Query(query) => {
+                let outbox = Arc::clone(&self.sender.outbox);
                 self.queries.push((query, Destination::Connection { outbox, call_id }));
             }
             Call::Subscribe(subscription) => {
                 let outcome = self.subscriptions.start_subscription(
                     self.service,
-                    self.outbox,
+                    self.sender,
                     call_id,
                     subscription,
                 );
@@ -128,8 +143,14 @@ impl CallHandler<'_> {
     }
 
     fn refuse_call(&self, call_id: u64, error: CallError) {
-        self.outbox.push_response(call_id, &Response::Error(error));
+        self.sender.outbox.push_response(call_id, &Response::Error(error));
     }
+}
+
+/// Clients probe liveness with `GetStatus`, so it never waits.
+fn is_paced_read(query: &Query) -> bool {
+    use Query::{GetStatus, SubmitBatch, SubmitRequest, SubmitTransaction};
+    !matches!(query, SubmitRequest(_) | SubmitTransaction(_) | SubmitBatch(_) | GetStatus)
 }
 
 /// Writes until the outbox is closed and empty, or the client is gone.

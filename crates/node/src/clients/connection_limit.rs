@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-pub(super) struct ConnectionLimit {
+pub struct ConnectionLimit {
     max_total_count: usize,
     max_source_count: usize,
     counts: Arc<Mutex<ConnectionCounts>>,
@@ -21,7 +21,7 @@ struct ConnectionCounts {
 }
 
 /// Counts as one connection until it is dropped.
-pub(super) struct ConnectionPermit {
+pub struct ConnectionPermit {
     source: IpAddr,
     counts: Arc<Mutex<ConnectionCounts>>,
 }

@@ -4,16 +4,20 @@
 mod connection;
 mod connection_limit;
 mod outbox;
+mod pacer;
+mod reads;
 mod router;
 mod subscriptions;
 
 use std::{
+    net::IpAddr,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
 use bexley_network::{ClientAcceptor, get_source};
 pub(crate) use outbox::Outbox;
+pub(crate) use reads::{PacedSender, ReadLimits};
 pub(crate) use router::{Destination, LOCAL_CONNECTION_ID, QueryRouter};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -21,8 +25,8 @@ use tokio::{
     time::sleep,
 };
 
-use self::connection_limit::ConnectionLimit;
 use crate::context::NodeContext;
+pub use connection_limit::{ConnectionLimit, ConnectionPermit};
 
 /// Lets descriptors become free after `accept` fails.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -59,27 +63,29 @@ pub(crate) async fn serve_clients(
                 continue;
             }
         };
-        let Some(permit) = connection_limit.acquire_permit(get_source(address)) else {
+        let source = get_source(address);
+        let Some(permit) = connection_limit.acquire_permit(source) else {
             service.context.metrics.record_dropped_client("connection_limit");
             continue;
         };
         let service = Arc::clone(&service);
         tokio::spawn(async move {
-            service.serve_stream(stream, connection_id).await;
+            service.serve_stream(stream, connection_id, source).await;
             drop(permit);
         });
     }
 }
 
 impl ClientService {
-    async fn serve_stream(&self, stream: TcpStream, connection_id: u64) {
+    async fn serve_stream(&self, stream: TcpStream, connection_id: u64, source: IpAddr) {
         let metrics = &self.context.metrics;
         // Boxed, so that the handshake's state is freed when it ends.
         let Ok((reader, writer)) = Box::pin(self.acceptor.accept(stream)).await else {
             return metrics.record_dropped_client("handshake");
         };
         metrics.client_connections.inc();
-        let outcome = connection::serve_connection(self, connection_id, reader, writer).await;
+        let outcome =
+            connection::serve_connection(self, connection_id, source, reader, writer).await;
         metrics.client_connections.dec();
         if let Err(reason) = outcome {
             tracing::debug!(connection_id, reason, "dropped a client");

@@ -4,7 +4,10 @@
 //! reconnecting does not evade the limit. The replica sees the router's own call IDs, because a
 //! client may repeat its own.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use bexley_replica::{Caller, Input};
 use bexley_types::{
@@ -17,7 +20,7 @@ use tokio::sync::oneshot;
 use super::outbox::Outbox;
 use crate::{LimitSettings, context::NodeContext, disk_space::DiskSpaceMonitor};
 
-/// The `connection_id` of queries from within the process, which have only the node-wide limit.
+/// The `connection_id` of paced reads and of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
 
 pub(crate) enum Destination {
@@ -43,6 +46,8 @@ struct PendingQueries {
     /// The destination and the cost of each call ID.
     calls: HashMap<u64, (Destination, usize)>,
     connection_costs: HashMap<u64, usize>,
+    /// The client connections with a pending `GetStatus`.
+    probing_connections: HashSet<u64>,
     total_cost: usize,
     next_call_id: u64,
     is_open: bool,
@@ -59,18 +64,23 @@ impl QueryRouter {
     ) {
         let mut inputs = Vec::with_capacity(queries.len());
         let mut refusals = Vec::new();
-        let is_cut_off = connection_id != LOCAL_CONNECTION_ID && context.is_cut_off();
+        if queries.iter().any(|(query, _)| matches!(query, Query::SubmitRequest(_))) {
+            context.read_limits.record_trading();
+        }
         let mut pending = self.0.lock();
         let is_disk_low = pending.disk_space.is_space_low(&context.config);
         for (query, destination) in queries {
             let cost = estimate_cost(&query);
-            if !pending.is_open || is_cut_off && reads_current_state(&query) {
+            if !pending.is_open {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal));
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
                 && !(is_disk_low && is_new_order(&query))
             {
+                if query == Query::GetStatus && connection_id != LOCAL_CONNECTION_ID {
+                    pending.probing_connections.insert(connection_id);
+                }
                 let caller = pending.insert_call(connection_id, destination, cost);
                 inputs.push((Input::QueryReceived { caller, query }, cost));
             } else {
@@ -88,7 +98,12 @@ impl QueryRouter {
     pub fn route_responses(&self, responses: Vec<(Caller, Response)>) {
         let mut pending = self.0.lock();
         let deliveries: Vec<_> = (responses.into_iter())
-            .filter_map(|(caller, response)| Some((pending.remove_call(caller)?, response)))
+            .filter_map(|(caller, response)| {
+                if matches!(response, Response::Status(_)) {
+                    pending.probing_connections.remove(&caller.connection_id);
+                }
+                Some((pending.remove_call(caller)?, response))
+            })
             .collect();
         drop(pending);
         for (destination, response) in deliveries {
@@ -113,6 +128,10 @@ impl QueryRouter {
 
 impl PendingQueries {
     fn has_capacity(&self, limits: &LimitSettings, connection_id: u64, query: &Query) -> bool {
+        // A connection's probes need no queue, and must not fill the one that requests use.
+        if *query == Query::GetStatus && self.probing_connections.contains(&connection_id) {
+            return false;
+        }
         let has_headroom =
             matches!(query, Query::SubmitRequest(signed) if signed.request.is_cancel_only());
         let is_below = |cost: usize, limit: usize| {
@@ -143,18 +162,6 @@ impl PendingQueries {
         }
         Some(destination)
     }
-}
-
-/// A proof names its own block, and so stays true.
-fn reads_current_state(query: &Query) -> bool {
-    matches!(
-        query,
-        Query::GetLedger { .. }
-            | Query::GetAccount { .. }
-            | Query::GetTradingAccount { .. }
-            | Query::GetOrder { .. }
-            | Query::GetOrderBook { .. }
-    )
 }
 
 fn is_new_order(query: &Query) -> bool {

@@ -3,15 +3,14 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bexley_types::client_protocol::{CallError, Response, Subscription};
-use tokio::{sync::Mutex, task::AbortHandle};
+use tokio::task::AbortHandle;
 
-use super::{ClientService, Outbox};
+use super::{ClientService, PacedSender};
 use crate::{NodeRole, context::NodeContext, feeds::Subscriber};
 
 #[derive(Default)]
 pub(super) struct Subscriptions {
     tasks: HashMap<u64, AbortHandle>,
-    history_lock: Arc<Mutex<()>>,
 }
 
 impl Subscriptions {
@@ -19,7 +18,7 @@ impl Subscriptions {
     pub fn start_subscription(
         &mut self,
         service: &ClientService,
-        outbox: &Arc<Outbox>,
+        sender: &Arc<PacedSender>,
         call_id: u64,
         subscription: Subscription,
     ) -> Result<(), CallError> {
@@ -29,12 +28,11 @@ impl Subscriptions {
         self.check_capacity(context.config.limits.max_subscriptions_per_connection)?;
         let permit = Arc::clone(&service.subscription_permits).try_acquire_owned();
         let permit = permit.map_err(|_| CallError::Overloaded)?;
-        let (outbox, history_lock) = (Arc::clone(outbox), Arc::clone(&self.history_lock));
+        let subscriber = Subscriber { call_id, sender: Arc::clone(sender) };
         let task = tokio::spawn(async move {
-            let subscriber = Subscriber { call_id, outbox, history_lock };
             let error = context.feeds.stream_items(subscription, &subscriber).await;
             drop(permit);
-            subscriber.outbox.push_response(call_id, &Response::Error(error));
+            subscriber.sender.outbox.push_response(call_id, &Response::Error(error));
         });
         self.tasks.insert(call_id, task.abort_handle());
         Ok(())

@@ -131,6 +131,8 @@ pub struct GatewaySettings {
     pub max_http_connections: u32,
     #[serde(default = "get_default_max_connections")]
     pub max_websocket_connections: u32,
+    #[serde(default = "get_default_max_connections_per_address")]
+    pub max_connections_per_address: u32,
     /// 0 retains every fill.
     #[serde(default)]
     pub fill_retention_hours: u32,
@@ -139,15 +141,13 @@ pub struct GatewaySettings {
 }
 
 impl GatewaySettings {
-    /// The weight of the most expensive calls.
-    pub const MAX_CALL_WEIGHT: u32 = 20;
-
     pub fn new(http_address: SocketAddr) -> Self {
         Self {
             http_address,
             max_weight_per_second: get_default_max_weight_per_second(),
             max_http_connections: get_default_max_connections(),
             max_websocket_connections: get_default_max_connections(),
+            max_connections_per_address: get_default_max_connections_per_address(),
             fill_retention_hours: 0,
             demo_key_file: None,
         }
@@ -165,6 +165,10 @@ fn get_default_version() -> u16 {
 
 fn get_default_max_connections() -> u32 {
     20_000
+}
+
+fn get_default_max_connections_per_address() -> u32 {
+    12_000
 }
 
 fn get_default_clock_tolerance_us() -> u64 {
@@ -247,11 +251,6 @@ impl NodeConfig {
         }
         if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
             return Err("role = \"gateway\" and the [gateway] table require each other".into());
-        }
-        let max_weight = self.gateway.as_ref().map(|table| table.max_weight_per_second.get());
-        if let Some(weight @ ..GatewaySettings::MAX_CALL_WEIGHT) = max_weight {
-            let min_weight = GatewaySettings::MAX_CALL_WEIGHT;
-            return Err(format!("gateway.max_weight_per_second {weight} is below {min_weight}"));
         }
         self.settlement.check_fields("settlement")?;
         self.order_log.check_fields("order_log")?;

@@ -35,7 +35,7 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("address", "That node's peer host:port."),
     ("max_client_connections", "Further connections are closed at once."),
     ("max_client_connections_per_address", "The same limit for one IPv4 address or IPv6 /64."),
-    ("max_pending_queries", "Unanswered queries of all clients. Cancels get 25% more."),
+    ("max_pending_queries", "Unanswered submissions of all clients. Cancels get 25% more."),
     ("max_pending_queries_per_connection", "The same limit for one connection."),
     ("max_subscriptions", "Subscriptions of all clients. Further ones are refused."),
     ("max_subscriptions_per_connection", "The same limit for one connection."),
@@ -46,9 +46,13 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("client_thread_count", "Threads that serve clients. 0 selects by role and core count."),
     ("signature_thread_count", "Threads that verify signatures. 0 selects by core count."),
     ("http_address", "Serves the gateway's REST API, WebSocket and web page."),
-    ("max_weight_per_second", "The rate limit of one IP address. Most calls weigh 1, some 20."),
+    (
+        "max_weight_per_second",
+        "The rate limit of one IP address, for reads and again for submissions.",
+    ),
     ("max_http_connections", "Further HTTP connections are closed at once."),
     ("max_websocket_connections", "Further WebSocket upgrades are refused."),
+    ("max_connections_per_address", "HTTP and WebSocket connections of one IP address."),
     ("fill_retention_hours", "Older fills are deleted from the index. 0 retains every fill."),
     ("demo_key_file", "A secret key that the gateway gives to EVERY visitor. Only for a demo."),
 ];

@@ -73,13 +73,13 @@ impl CertifiedFeed {
         let mut receiver = self.0.subscribe();
         let mut next_index = 0;
         loop {
-            subscriber.outbox.wait_for_capacity().await;
+            subscriber.sender.outbox.wait_for_capacity().await;
             let Some((index, batch)) = receiver.borrow_and_update().find_batch(next_index) else {
                 receiver.changed().await.expect("self holds the sender");
                 continue;
             };
             if let Some(response) = batch.encode_response(market) {
-                subscriber.send_item(response);
+                subscriber.send_item(response).await;
             }
             next_index = index + 1;
             tokio::task::consume_budget().await;

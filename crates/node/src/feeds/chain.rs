@@ -4,7 +4,7 @@
 //! the store. There is no switch from history to live blocks, so none can cause a gap or a
 //! duplicate. A block is in the store before it is published.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bexley_types::{BlockHeight, MarketId, Store, Tier, client_protocol::CallError};
 use tokio::{
@@ -64,14 +64,17 @@ impl ChainFeed {
         let is_anchor = from_height == from_height.round_down_to_anchor();
         let mut height = if is_anchor { from_height.next() } else { from_height };
         loop {
-            subscriber.outbox.wait_for_capacity().await;
+            subscriber.sender.outbox.wait_for_capacity().await;
             let recent_location = locate_recent_block(&receiver.borrow_and_update(), height);
             let is_sent = match recent_location.unwrap_or_else(|| self.locate_stored_block(height))
             {
                 BlockLocation::Recent(cell) => {
-                    let block = cell.get_or_init(|| self.load_block(height, |block| block)).await;
-                    let response = block.as_ref().map(|block| block.encode_response(market));
-                    response.map(|response| subscriber.send_item(response)).is_some()
+                    let load = || self.load_block(height, |_, block| block);
+                    let block = cell.get_or_init(load).await;
+                    if let Some(block) = block {
+                        subscriber.send_item(block.encode_response(market)).await;
+                    }
+                    block.is_some()
                 }
                 BlockLocation::Stored => self.send_stored_block(subscriber, height, market).await,
                 BlockLocation::Future => {
@@ -96,21 +99,23 @@ impl ChainFeed {
         height: BlockHeight,
         market: Option<MarketId>,
     ) -> bool {
-        let _guard = subscriber.history_lock.lock().await;
-        subscriber.outbox.wait_for_capacity().await;
-        let response = self.load_block(height, move |block| block.encode_response(market)).await;
-        response.map(|response| subscriber.send_item(response)).is_some()
+        let encode =
+            move |byte_count, block: SharedBlock| (byte_count, block.encode_response(market));
+        let load = self.load_block(height, encode);
+        subscriber.sender.send_loaded_item(subscriber.call_id, Duration::ZERO, load).await.is_some()
     }
 
-    /// Reads, decodes and converts a block off the reactor.
+    /// Reads, decodes and converts a block off the reactor. `convert_block` also gets its stored size.
     async fn load_block<T: Send + 'static>(
         &self,
         height: BlockHeight,
-        convert_block: impl FnOnce(SharedBlock) -> T + Send + 'static,
+        convert_block: impl FnOnce(usize, SharedBlock) -> T + Send + 'static,
     ) -> Option<T> {
         let (tier, store) = (self.tier, Arc::clone(&self.store));
-        let load =
-            move || SharedBlock::decode(tier, &store.read_block(tier, height)?).map(convert_block);
+        let load = move || {
+            let bytes = store.read_block(tier, height)?;
+            Some(convert_block(bytes.len(), SharedBlock::decode(tier, &bytes)?))
+        };
         tokio::task::spawn_blocking(load).await.ok()?
     }
 

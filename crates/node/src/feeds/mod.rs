@@ -16,11 +16,11 @@ use bexley_types::{
 use bytes::Bytes;
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, broadcast, watch},
+    sync::{broadcast, watch},
 };
 
 use self::{certified::CertifiedFeed, chain::ChainFeed, encoding::SharedBlock};
-use crate::clients::Outbox;
+use crate::clients::{PacedSender, ReadLimits};
 
 /// About 30 s of events at the default block intervals.
 const LOCAL_EVENT_CAPACITY: usize = 16_384;
@@ -28,19 +28,18 @@ const LOCAL_EVENT_CAPACITY: usize = 16_384;
 /// The receiving end of one subscription.
 pub(crate) struct Subscriber {
     pub call_id: u64,
-    pub outbox: Arc<Outbox>,
-    /// Shared by a connection's subscriptions, so that it loads one stored block at a time.
-    pub history_lock: Arc<Mutex<()>>,
+    pub sender: Arc<PacedSender>,
 }
 
 impl Subscriber {
-    fn send_item(&self, encoded_response: Bytes) {
-        self.outbox.push_encoded(self.call_id, encoded_response);
+    async fn send_item(&self, encoded_response: Bytes) {
+        self.sender.send_feed_item(self.call_id, encoded_response).await;
     }
 }
 
 pub(crate) struct Feeds {
     runtime: Handle,
+    read_limits: Arc<ReadLimits>,
     settlement: ChainFeed,
     order_log: ChainFeed,
     certified: CertifiedFeed,
@@ -49,9 +48,10 @@ pub(crate) struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(runtime: Handle, store: &Arc<dyn Store>) -> Self {
+    pub fn new(runtime: Handle, store: &Arc<dyn Store>, read_limits: Arc<ReadLimits>) -> Self {
         Self {
             runtime,
+            read_limits,
             settlement: ChainFeed::new(Tier::Settlement, Arc::clone(store)),
             order_log: ChainFeed::new(Tier::OrderLog, Arc::clone(store)),
             certified: CertifiedFeed::default(),
@@ -62,6 +62,9 @@ impl Feeds {
     pub fn publish_event(&self, event: Event) {
         match &event {
             Event::SettlementFinalized(block) => {
+                if !block.payloads.is_empty() {
+                    self.read_limits.record_trading();
+                }
                 self.certified.resolve_batches(block);
                 let shared_block = SharedBlock::from_settlement(Arc::clone(block));
                 let height = block.block.get_header().height;

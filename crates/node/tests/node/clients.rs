@@ -125,16 +125,43 @@ async fn limits_the_connections_of_one_address() {
 }
 
 #[tokio::test]
-async fn an_account_read_weighs_more_than_a_request() {
-    let mut files = NodeFiles::create(NodeRole::Validator);
-    files.config.limits.max_pending_queries_per_connection = 16;
-    let node = files.start().await;
-    let mut client = node.connect().await;
-    let (selector, min_height) = (AccountSelector::Id(AccountId(0)), BlockHeight(0));
-    for call_id in [1, 2] {
-        client.send_call(call_id, Call::Query(Query::GetAccount { selector, min_height })).await;
+async fn a_flood_of_reads_is_not_ahead_of_a_request() {
+    let mut files = NodeFiles::create(NodeRole::Matcher);
+    files.config.limits.max_pending_queries = 256;
+    let mut node = files.start().await;
+    let query = Query::GetTradingAccount { account: AccountId(0), min_log_height: BlockHeight(0) };
+    let mut clients = Vec::new();
+    for _ in 0..16 {
+        let mut client = node.connect().await;
+        for call_id in 0..16 {
+            client.send_call(call_id, Call::Query(query.clone())).await;
+        }
+        client.assert_idle().await;
+        clients.push(client);
     }
-    assert_eq!(client.receive_response(2).await, Response::Error(CallError::Overloaded));
+    for _ in 0..4 {
+        assert_eq!(node.receive_query().await.1, query);
+    }
+    admit_request(&mut node, &mut clients[0], 99, false).await;
+}
+
+#[tokio::test]
+async fn answers_a_connections_reads_in_order_and_refuses_those_beyond_its_queue() {
+    let files = NodeFiles::create(NodeRole::Validator);
+    let mut node = files.start().await;
+    let mut client = node.connect().await;
+    let call = Call::Query(Query::GetLedger { min_height: BlockHeight(0) });
+    client.send_call(0, call.clone()).await;
+    let mut caller = node.receive_query().await.0;
+    for call_id in 1..=1_025 {
+        client.send_call(call_id, call.clone()).await;
+    }
+    assert_eq!(client.receive_response(1_025).await, Response::Error(CallError::Overloaded));
+    for call_id in 0..3 {
+        node.emit_outputs([Output::Respond { caller, response: create_ack(call_id) }]).await;
+        assert_eq!(client.receive_response(call_id).await, create_ack(call_id));
+        caller = node.receive_query().await.0;
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,124 @@
+//! Applies the weights, the timeouts and the byte budget to each HTTP call.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension,
+    body::{Body, Bytes, HttpBody, to_bytes},
+    extract::{MatchedPath, Request},
+    http::Method,
+    middleware::Next,
+    response::Response,
+};
+use bexley_api::{ApiError, ApiResult, ErrorCode};
+use tokio::{task::AbortHandle, time::timeout};
+
+use super::{MAX_BODY_BYTES, rejections::convert_rejection};
+use crate::{
+    limits::ByteReservation,
+    listener::{ClientConnection, WRITE_TIMEOUT},
+};
+
+/// Above a request's longest lifetime, so it normally ends only a body that never arrives.
+const CALL_TIMEOUT: Duration = Duration::from_secs(70);
+const WRITE_TIME_PER_BYTE: Duration = Duration::from_micros(10);
+/// Reading a whole block or a snapshot chunk.
+pub const STORAGE_READ_WEIGHT: u32 = 20;
+const SUBMITTED_BYTES_PER_WEIGHT: usize = 4 << 10;
+
+/// A response's weight for work that its size does not show.
+#[derive(Clone, Copy)]
+pub struct ExtraWeight(pub u32);
+
+fn get_read_weight(route: &str) -> u32 {
+    let reads_storage = route.ends_with("/proof")
+        || route.starts_with("/v1/receipts/")
+        || route.starts_with("/v1/transactions/")
+        || matches!(route, "/v1/blocks/{height}" | "/v1/genesis");
+    if reads_storage { STORAGE_READ_WEIGHT } else { 1 }
+}
+
+pub fn get_submission_weight(byte_count: usize) -> u32 {
+    1 + (byte_count / SUBMITTED_BYTES_PER_WEIGHT) as u32
+}
+
+pub async fn guard_request(
+    Extension(client): Extension<Arc<ClientConnection>>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let response = if request.method() == Method::POST {
+        run_submission(&client, request, next).await?
+    } else {
+        run_read(client, request, next).await?
+    };
+    convert_rejection(response).await
+}
+
+async fn run_submission(
+    client: &ClientConnection,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let declared_bytes = request.body().size_hint().exact().map(|count| count as usize);
+    let byte_count = declared_bytes.unwrap_or(usize::MAX).min(MAX_BODY_BYTES);
+    client.limits.submissions.take_weight(get_submission_weight(byte_count))?;
+    let _reservation = client.limits.reserve_bytes(byte_count)?;
+    timeout(CALL_TIMEOUT, next.run(request)).await.map_err(|_| {
+        ApiError::new(ErrorCode::OutcomeUnknown, format!("the call exceeded {CALL_TIMEOUT:?}"))
+    })
+}
+
+async fn run_read(
+    client: Arc<ClientConnection>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    let (weight, limits) = (get_read_weight(route), client.limits.clone());
+    let read = async move {
+        let (head, body) = next.run(request).await.into_parts();
+        let content = to_bytes(body, usize::MAX).await;
+        let content = content.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        client.limits.charge_read_bytes(content.len());
+        head.extensions
+            .get()
+            .inspect(|ExtraWeight(weight)| client.limits.reads.add_weight(*weight));
+        Ok(Response::from_parts(head, create_limited_body(client, content)?))
+    };
+    timeout(CALL_TIMEOUT, limits.run_read(weight, read)).await.map_err(|_| {
+        ApiError::new(ErrorCode::Unavailable, format!("the call exceeded {CALL_TIMEOUT:?}"))
+    })??
+}
+
+/// A large body that the socket has not taken yet.
+struct UnwrittenBody {
+    content: Bytes,
+    close_timer: AbortHandle,
+    _reservation: ByteReservation,
+}
+
+impl AsRef<[u8]> for UnwrittenBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+impl Drop for UnwrittenBody {
+    fn drop(&mut self) {
+        self.close_timer.abort();
+    }
+}
+
+fn create_limited_body(client: Arc<ClientConnection>, content: Bytes) -> ApiResult<Body> {
+    let Some(_reservation) = client.limits.reserve_bytes(content.len())? else {
+        return Ok(content.into());
+    };
+    let time_limit = WRITE_TIMEOUT + WRITE_TIME_PER_BYTE * content.len() as u32;
+    let close_timer = tokio::spawn(async move {
+        tokio::time::sleep(time_limit).await;
+        client.close_signal.notify_one();
+    });
+    let close_timer = close_timer.abort_handle();
+    Ok(Bytes::from_owner(UnwrittenBody { content, close_timer, _reservation }).into())
+}

@@ -1,0 +1,36 @@
+//! Limits the memory of the bodies and messages that are not yet received or written.
+
+use bexley_api::{ApiError, ApiResult, ErrorCode};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::AddressLimits;
+
+pub const MAX_TOTAL_BYTES: usize = 512 << 20;
+pub const MAX_ADDRESS_BYTES: usize = 64 << 20;
+/// Always allowed, so that a flood cannot stop ordinary requests and their acks.
+const MAX_UNCOUNTED_BYTES: usize = 32 << 10;
+
+/// Dropping it returns the bytes.
+pub struct ByteReservation {
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl AddressLimits {
+    /// Returns `None` if `byte_count` is too small to count.
+    pub fn reserve_bytes(&self, byte_count: usize) -> ApiResult<Option<ByteReservation>> {
+        if byte_count <= MAX_UNCOUNTED_BYTES {
+            return Ok(None);
+        }
+        let permit_count = byte_count.min(MAX_ADDRESS_BYTES) as u32;
+        let own = self.byte_permits.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+            let message = format!("{MAX_ADDRESS_BYTES} bytes are in transit for this address");
+            ApiError::new(ErrorCode::RateLimited, message)
+        })?;
+        let shared = self.shared.byte_permits.clone().try_acquire_many_owned(permit_count);
+        let shared = shared.map_err(|_| {
+            let message = format!("{MAX_TOTAL_BYTES} bytes are in transit for all clients; retry");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        Ok(Some(ByteReservation { _permits: [own, shared] }))
+    }
+}

@@ -1,0 +1,97 @@
+//! What one address, and all addresses together, may take from a gateway.
+
+mod bytes;
+mod rate;
+
+use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc};
+
+use bexley_api::{ApiError, ApiResult, ErrorCode};
+pub use bytes::ByteReservation;
+use parking_lot::Mutex;
+pub use rate::RateLimit;
+use tokio::{runtime::Handle, sync::Semaphore};
+
+/// An address may run one read at a time for each this much of `max_weight_per_second`.
+const WEIGHT_PER_CONCURRENT_READ: u32 = 125;
+const MAX_CONCURRENT_READS: usize = 512;
+/// About 100 microseconds of encoding.
+const READ_BYTES_PER_WEIGHT: usize = 32 << 10;
+
+/// The limits of one IPv4 address or IPv6 /64.
+pub struct AddressLimits {
+    pub reads: RateLimit,
+    /// Apart from `reads`, so that no read causes the refusal of an order.
+    pub submissions: RateLimit,
+    read_permits: Arc<Semaphore>,
+    byte_permits: Arc<Semaphore>,
+    shared: Arc<SharedLimits>,
+}
+
+struct SharedLimits {
+    read_permits: Arc<Semaphore>,
+    byte_permits: Arc<Semaphore>,
+    read_runtime: Handle,
+}
+
+pub struct Limits {
+    addresses: Mutex<HashMap<IpAddr, Arc<AddressLimits>>>,
+    max_weight_per_second: NonZeroU32,
+    shared: Arc<SharedLimits>,
+}
+
+impl Limits {
+    pub fn new(max_weight_per_second: NonZeroU32, read_runtime: Handle) -> Self {
+        let shared = Arc::new(SharedLimits {
+            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_BYTES)),
+            read_runtime,
+        });
+        Self { addresses: Mutex::default(), max_weight_per_second, shared }
+    }
+
+    pub fn get_address_limits(&self, source: IpAddr) -> Arc<AddressLimits> {
+        let max_weight = self.max_weight_per_second;
+        let read_count = max_weight.get().div_ceil(WEIGHT_PER_CONCURRENT_READ);
+        let create_limits = || AddressLimits {
+            reads: RateLimit::new(max_weight),
+            submissions: RateLimit::new(max_weight),
+            read_permits: Arc::new(Semaphore::new(read_count as usize)),
+            byte_permits: Arc::new(Semaphore::new(bytes::MAX_ADDRESS_BYTES)),
+            shared: self.shared.clone(),
+        };
+        self.addresses.lock().entry(source).or_insert_with(|| create_limits().into()).clone()
+    }
+
+    /// Removes each address that has no connection and has regained its full weight.
+    pub fn remove_idle_addresses(&self) {
+        self.addresses.lock().retain(|_, limits| {
+            Arc::strong_count(limits) > 1
+                || !(limits.reads.is_idle() && limits.submissions.is_idle())
+        });
+    }
+}
+
+impl AddressLimits {
+    /// Runs `read` on the threads that yield to submissions and feeds. It finishes even if the
+    /// caller stops waiting, so closing a connection evades no charge inside it.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        weight: u32,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.reads.take_weight(0)?;
+        let address_permit = self.read_permits.clone().acquire_owned().await;
+        self.reads.take_weight(weight)?;
+        let shared_permit = self.shared.read_permits.clone().acquire_owned().await;
+        let task = self.shared.read_runtime.spawn(async move {
+            let _permits = (address_permit, shared_permit);
+            read.await
+        });
+        task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+    }
+
+    /// Adds the weight of an answer, whose size is known only after the work.
+    pub fn charge_read_bytes(&self, byte_count: usize) {
+        self.reads.add_weight((byte_count / READ_BYTES_PER_WEIGHT) as u32);
+    }
+}

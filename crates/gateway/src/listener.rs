@@ -1,0 +1,91 @@
+//! Accepts HTTP connections, and closes those that stop reading.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{Extension, Router};
+use bexley_network::get_source;
+use bexley_node::{ConnectionLimit, ConnectionPermit, GatewaySettings};
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::{Notify, Semaphore},
+};
+use tower_layer::Layer;
+
+use crate::{limits::AddressLimits, state::SharedState};
+
+const LISTEN_BACKLOG: u32 = 4_096;
+/// Fixed, so that clients that stop reading cannot grow the kernel's buffers.
+const SEND_BUFFER_BYTES: u32 = 128 << 10;
+/// Also closes an idle keep-alive connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_HEADER_BYTES: usize = 32 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A client that accepts no byte for this long is closed. A whole body gets this long, and a further
+/// second for each 100 kB.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a handler knows of its connection. A WebSocket keeps it after the upgrade.
+pub struct ClientConnection {
+    pub limits: Arc<AddressLimits>,
+    /// Closes the connection, unless it is upgraded.
+    pub close_signal: Notify,
+    _address_permit: ConnectionPermit,
+}
+
+pub fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    set_tcp_user_timeout(&socket, WRITE_TIMEOUT.as_millis() as u32)?;
+    socket.bind(address)?;
+    let bound_address = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, bound_address))
+}
+
+/// A connection above a limit is closed at once. An upgraded one counts only for its address.
+pub async fn accept_connections(
+    state: SharedState,
+    listener: TcpListener,
+    router: Router,
+    settings: GatewaySettings,
+) {
+    let permits = Arc::new(Semaphore::new(settings.max_http_connections as usize));
+    let address_limit =
+        ConnectionLimit::new(usize::MAX, settings.max_connections_per_address as usize);
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    // A vectored write keeps a body, and so its reservation, until the socket has taken it.
+    builder.max_buf_size(MAX_HEADER_BYTES).writev(true);
+    loop {
+        let (stream, address) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let source = get_source(address);
+        let Some(_address_permit) = address_limit.acquire_permit(source) else { continue };
+        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+        let limits = state.limits.get_address_limits(source);
+        let client =
+            Arc::new(ClientConnection { limits, close_signal: Notify::new(), _address_permit });
+        let service = TowerToHyperService::new(Extension(client.clone()).layer(router.clone()));
+        let connection = builder.serve_connection(TokioIo::new(stream), service).with_upgrades();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = connection => {}
+                () = client.close_signal.notified() => {}
+            }
+            drop(permit);
+        });
+    }
+}
