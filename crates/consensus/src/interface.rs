@@ -85,4 +85,6 @@ pub enum VoteRecord {
     Floor(View),
     /// A peer showed a signature of this node in this view, which the log lacks.
     MissingVote(View),
+    /// A peer showed a signature of this node that the log lacks, below a vote that it holds.
+    Gap,
 }

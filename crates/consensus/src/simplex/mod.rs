@@ -113,7 +113,7 @@ impl Simplex {
         let certificates = self.chain.iter_certificates().cloned().map(VoteRecord::Certificate);
         let headers = self.chain.iter_headers().cloned().map(Box::new).map(VoteRecord::Header);
         let votes = self.voter.list_last_votes().into_iter().map(VoteRecord::Vote);
-        let floors = self.voter.export_floors().into_iter();
+        let floors = self.voter.export_recovery_records();
         floors.chain(certificates).chain(headers).chain(votes).collect()
     }
 
@@ -205,7 +205,6 @@ impl Simplex {
     fn insert_certificate(&mut self, context: &mut Context, certificate: VoteCertificate) {
         let view = certificate.vote.get_view();
         if matches!(certificate.vote, Vote::Finalize(_)) && view > self.chain.get_finalized_view() {
-            self.timeouts.record_finalization();
             context.outputs.push(Output::Finalized(certificate.clone()));
         }
         self.voter.record_certificate(view);

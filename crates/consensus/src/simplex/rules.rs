@@ -13,9 +13,11 @@
 //! 6. If progress stalls and `quorum - 1` others answered, resume from the log, unless the log is
 //!    incomplete or a peer showed a signature that it lacks.
 //! 7. A floor from rule 5 that covers such a log is binding: it is stored, and never lowered.
-//! 8. A signature below the last view that the log holds is no evidence. Votes never decrease in
-//!    view, so a log lacks one only if the node has already signed above it since a rollback.
-//!    Stopping then would undo nothing, and would count a recovered node against `f` again.
+//! 8. A missing signature below the last view that the log holds shows a *gap*: votes never decrease
+//!    in view, so the node has signed since a rollback. It may be above all its lost votes, and then
+//!    no longer counts against `f`, so it must stay live. It stops and asks again. From then on,
+//!    rule 6 allows it only nullify votes up to `c + 2`, with `c` from the `quorum - 1` answers. If
+//!    it still counts against `f`, fewer than `f` others do, and the argument of rule 5 holds.
 
 use bexley_types::{View, Vote};
 
@@ -52,6 +54,10 @@ pub struct VotingRules {
     signed_views: [View; 3],
     /// The highest view with a signature of this node that the log lacks, or 0.
     missing_vote_view: View,
+    /// Rule 8. It is stored.
+    has_gap: bool,
+    /// Up to this view, the node signs only nullify votes.
+    nullify_only_view: View,
     /// The stored floor of rule 7, or 0.
     binding_floor: View,
     /// Signing is allowed above this view. `None` until rule 5 or 6 applies.
@@ -67,6 +73,8 @@ impl VotingRules {
             certified_view: View(0),
             signed_views: [View(0); 3],
             missing_vote_view: View(0),
+            has_gap: false,
+            nullify_only_view: View(0),
             binding_floor: View(0),
             floor: None,
         }
@@ -77,7 +85,8 @@ impl VotingRules {
     }
 
     pub fn get_state(&self) -> MemberState {
-        MemberState { certified_view: self.certified_view, is_voting: self.is_voting() }
+        let is_voting = self.is_voting() && self.get_view() > self.nullify_only_view;
+        MemberState { certified_view: self.certified_view, is_voting }
     }
 
     pub fn get_binding_floor(&self) -> View {
@@ -86,6 +95,10 @@ impl VotingRules {
 
     pub fn get_missing_vote_view(&self) -> View {
         self.missing_vote_view
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
     }
 
     pub fn has_floor(&self) -> bool {
@@ -105,6 +118,7 @@ impl VotingRules {
             VoteKind::Finalize => view <= self.certified_view && view >= notarized_view,
         };
         is_allowed
+            && (kind == VoteKind::Nullify || view > self.nullify_only_view)
             && view > nullified_view.max(finalized_view)
             && self.floor.is_some_and(|floor| view > floor)
     }
@@ -127,10 +141,21 @@ impl VotingRules {
     pub fn is_vote_missing(&self, kind: VoteKind, view: View) -> bool {
         let known_view = self.binding_floor.max(self.missing_vote_view);
         view > self.signed_views[kind as usize].max(known_view)
-            && self.signed_views.iter().all(|signed_view| view >= *signed_view)
+            && !(self.has_gap && self.has_signed_above(view))
     }
 
-    /// Records a valid signature that the log lacks. Unless the floor already covers it, the floor
+    pub fn has_signed_above(&self, view: View) -> bool {
+        self.signed_views.iter().any(|signed_view| *signed_view > view)
+    }
+
+    /// Records a valid signature in `view` that the log lacks, below a view that it holds. Unless the
+    /// floor already covers it, the floor is dropped, and the caller starts a new query.
+    pub fn record_gap(&mut self, view: View) {
+        self.has_gap = true;
+        self.floor = self.floor.filter(|floor| *floor >= view);
+    }
+
+    /// Records any other valid signature that the log lacks. Unless the floor already covers it, the floor
     /// is dropped, and the caller starts a new query.
     pub fn record_missing_vote(&mut self, view: View) {
         self.missing_vote_view = self.missing_vote_view.max(view);
@@ -138,21 +163,23 @@ impl VotingRules {
         self.bind_floor_if_required();
     }
 
-    /// Applies rules 5 to 7 to the answers of distinct other members. An answer counts only once
+    /// Applies rules 5 to 8 to the answers of distinct other members. An answer counts only once
     /// this node holds a certificate that high, so a false claim cannot raise the floor.
     pub fn apply_answers(&mut self, answers: &[MemberState], is_stalled: bool) {
-        let confirmed =
-            answers.iter().filter(|answer| answer.certified_view <= self.certified_view);
+        let certified_view = self.certified_view;
+        let confirmed = answers.iter().filter(|answer| answer.certified_view <= certified_view);
         let has_enough_answers = confirmed.clone().count() + 1 >= self.quorum_size;
-        let voting = confirmed.filter(|answer| answer.is_voting);
+        let voting = confirmed.clone().filter(|answer| answer.is_voting);
         if self.floor.is_none() && voting.clone().count() >= self.quorum_size {
-            let highest_view = voting.map(|answer| answer.certified_view).max().unwrap_or_default();
             let known_view = self.binding_floor.max(self.missing_vote_view);
-            self.floor = Some(highest_view.next().next().max(known_view));
+            self.floor = Some(compute_signing_limit(voting).max(known_view));
             self.bind_floor_if_required();
         }
         if is_stalled && has_enough_answers && self.is_log_trusted() && !self.is_voting() {
             self.floor = Some(self.binding_floor);
+            if self.has_gap {
+                self.nullify_only_view = compute_signing_limit(confirmed);
+            }
         }
     }
 
@@ -167,4 +194,9 @@ impl VotingRules {
             self.record_binding_floor(floor);
         }
     }
+}
+
+/// Returns `c + 2`, the highest view in which this node can have signed before it asked.
+fn compute_signing_limit<'a>(answers: impl Iterator<Item = &'a MemberState>) -> View {
+    answers.map(|answer| answer.certified_view).max().unwrap_or_default().next().next()
 }

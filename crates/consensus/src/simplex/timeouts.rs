@@ -1,9 +1,10 @@
 //! Timeouts that follow the observed duration of a vote round.
 //!
 //! A nullified view multiplies the view timeout by 1.5 and the widening delay by 1.2, so the
-//! timeout eventually outlasts every widening step. Finalized views undo the backoff. A leader can
-//! slow its own rounds, so the samples of one term at most double the timeout, and are discarded if
-//! the term ends in a timeout.
+//! timeout eventually outlasts every widening step. A round undoes the backoff that it did not
+//! need, and three fast rounds undo slow ones, so no timeout outlasts its cause. A leader can slow
+//! its own rounds, so the samples of one term at most double the timeout, and are discarded if the
+//! term ends in a timeout.
 
 use bexley_types::{MILLISECOND_US, SECOND_US};
 
@@ -13,7 +14,9 @@ const SAMPLE_COUNT: usize = 8;
 const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
 const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
 const MAX_BACKOFF_LEVEL: u32 = 12;
-const FINALIZED_VIEWS_PER_LEVEL: u32 = 4;
+/// No estimate exceeds twice the slowest of this many newest samples.
+const RECENT_SAMPLE_COUNT: usize = 3;
+const ROUNDS_PER_TIMEOUT: u64 = 4;
 /// Before any sample: 1,000 members that share a machine take about half a second per round.
 const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
 
@@ -29,8 +32,7 @@ pub(crate) struct Timeouts {
     /// The limit on the samples of the current term.
     max_sample_us: u64,
     samples_before_term_us: [u64; SAMPLE_COUNT],
-    /// The backoff level times `FINALIZED_VIEWS_PER_LEVEL`.
-    backoff_points: u32,
+    backoff_level: u32,
 }
 
 impl Timeouts {
@@ -40,13 +42,13 @@ impl Timeouts {
         Self {
             block_interval_us: config.idle_block_interval_us.max(config.min_block_interval_us),
             min_timeout_us,
-            max_stall_timeout_us: 2 * min_timeout_us.max(4 * round_us),
+            max_stall_timeout_us: 2 * min_timeout_us.max(ROUNDS_PER_TIMEOUT * round_us),
             samples_us: [round_us; SAMPLE_COUNT],
             median_round_us: round_us,
             slow_round_us: round_us,
             max_sample_us: MAX_TIMEOUT_US / 4,
             samples_before_term_us: [round_us; SAMPLE_COUNT],
-            backoff_points: 0,
+            backoff_level: 0,
         }
     }
 
@@ -60,10 +62,26 @@ impl Timeouts {
         self.samples_us.rotate_left(1);
         self.samples_us[SAMPLE_COUNT - 1] = round_us.min(self.max_sample_us);
         self.update_round_estimates();
+        let required_us = ROUNDS_PER_TIMEOUT.saturating_mul(round_us);
+        let mut lower_levels = 0..self.backoff_level;
+        if let Some(level) = lower_levels
+            .find(|level| apply_backoff(self.get_base_timeout_us(), *level, 2) >= required_us)
+        {
+            self.backoff_level = level;
+        }
+        // Samples that this term has replaced do not return if it ends in a timeout.
+        let limit_us = self.compute_estimate_limit_us();
+        self.samples_before_term_us = self.samples_before_term_us.map(|us| us.min(limit_us));
+    }
+
+    fn compute_estimate_limit_us(&self) -> u64 {
+        let recent_us = &self.samples_us[SAMPLE_COUNT - RECENT_SAMPLE_COUNT..];
+        2 * recent_us.iter().fold(0, |max_us, sample_us| max_us.max(*sample_us))
     }
 
     fn update_round_estimates(&mut self) {
-        let mut sorted_us = self.samples_us;
+        let limit_us = self.compute_estimate_limit_us();
+        let mut sorted_us = self.samples_us.map(|sample_us| sample_us.min(limit_us));
         sorted_us.sort_unstable();
         self.median_round_us = sorted_us[SAMPLE_COUNT / 2];
         self.slow_round_us = sorted_us[SAMPLE_COUNT - 2];
@@ -72,26 +90,16 @@ impl Timeouts {
     pub fn record_timeout(&mut self) {
         self.samples_us = self.samples_before_term_us;
         self.update_round_estimates();
-        self.backoff_points = (self.backoff_points + FINALIZED_VIEWS_PER_LEVEL)
-            .min(MAX_BACKOFF_LEVEL * FINALIZED_VIEWS_PER_LEVEL);
-    }
-
-    pub fn record_finalization(&mut self) {
-        self.backoff_points = self.backoff_points.saturating_sub(1);
-    }
-
-    fn apply_backoff(&self, duration_us: u64, growth_divisor: u64) -> u64 {
-        let level = self.backoff_points / FINALIZED_VIEWS_PER_LEVEL;
-        (0..level).fold(duration_us, |duration_us, _| duration_us + duration_us / growth_divisor)
+        self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
     }
 
     fn get_base_timeout_us(&self) -> u64 {
-        self.min_timeout_us.max(4 * self.slow_round_us)
+        self.min_timeout_us.max(ROUNDS_PER_TIMEOUT * self.slow_round_us)
     }
 
     /// The time allowed for a view, beyond the block interval.
     pub fn get_view_timeout_us(&self) -> u64 {
-        self.apply_backoff(self.get_base_timeout_us(), 2).min(MAX_TIMEOUT_US)
+        apply_backoff(self.get_base_timeout_us(), self.backoff_level, 2).min(MAX_TIMEOUT_US)
     }
 
     /// The longest time that a correct leader takes to propose.
@@ -114,11 +122,15 @@ impl Timeouts {
     /// The time after which a root that lacks a quorum tries further relays.
     pub fn get_widening_delay_us(&self) -> u64 {
         let delay_us = (self.min_timeout_us / 5).max(2 * self.median_round_us);
-        self.apply_backoff(delay_us, 5).min(MAX_WIDENING_DELAY_US)
+        apply_backoff(delay_us, self.backoff_level, 5).min(MAX_WIDENING_DELAY_US)
     }
 
     /// The longest time that a relay holds a share.
     pub fn get_relay_delay_us(&self) -> u64 {
         (self.median_round_us / 3).max(MILLISECOND_US)
     }
+}
+
+fn apply_backoff(duration_us: u64, level: u32, growth_divisor: u64) -> u64 {
+    (0..level).fold(duration_us, |duration_us, _| duration_us + duration_us / growth_divisor)
 }

@@ -46,6 +46,7 @@ impl Voter {
                 VoteRecord::Vote(vote) => voter.record_vote(*vote),
                 VoteRecord::Floor(floor) => voter.rules.record_binding_floor(*floor),
                 VoteRecord::MissingVote(view) => voter.rules.record_missing_vote(*view),
+                VoteRecord::Gap => voter.rules.record_gap(View(0)),
                 VoteRecord::Certificate(_) | VoteRecord::Header(_) => {}
             }
         }
@@ -60,11 +61,12 @@ impl Voter {
         self.last_votes.values().copied().collect()
     }
 
-    pub fn export_floors(&self) -> [VoteRecord; 2] {
-        [
+    pub fn export_recovery_records(&self) -> impl Iterator<Item = VoteRecord> {
+        let floors = [
             VoteRecord::Floor(self.rules.get_binding_floor()),
             VoteRecord::MissingVote(self.rules.get_missing_vote_view()),
-        ]
+        ];
+        floors.into_iter().chain(self.rules.has_gap().then_some(VoteRecord::Gap))
     }
 
     pub fn record_certificate(&mut self, view: View) {
@@ -145,6 +147,10 @@ impl Voter {
     }
 
     pub fn record_missing_vote(&mut self, context: &mut Context, view: View) {
+        if self.rules.has_signed_above(view) {
+            self.rules.record_gap(view);
+            return self.persist_record(context, VoteRecord::Gap);
+        }
         let previous_floor = self.rules.get_binding_floor();
         self.rules.record_missing_vote(view);
         self.persist_record(context, VoteRecord::MissingVote(view));
@@ -165,4 +171,39 @@ fn can_follow(earlier: &Vote, later: &Vote) -> bool {
     let is_notarize = |vote: &Vote| matches!(vote, Vote::Notarize(_));
     earlier.get_view() < later.get_view()
         || earlier.get_view() == later.get_view() && is_notarize(earlier) && !is_notarize(later)
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::{BlockHeight, BlockReference, Digest};
+
+    use super::*;
+
+    /// The logs include those that no run produces, such as both outcomes of one view.
+    #[test]
+    fn rules_allow_exactly_the_current_votes_that_pass_the_assertion() {
+        let create_votes = |view| {
+            let block = BlockReference { view, height: BlockHeight(1), digest: Digest::ZERO };
+            [Vote::Notarize(block), Vote::Nullify(view), Vote::Finalize(block)]
+        };
+        for index in 0..5u64.pow(4) {
+            let views = [0, 1, 2, 3].map(|digit| View(index / 5u64.pow(digit) % 5));
+            let last_votes = [0, 1, 2].map(|kind| create_votes(views[kind])[kind]);
+            let mut rules = VotingRules::new(1, true);
+            rules.apply_answers(&[], true);
+            rules.record_certificate(views[3]);
+            last_votes.iter().for_each(|vote| rules.record_vote(vote.into(), vote.get_view()));
+            for vote in (1..=5).map(View).flat_map(create_votes) {
+                let is_current = match vote {
+                    Vote::Finalize(block) => block.view < rules.get_view(),
+                    _ => vote.get_view() == rules.get_view(),
+                };
+                assert_eq!(
+                    rules.can_sign((&vote).into(), vote.get_view()),
+                    is_current && last_votes.iter().all(|last| can_follow(last, &vote)),
+                    "{vote:?} after {last_votes:?}"
+                );
+            }
+        }
+    }
 }

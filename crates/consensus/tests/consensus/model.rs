@@ -7,6 +7,11 @@
 //!
 //! The property is that no honest member signs two conflicting votes. With quorum intersection, it
 //! allows one notarized block per view, and no view that is both finalized and nullified.
+//! A partial rollback is modeled apart, because that member counts against `f`: the fourth member
+//! then gives no false answer. Member 0 returns to any earlier disk, and peers show it any of its
+//! votes at any time. Once it has been shown one that it recognizes as missing, its only possible
+//! conflict is a nullify vote after a lost finalize vote, and only after views have stalled.
+//!
 //! By symmetry it is checked for member 0. The others matter only through the views in which they
 //! signed, so a nullify vote stands for any of theirs, and any two votes in a view certify it.
 
@@ -26,6 +31,7 @@ enum PlantedBug {
     EmptyLogIsTrusted,
     VoteBeforeSync,
     EvidenceIsIgnored,
+    GapIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +61,8 @@ enum DiskState {
     Empty,
     /// Rolled back to key generation. A peer shows the node's newest signature.
     ProvablyOld,
+    /// Rolled back to `State::backup`.
+    Backup,
 }
 
 /// A set of votes: one bit for each view and ballot.
@@ -75,11 +83,17 @@ impl VoteSet {
     }
 
     fn has_conflict(self) -> bool {
-        self.iter().any(|(view, ballot)| match ballot {
-            Ballot::NotarizeFirst => self.contains(view, Ballot::NotarizeSecond),
-            Ballot::Nullify => self.contains(view, Ballot::Finalize),
-            _ => false,
-        })
+        self.iter().any(|(view, ballot)| self.conflicts_with(view, ballot))
+    }
+
+    fn conflicts_with(self, view: View, ballot: Ballot) -> bool {
+        let opposite = match ballot {
+            Ballot::NotarizeFirst => Ballot::NotarizeSecond,
+            Ballot::NotarizeSecond => Ballot::NotarizeFirst,
+            Ballot::Nullify => Ballot::Finalize,
+            Ballot::Finalize => Ballot::Nullify,
+        };
+        self.contains(view, opposite)
     }
 }
 
@@ -102,6 +116,13 @@ struct Member {
 struct State {
     members: [Member; HONEST_COUNT],
     has_voted_after_disk_loss: bool,
+    /// An earlier disk of member 0.
+    backup: Option<VotingRules>,
+    is_rollback_known: bool,
+    /// Whether member 0 has resumed from its log since `is_rollback_known`.
+    has_stalled: bool,
+    /// Member 0's first vote since `is_rollback_known` that conflicts with an earlier one.
+    informed_conflict: Option<Ballot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,6 +132,8 @@ enum Action {
     Restart(DiskState),
     ReceiveAnswer { sender: usize },
     DetectStall,
+    TakeBackup,
+    ReceiveOwnVote(View, Ballot),
 }
 
 struct RulesModel {
@@ -118,6 +141,7 @@ struct RulesModel {
     restart_counts: [u8; HONEST_COUNT],
     /// The votes that member 0 may sign.
     ballots: &'static [Ballot],
+    has_partial_rollback: bool,
 }
 
 impl State {
@@ -167,7 +191,7 @@ impl RulesModel {
     }
 
     fn restart_member(&self, member: &mut Member, disk: DiskState) {
-        if disk != DiskState::Intact {
+        if matches!(disk, DiskState::Empty | DiskState::ProvablyOld) {
             let is_complete =
                 disk == DiskState::ProvablyOld || self.has_bug(PlantedBug::EmptyLogIsTrusted);
             member.disk = VotingRules::new(QUORUM_SIZE, is_complete);
@@ -182,10 +206,40 @@ impl RulesModel {
         (member.rules, member.answers) = (member.disk.clone(), [None; HONEST_COUNT]);
     }
 
+    fn list_rollback_actions(&self, state: &State) -> Vec<Action> {
+        let Member { rules, signed, remaining_restart_count, .. } = &state.members[0];
+        let missing =
+            signed.iter().filter(|(view, ballot)| rules.is_vote_missing(ballot.get_kind(), *view));
+        let mut actions: Vec<_> =
+            missing.map(|(view, ballot)| Action::ReceiveOwnVote(view, ballot)).collect();
+        match (&state.backup, *remaining_restart_count) {
+            (_, 0) => {}
+            (Some(_), _) => actions.push(Action::Restart(DiskState::Backup)),
+            (None, count) if count == self.restart_counts[0] => actions.push(Action::TakeBackup),
+            (None, _) => {}
+        }
+        actions
+    }
+
+    fn receive_own_vote(&self, member: &mut Member, view: View) {
+        let had_floor = member.rules.has_floor();
+        let has_gap = member.rules.has_signed_above(view);
+        for rules in [&mut member.rules, &mut member.disk] {
+            match has_gap {
+                true if self.has_bug(PlantedBug::GapIsIgnored) => {}
+                true => rules.record_gap(view),
+                false => rules.record_missing_vote(view),
+            }
+        }
+        if had_floor && !member.rules.has_floor() {
+            member.answers = [None; HONEST_COUNT];
+        }
+    }
+
     fn create_answer(&self, sender: &Member) -> MemberState {
         let mut answer = sender.rules.get_state();
         answer.is_voting |= self.has_bug(PlantedBug::RecoveringNodeClaimsToVote);
-        if !answer.is_voting {
+        if !answer.is_voting && !self.has_partial_rollback {
             // Only the count of such answers matters, and the lowest claim is the easiest to confirm.
             answer.certified_view = View(0);
         }
@@ -215,7 +269,14 @@ impl Model for RulesModel {
             answers: [None; HONEST_COUNT],
             remaining_restart_count,
         });
-        vec![State { members, has_voted_after_disk_loss: false }]
+        vec![State {
+            members,
+            has_voted_after_disk_loss: false,
+            backup: None,
+            is_rollback_known: false,
+            has_stalled: false,
+            informed_conflict: None,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -224,13 +285,19 @@ impl Model for RulesModel {
             actions.extend(
                 state.list_actions(index, ballots).into_iter().map(|action| (index, action)),
             );
-            if state.members[index].remaining_restart_count > 0 {
+            let can_restart = state.members[index].remaining_restart_count > 0;
+            if self.has_partial_rollback {
+                actions.extend(can_restart.then_some((index, Action::Restart(DiskState::Intact))));
+            } else if can_restart {
                 let disks = [DiskState::Intact, DiskState::Empty, DiskState::ProvablyOld];
                 // To its peers, a member with a provably old disk acts as one with an empty disk.
                 let disks =
                     disks.into_iter().filter(|disk| index == 0 || *disk != DiskState::ProvablyOld);
                 actions.extend(disks.map(|disk| (index, Action::Restart(disk))));
             }
+        }
+        if self.has_partial_rollback {
+            actions.extend(self.list_rollback_actions(state).into_iter().map(|action| (0, action)));
         }
     }
 
@@ -239,20 +306,39 @@ impl Model for RulesModel {
         let member = &mut state.members[index];
         match action {
             Action::Sign(view, ballot) => {
+                if state.is_rollback_known
+                    && index == 0
+                    && member.signed.conflicts_with(view, ballot)
+                {
+                    state.informed_conflict.get_or_insert(ballot);
+                }
                 self.sign_vote(member, view, ballot);
                 state.has_voted_after_disk_loss |= member.rules.get_binding_floor() > View(0);
             }
             Action::LearnCertificate(view) => member.rules.record_certificate(view),
             Action::Restart(disk) => {
+                if let Some(backup) = state.backup.take_if(|_| disk == DiskState::Backup) {
+                    member.disk = backup;
+                }
                 self.restart_member(member, disk);
                 member.remaining_restart_count -= 1;
             }
             Action::ReceiveAnswer { sender } => {
                 member.answers[sender] = Some(self.create_answer(&previous.members[sender]));
             }
-            Action::DetectStall => {}
+            Action::DetectStall => state.has_stalled |= state.is_rollback_known && index == 0,
+            Action::TakeBackup => state.backup = Some(member.disk.clone()),
+            Action::ReceiveOwnVote(view, _) => {
+                self.receive_own_vote(member, view);
+                state.is_rollback_known = true;
+            }
         }
-        let answers: Vec<_> = member.answers.into_iter().flatten().chain([FALSE_ANSWER]).collect();
+        let mut answers: Vec<_> = member.answers.into_iter().flatten().collect();
+        // By symmetry, the answer of an honest fourth member is the last to be confirmed.
+        let confirmed = answers.iter().filter(|it| it.certified_view < member.rules.get_view());
+        if !self.has_partial_rollback || confirmed.count() == HONEST_COUNT - 1 {
+            answers.push(FALSE_ANSWER);
+        }
         member.rules.apply_answers(&answers, action == Action::DetectStall);
         member.disk.record_binding_floor(member.rules.get_binding_floor());
         if member.rules.is_voting() {
@@ -266,6 +352,18 @@ impl Model for RulesModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.has_partial_rollback {
+            let mut properties = vec![Property::<Self>::always(INFORMED_PROPERTY, |_, state| {
+                state.informed_conflict.is_none_or(|it| it == Ballot::Nullify && state.has_stalled)
+            })];
+            if self.ballots == OUTCOME_BALLOTS {
+                properties
+                    .push(Property::<Self>::sometimes("nullifies a lost finalize", |_, state| {
+                        state.informed_conflict.is_some()
+                    }));
+            }
+            return properties;
+        }
         let mut properties = vec![Property::<Self>::always("no conflicting votes", |_, state| {
             !state.members[0].signed.has_conflict()
         })];
@@ -278,6 +376,8 @@ impl Model for RulesModel {
     }
 }
 
+const INFORMED_PROPERTY: &str =
+    "after evidence, only a stall causes a conflict, and only a nullify";
 const NOTARIZE_BALLOTS: &[Ballot] = &[Ballot::NotarizeFirst, Ballot::NotarizeSecond];
 const OUTCOME_BALLOTS: &[Ballot] = &[Ballot::Nullify, Ballot::Finalize];
 
@@ -290,7 +390,7 @@ fn rules_allow_no_conflicting_votes() {
         ([1, 1, 0], NOTARIZE_BALLOTS),
         ([1, 1, 0], OUTCOME_BALLOTS),
     ] {
-        let model = RulesModel { bug: None, restart_counts, ballots };
+        let model = RulesModel { bug: None, restart_counts, ballots, has_partial_rollback: false };
         let checker = model.checker().threads(4).spawn_dfs().join();
         println!(
             "{restart_counts:?} restarts, {ballots:?}: {} states",
@@ -309,10 +409,37 @@ fn model_finds_each_planted_bug() {
         PlantedBug::VoteBeforeSync,
         PlantedBug::EvidenceIsIgnored,
     ] {
-        let model =
-            RulesModel { bug: Some(bug), restart_counts: [1, 1, 0], ballots: NOTARIZE_BALLOTS };
+        let model = RulesModel {
+            bug: Some(bug),
+            restart_counts: [1, 1, 0],
+            ballots: NOTARIZE_BALLOTS,
+            has_partial_rollback: false,
+        };
         let checker = model.checker().spawn_bfs().join();
         println!("{bug:?}: {} states", checker.unique_state_count());
         checker.assert_any_discovery("no conflicting votes");
     }
+}
+
+#[test]
+fn evidence_of_a_partial_rollback_prevents_conflicts() {
+    for (restart_counts, ballots) in
+        [([1, 0, 0], &BALLOTS[..3]), ([1, 0, 0], OUTCOME_BALLOTS), ([2, 0, 0], OUTCOME_BALLOTS)]
+    {
+        let model = RulesModel { bug: None, restart_counts, ballots, has_partial_rollback: true };
+        let checker = model.checker().threads(4).spawn_dfs().join();
+        println!(
+            "{restart_counts:?} restarts, {ballots:?}: {} states",
+            checker.unique_state_count()
+        );
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn model_finds_the_conflict_if_a_gap_is_ignored() {
+    let (bug, ballots) = (Some(PlantedBug::GapIsIgnored), &BALLOTS[..3]);
+    let model = RulesModel { bug, restart_counts: [1, 0, 0], ballots, has_partial_rollback: true };
+    let checker = model.checker().spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(INFORMED_PROPERTY).into_actions());
 }

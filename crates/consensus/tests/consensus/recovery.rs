@@ -158,6 +158,12 @@ fn lost_vote_below_the_last_one_does_not_stop_a_recovered_node() {
         cluster.wait_for_voters();
         cluster.wait_for_blocks(3);
         assert_eq!(find_floor(&cluster, 0), None);
+
+        // The stored gap does not stop it either when only `quorum - 1` others can answer.
+        assert!(cluster.nodes[0].disk.records.contains(&VoteRecord::Gap));
+        cluster.kill_node(1);
+        cluster.start_node(0);
+        cluster.wait_for_blocks(3);
     }
 }
 

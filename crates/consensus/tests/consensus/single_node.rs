@@ -43,12 +43,17 @@ impl Subject {
 
     /// Restarts from the records, and resumes as after a power loss everywhere.
     fn restart_node(&mut self) {
+        self.restart_node_among(View(0));
+    }
+
+    /// Each peer answers with `certified_view`.
+    fn restart_node_among(&mut self, certified_view: View) {
         let config = self.cluster.create_config(self.own_index.0.into());
         self.consensus = Consensus::new(config, self.records.clone(), self.now);
         self.synced_count = 0;
         let nonce = self.poll_for_nonce();
         for member in self.list_peers() {
-            self.answer_query(member, nonce, View(0), false);
+            self.answer_query(member, nonce, certified_view, false);
         }
         while !self.consensus.is_voting() {
             self.now = self.consensus.get_deadline();
@@ -57,11 +62,7 @@ impl Subject {
     }
 
     fn poll_for_nonce(&mut self) -> Digest {
-        let get_nonce = |output| match output {
-            Output::Send { message: Message::RecoveryQuery { nonce, .. }, .. } => Some(nonce),
-            _ => None,
-        };
-        self.poll_node().into_iter().find_map(get_nonce).unwrap()
+        find_nonce(self.poll_node()).unwrap()
     }
 
     fn answer_query(
@@ -183,6 +184,13 @@ impl Subject {
         votes.dedup();
         votes
     }
+}
+
+fn find_nonce(outputs: Vec<Output>) -> Option<Digest> {
+    outputs.into_iter().find_map(|output| match output {
+        Output::Send { message: Message::RecoveryQuery { nonce, .. }, .. } => Some(nonce),
+        _ => None,
+    })
 }
 
 fn has_verify_request(outputs: &[Output]) -> bool {
@@ -391,7 +399,7 @@ fn node_catches_up_before_it_votes() {
 
 /// The node lost its finalize vote of view 1. View 2 is finalized without it, and view 3 stalls.
 #[test]
-fn lost_vote_stops_a_node_only_before_it_has_signed_a_later_view() {
+fn lost_vote_stops_a_node_for_good_only_before_it_has_signed_a_later_view() {
     for is_in_commit_proof in [true, false] {
         let mut subject = Subject::new();
         let config = subject.cluster.create_config(subject.own_index.0.into());
@@ -416,7 +424,12 @@ fn lost_vote_stops_a_node_only_before_it_has_signed_a_later_view() {
         }
         subject.run_for_us(10 * SECOND_US);
         assert_eq!(subject.list_votes().is_empty(), is_in_commit_proof);
-        subject.receive_certificate(subject.list_peers()[0], lost);
+        let outputs = subject.receive_certificate(subject.list_peers()[0], lost);
+        let nonce = find_nonce(outputs).unwrap_or(nonce);
+        for member in subject.list_peers() {
+            subject.answer_query(member, nonce, View(2), false);
+        }
+        subject.run_for_us(10 * SECOND_US);
         assert_eq!(subject.consensus.is_voting(), !is_in_commit_proof);
     }
 }
@@ -443,4 +456,31 @@ fn notarization_is_forwarded_only_from_an_abandoned_view() {
         });
         assert_eq!(recipients, is_abandoned.then(|| subject.list_peers()));
     }
+}
+
+/// The node nullifies view 1 and notarizes a block in view 3. It is then rolled back, resumes, and
+/// signs in view 2 before a peer shows it the lost nullify vote.
+#[test]
+fn late_evidence_of_a_rollback_prevents_a_second_notarize_vote() {
+    let mut subject = Subject::new();
+    let lost = subject.create_certificate_of(Vote::Nullify(View(1)), (0..12).map(MemberIndex));
+    subject.receive_quorum(lost.vote);
+    let block = subject.create_block(View(2));
+    subject.receive_proposal(&block);
+    subject.approve_block(&block);
+    subject.receive_certificate(subject.list_peers()[0], lost);
+    assert!(!subject.consensus.is_voting());
+
+    subject.receive_quorum(Vote::Nullify(View(2)));
+    let second_block = subject.create_block(View(3));
+    // The evidence is stored. If views stall, the node still helps to nullify them.
+    for _ in 0..2 {
+        subject.receive_proposal(&second_block);
+        subject.approve_block(&second_block);
+        subject.records = subject.consensus.export_records();
+        subject.restart_node_among(View(2));
+    }
+    subject.run_for_us(SECOND_US);
+    let expected = [Vote::Notarize(block.get_reference()), Vote::Nullify(View(3))];
+    assert_eq!(subject.list_votes(), expected);
 }

@@ -51,6 +51,7 @@ pub(crate) fn decode_record(bytes: &[u8]) -> Result<Record, DecodeError> {
             VoteRecord::Certificate(certificate) => certificate.vote.get_view(),
             VoteRecord::Header(header) => header.view,
             VoteRecord::Floor(view) | VoteRecord::MissingVote(view) => *view,
+            VoteRecord::Gap => View(0),
         };
         if view > MAX_VIEW {
             return Err(DecodeError::new::<Record>(format!("view {view} exceeds {MAX_VIEW}")));

@@ -1,7 +1,8 @@
 //! The votes of honest nodes: durable before they leave, and never in conflict.
 //!
 //! The one exception is a rolled-back disk that no peer detects. Such a node resumes from its log
-//! only after views have stalled for two view durations, or at the start of an epoch.
+//! only after views have stalled for two view durations, or at the start of an epoch. Once a peer
+//! has shown it a gap in that log, the exception covers only its nullify votes.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub(crate) enum RecordSummary {
     Vote(Epoch, Vote),
     Block(Digest),
     LogPrecedesEnd(Epoch),
+    Gap(Epoch),
     Other,
 }
 
@@ -39,6 +41,7 @@ impl RecordSummary {
             ChainRecord::Consensus { epoch, record: VoteRecord::Vote(vote) } => {
                 Self::Vote(epoch, vote)
             }
+            ChainRecord::Consensus { epoch, record: VoteRecord::Gap } => Self::Gap(epoch),
             ChainRecord::Block { block, .. } => Self::Block(block.get_digest()),
             _ => Self::Other,
         }
@@ -127,7 +130,8 @@ impl VoteChecker {
         }
         let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
         let may_use_old_log = Some((epoch, view)) <= voter.rolled_back_view
-            && (sender.now_us - voter.started_at_us >= min_stall_us || view <= View(2));
+            && (sender.now_us - voter.started_at_us >= min_stall_us || view <= View(2))
+            && (matches!(vote, Vote::Nullify(_)) || !follows_gap(sender.disk, epoch, vote));
         let conflict = earlier_votes.iter().find(|earlier| is_conflict(earlier, &vote));
         require!(
             conflict.is_none() || may_use_old_log,
@@ -138,6 +142,14 @@ impl VoteChecker {
         check_durability(sender, committee, vote)?;
         Ok(Some((epoch, view)) > voter.lost_view)
     }
+}
+
+/// Returns whether the vote log has the record of a gap before that of `vote`.
+fn follows_gap(disk: &Disk, epoch: Epoch, vote: Vote) -> bool {
+    let contents = disk.lock_contents();
+    let records = contents.iter_durable_records();
+    let mut earlier = records.take_while(|record| **record != RecordSummary::Vote(epoch, vote));
+    earlier.any(|record| *record == RecordSummary::Gap(epoch))
 }
 
 /// Compaction keeps only the newest vote of each kind, and only the blocks that can still commit.
