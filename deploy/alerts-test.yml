@@ -9,6 +9,8 @@ tests:
       - { series: 'bexley_order_log_blocks_total', values: 0+100x120 }
       - { series: 'bexley_receipts_rejected_total', values: 0x120 }
       - { series: 'bexley_receipts_expired_total', values: 0x120 }
+      - { series: 'bexley_missing_votes_total', values: 0x120 }
+      - { series: 'bexley_ignored_clock_step_seconds', values: 0x120 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 3000x120 }
       - { series: 'up{job="bexley"}', values: 1x120 }
@@ -36,6 +38,8 @@ tests:
       - { series: 'bexley_order_log_blocks_total', values: 0+100x10 stale }
       - { series: 'bexley_receipts_rejected_total', values: 0x110 1x10 }
       - { series: 'bexley_receipts_expired_total', values: 0x110 1x10 }
+      - { series: 'bexley_missing_votes_total', values: 0x110 1x10 }
+      - { series: 'bexley_ignored_clock_step_seconds', values: 0x110 3600x10 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 600000x120 }
       - { series: 'up{job="bexley"}', values: 0x120 }
@@ -55,4 +59,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 15 }]
+        exp_samples: [{ value: 17 }]

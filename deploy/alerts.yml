@@ -33,6 +33,20 @@ groups:
           summary: "A certified receipt expired before it settled"
           description: "Its fills are void. Check the links from matchers to validators."
 
+      - alert: BexleyVoteLogRolledBack
+        expr: bexley_missing_votes_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A peer holds a vote of {{ $labels.instance }} that its vote log lacks"
+          description: "Its disk was restored from a copy or lost synced writes, or its key runs twice. Find which. Until it votes again, it counts as a faulty member."
+
+      - alert: BexleyClockStepped
+        expr: bexley_ignored_clock_step_seconds > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "The system clock of {{ $labels.instance }} has jumped, and the node ignores the jump for now"
+          description: "If the new time is wrong, correct it, and do not restart the node before that."
+
       - alert: BexleyDiskAlmostFull
         expr: bexley_disk_available_bytes < 5e9 or predict_linear(bexley_disk_available_bytes[30m], 4 * 3600) < 0
         for: 10m

@@ -4,15 +4,17 @@ use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 
 use bexley_crypto::{Committee, Ed25519Signer, SharedCrypto};
 use bexley_types::{
-    ChainId, GenesisHeader, MonotonicTime, NodeKey, Store, Timestamp, client_protocol::Response,
-    encode_value,
+    ChainId, GenesisHeader, MonotonicTime, NodeKey, SECOND_US, Store, Tier, Timestamp,
+    client_protocol::Response, encode_value,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Caller, EpochKey, JobPriority, JobResult, KeySource, Metric, Now, Output, PeerMessage, Record,
-    ReplicaConfig, ReplicaSetup, completion::Completion,
+    ReplicaConfig, ReplicaSetup, Role,
+    clock::{TimestampTrend, WallClock},
+    completion::Completion,
 };
 
 struct Peer {
@@ -39,6 +41,9 @@ pub(crate) struct Environment {
     pub keys: Arc<dyn KeySource>,
     pub store: Arc<dyn Store>,
     pub rng: ChaCha8Rng,
+    pub wall_clock: WallClock,
+    /// By tier.
+    pub timestamp_trends: [TimestampTrend; 2],
     pub appended_record_count: u64,
     pub synced_record_count: u64,
     /// The earliest time that a component asked to be polled, since the last poll began.
@@ -49,7 +54,7 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub fn new(setup: ReplicaSetup) -> Self {
+    pub fn new(setup: ReplicaSetup, now: Now) -> Self {
         Self {
             config: setup.config,
             chain_id: setup.genesis.compute_chain_id(),
@@ -60,6 +65,8 @@ impl Environment {
             keys: setup.keys,
             store: setup.store,
             rng: ChaCha8Rng::from_seed(setup.random_seed),
+            wall_clock: WallClock::new(now),
+            timestamp_trends: Default::default(),
             appended_record_count: 0,
             synced_record_count: 0,
             deadline: MonotonicTime(0),
@@ -110,14 +117,41 @@ impl Environment {
 
 pub(crate) struct Context<'a> {
     pub now: MonotonicTime,
+    /// From [`WallClock`].
     pub wall_time: Timestamp,
+    /// The later of `wall_time` and the system clock, by which data counts as old.
+    pub latest_wall_time: Timestamp,
     pub environment: &'a mut Environment,
     pub outputs: &'a mut Vec<Output>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(now: Now, environment: &'a mut Environment, outputs: &'a mut Vec<Output>) -> Self {
-        Self { now: now.monotonic, wall_time: now.wall, environment, outputs }
+        let wall_time = environment.wall_clock.read_time(now);
+        let latest_wall_time = wall_time.max(now.wall);
+        let mut context =
+            Self { now: now.monotonic, wall_time, latest_wall_time, environment, outputs };
+        if let Some(step_us) = context.environment.wall_clock.take_step_change_us() {
+            tracing::warn!(step_us, "the ignored step of the system clock has changed");
+            context.set_gauge("ignored_clock_step_seconds", step_us.div_ceil(SECOND_US));
+        }
+        context
+    }
+
+    pub fn record_final_timestamp(&mut self, tier: Tier, timestamp: Timestamp) {
+        let Environment { wall_clock, timestamp_trends, config, .. } = self.environment;
+        let is_independent = tier == Tier::Settlement && config.role == Role::Matcher;
+        wall_clock.record_final_timestamp(
+            self.now,
+            timestamp,
+            config.clock_tolerance_us,
+            is_independent,
+        );
+        timestamp_trends[tier as usize].record_final_timestamp(self.now, timestamp);
+    }
+
+    pub fn get_timestamp_trend(&self, tier: Tier) -> &TimestampTrend {
+        &self.environment.timestamp_trends[tier as usize]
     }
 
     pub fn schedule_poll(&mut self, deadline: MonotonicTime) {

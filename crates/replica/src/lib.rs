@@ -4,6 +4,7 @@
 
 mod budget;
 mod chain;
+mod clock;
 mod completion;
 mod config;
 mod context;

@@ -101,7 +101,7 @@ pub fn create_replica(
             }
         }
     }
-    let mut environment = Environment::new(setup);
+    let mut environment = Environment::new(setup, now);
     // The ledger checks a later set when it is scheduled, and relies on this check for the first.
     let Environment { crypto, chain_id, genesis, .. } = &environment;
     Committee::for_matchers(crypto.clone(), *chain_id, &genesis.matchers)?;

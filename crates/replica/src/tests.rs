@@ -71,7 +71,7 @@ impl Fixture {
     pub fn new() -> Self {
         let config = TestConfig { account_count: 32, ..TestConfig::default() };
         let genesis = TestGenesis::new(FakeCrypto::new_shared(), config);
-        let environment = Environment::new(ReplicaSetup {
+        let setup = ReplicaSetup {
             config: ReplicaConfig::new(Role::Validator),
             genesis: genesis.header.clone(),
             crypto: genesis.crypto.clone(),
@@ -80,12 +80,15 @@ impl Fixture {
             store: Arc::new(EmptyStore),
             vote_records: Vec::new(),
             random_seed: [0; 32],
-        });
+        };
+        let environment =
+            Environment::new(setup, Now { wall: genesis.header.timestamp, monotonic: START });
         Self { genesis, now: START, outputs: Vec::new(), environment }
     }
 
     pub fn create_context(&mut self) -> Context<'_> {
-        let now = Now { wall: self.genesis.header.timestamp, monotonic: self.now };
+        let wall = self.genesis.header.timestamp.add_us(self.now.get_us_since(START));
+        let now = Now { wall, monotonic: self.now };
         Context::new(now, &mut self.environment, &mut self.outputs)
     }
 

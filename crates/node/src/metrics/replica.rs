@@ -10,10 +10,11 @@ use super::{NodeMetrics, registry::MetricRegistry};
 const HELP: &str = "Reported by the replica; see docs/monitoring.md";
 
 /// These start at 0, because Prometheus sees no increase in a series' first sample.
-const ALERTING_COUNTERS: [&str; 6] = [
+const ALERTING_COUNTERS: [&str; 7] = [
     "settlement_views_skipped_total",
     "order_log_views_skipped_total",
     "receipts_rejected_total",
+    "missing_votes_total",
     "receipts_expired_total",
     "batches_refused_total",
     "requests_refused_total",

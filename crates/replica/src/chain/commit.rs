@@ -102,11 +102,12 @@ impl<A: Application> Chain<A> {
         }
         self.state.committed = finalized.block.clone();
         (self.state.committed_at, self.state.tip) = (context.now, Some(proven));
+        context.record_final_timestamp(A::TIER, header.timestamp);
         let commands = application.commit_block(context, &finalized, source);
         self.run_commands(context, application, commands, source);
         self.check_published_root();
         self.capture_due_checkpoint(context, application, source);
-        let lag_us = context.wall_time.get_us_since(header.timestamp);
+        let lag_us = context.latest_wall_time.get_us_since(header.timestamp);
         if source == CommitSource::Network
             && self.state.lifecycle == Lifecycle::CatchingUp
             && self.backlog.get_final_height().0 <= header.height.0 + 1

@@ -144,7 +144,10 @@ impl<A: Application> ProposalInputs<'_, A> {
         if parent_view != request.parent.map_or(View(0), |parent| parent.view) {
             return None;
         }
-        let (height, timestamp) = (parent.height.next(), context.wall_time.max(parent.timestamp));
+        let trend = context.get_timestamp_trend(A::TIER);
+        let timestamp =
+            context.wall_time.max(trend.get_min_proposal(context.now, parent.timestamp));
+        let height = parent.height.next();
         let root = self.checkpoints.get_root(parent.checkpoints.started_height);
         let parameters = &context.environment.genesis.parameters;
         let header = BlockHeader {
@@ -173,9 +176,6 @@ impl<A: Application> ProposalInputs<'_, A> {
     ) -> Verdict {
         let header = request.block.get_header();
         let tolerance_us = context.environment.config.clock_tolerance_us;
-        if header.timestamp > request.received_at.add_us(tolerance_us) {
-            return Verdict::Invalid("timestamp is ahead of this node's clock".into());
-        }
         if A::REFUSES_LAGGING_TIMESTAMP
             && header.timestamp.add_us(tolerance_us) < request.received_at
         {
@@ -192,6 +192,12 @@ impl<A: Application> ProposalInputs<'_, A> {
         let Some(branch) = self.backlog.collect_branch(self.state, header.parent_digest) else {
             return Verdict::Pending;
         };
+        let parent_timestamp = branch.parent.get_header().timestamp;
+        let trend_limit =
+            context.get_timestamp_trend(A::TIER).get_limit(context.now, parent_timestamp);
+        if header.timestamp > request.received_at.add_us(tolerance_us).max(trend_limit) {
+            return Verdict::Invalid("timestamp is ahead of this node's clock".into());
+        }
         let verdict = self.verify_header(context, branch.parent.get_header(), header);
         if !matches!(verdict, Verdict::Valid) {
             return verdict;

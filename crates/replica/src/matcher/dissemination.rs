@@ -123,9 +123,12 @@ impl Disseminator {
         let interval_us = MIN_RESEND_INTERVAL_US.max(4 * block_interval_us);
         let oldest = certifier.iter_certified().next();
         let oldest_sequence = oldest.as_ref().map(get_sequence);
+        // The chain's time is ahead after an error of the validators' clocks.
+        let final_timestamp = chains.settlement.get_committed().get_header().timestamp;
+        let settlement_time = context.wall_time.max(final_timestamp);
         let turn = (context.wall_time.0 / interval_us) as usize;
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
-            self.overdue_at = context.wall_time.add_us(interval_us);
+            self.overdue_at = settlement_time.add_us(interval_us);
             // A ledger that is past the resent batches had the later ones already.
             if let Some(resend) = self.resend.take()
                 && oldest_sequence.is_some_and(|sequence| sequence <= resend.remaining.start)
@@ -140,9 +143,9 @@ impl Disseminator {
             }
         }
         // Slow blocks alone cause no resend, which would only make them slower.
-        let is_overdue = chains.settlement.get_committed().get_header().timestamp > self.overdue_at;
+        let is_overdue = final_timestamp > self.overdue_at;
         let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
-        self.overdue_at = context.wall_time.add_us(interval_us);
+        self.overdue_at = settlement_time.add_us(interval_us);
         let own_index =
             matchers.find_member(&context.environment.node_key).map(|index| usize::from(index.0));
         if own_index != Some(turn % matchers.get_members().len()) {

@@ -66,8 +66,8 @@ const HANDOVER_STEPS: [&str; 4] = [
 /// A severity that applies until a time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Condition {
-    severity: u64,
-    until_us: u64,
+    pub severity: u64,
+    pub until_us: u64,
 }
 
 impl Condition {
@@ -148,7 +148,11 @@ impl Simulation {
             }
             Fault::Partition => return Some(self.partition_network(until_us)),
             Fault::ClockStep => return Some(self.step_clocks(until_us)),
-            Fault::Pause => return Some(self.pause_nodes(until_us)),
+            Fault::Pause => {
+                let targets = self.choose_target_nodes();
+                self.pause_nodes(&targets, until_us);
+                return Some("fault.pause");
+            }
             Fault::Crash => {
                 let targets = self.choose_target_nodes();
                 self.crash_nodes(&targets);
@@ -178,11 +182,17 @@ impl Simulation {
         "fault.held_receipts"
     }
 
-    fn pause_nodes(&mut self, until_us: u64) -> &'static str {
-        for node in self.choose_target_nodes() {
+    pub fn pause_nodes(&mut self, nodes: &[NodeId], until_us: u64) {
+        for &node in nodes {
             self.nodes[node].paused_until_us = until_us.max(self.nodes[node].paused_until_us);
         }
-        "fault.pause"
+    }
+
+    pub fn list_leaders(&self) -> Vec<NodeId> {
+        self.list_nodes(|node| {
+            let status = node.process.as_ref().map(|process| process.replica.get_status());
+            status.is_some_and(|status| status.order_log.unwrap_or(status.settlement).is_leader)
+        })
     }
 
     /// Returns one node, the leaders, some nodes of one role, a whole role, or a line of the grid.
@@ -191,11 +201,10 @@ impl Simulation {
         let nodes = self.list_nodes(|node| node.role == role && node.is_deployed);
         let targets = match self.random.draw_index(10) {
             0..4 => self.random.choose_several(nodes, 1),
-            4..6 => self.list_nodes(|node| {
-                let status = node.process.as_ref().map(|process| process.replica.get_status());
-                node.role == role
-                    && status.is_some_and(|s| s.order_log.unwrap_or(s.settlement).is_leader)
-            }),
+            4..6 => {
+                let leaders = self.list_leaders().into_iter();
+                leaders.filter(|node| self.nodes[*node].role == role).collect()
+            }
             6 if role == Role::Validator => self.choose_grid_line(),
             6..9 => self.random.choose_subset(&nodes),
             _ => nodes,
@@ -238,11 +247,16 @@ impl Simulation {
     fn step_clocks(&mut self, until_us: u64) -> &'static str {
         let step_us = self.random.draw_duration(0..12_000) as i64 - 6_000_000;
         self.print_trace(format_args!("step_us={step_us}"));
-        for node in self.choose_target_nodes() {
+        let targets = self.choose_target_nodes();
+        self.step_node_clocks(&targets, step_us, until_us);
+        "fault.clock_step"
+    }
+
+    pub fn step_node_clocks(&mut self, nodes: &[NodeId], step_us: i64, until_us: u64) {
+        for &node in nodes {
             self.nodes[node].clock_step = (step_us, until_us);
             self.checkers.chains.record_honest_clock(self.nodes[node].clock_skew_us + step_us);
         }
-        "fault.clock_step"
     }
 
     pub fn crash_nodes(&mut self, nodes: &[NodeId]) {

@@ -3,6 +3,7 @@
 
 mod history;
 mod rotation;
+mod timing;
 
 use bexley_replica::Role;
 use bexley_types::{Epoch, EpochStatus, GovernanceOperation, SECOND_US, Tier};
@@ -17,10 +18,18 @@ const FIRST_SET: [NodeId; 4] = [4, 5, 6, 7];
 /// The only order log archive, unless a script adds one.
 const ARCHIVE: NodeId = 8;
 
-/// The nodes start when `script` first lets time pass.
 fn run_script(has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
+    run_sized_script((4, 4), has_prepared_keys, script);
+}
+
+/// The nodes start when `script` first lets time pass.
+fn run_sized_script(
+    (validator_count, matcher_count): (u64, u64),
+    has_prepared_keys: bool,
+    script: impl Fn(&mut Simulation),
+) {
     for seed in 0..SEED_COUNT {
-        let (validators, matchers) = (Some(4), Some(4));
+        let (validators, matchers) = (Some(validator_count), Some(matcher_count));
         let options = Options { seed, validators, matchers, no_faults: true, ..Options::default() };
         let mut simulation = Simulation::new(&options);
         simulation.scenario.healing_at_us = 3_600 * SECOND_US;
@@ -29,7 +38,8 @@ fn run_script(has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
         simulation.scenario.has_prepared_keys = has_prepared_keys;
         tracing::subscriber::with_default(simulation.logs.clone(), || {
             simulation.start_cluster();
-            simulation.archives.insert(Tier::OrderLog, vec![ARCHIVE]);
+            let archive = (validator_count + matcher_count) as NodeId;
+            simulation.archives.insert(Tier::OrderLog, vec![archive]);
             script(&mut simulation);
             simulation.scenario.healing_at_us = simulation.get_now_us();
             simulation.run_until_converged().unwrap();

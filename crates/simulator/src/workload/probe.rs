@@ -31,6 +31,12 @@ impl Probe {
 }
 
 impl Simulation {
+    /// Makes the probe require a new trade.
+    #[cfg(test)]
+    pub fn restart_probe(&mut self) {
+        self.clients.probe.fills.clear();
+    }
+
     /// Repeats whatever part of the probe is incomplete, and returns a description of it.
     pub fn run_probe(&mut self) -> Option<String> {
         let is_transaction_final =

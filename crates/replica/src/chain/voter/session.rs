@@ -131,6 +131,10 @@ impl Session {
                 None
             }
             Output::Persist(record) => {
+                if matches!(record, VoteRecord::MissingVote(_) | VoteRecord::Gap) {
+                    tracing::warn!(tier = ?A::TIER, "a peer holds a vote that the vote log lacks");
+                    context.increment_counter("missing_votes_total", 1);
+                }
                 let vote = if let VoteRecord::Vote(vote) = record { Some(vote) } else { None };
                 context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
                 let end = context.environment.appended_record_count;

@@ -1,0 +1,170 @@
+//! A wrong clock or a slow period must cost no more time than it lasts.
+
+use bexley_replica::Role;
+use bexley_types::{SECOND_US, Tier, compute_fault_limit};
+
+use super::{STEP_US, run_script, run_sized_script};
+use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
+
+const HOUR_US: u64 = 3_600 * SECOND_US;
+/// A probe takes two orders, one per step, and then the blocks that settle their fill.
+const MAX_TRADE_US: u64 = 4 * SECOND_US;
+
+impl Simulation {
+    /// Returns the time until a new trade has settled. Its requests expire by the true time.
+    fn measure_trade_us(&mut self) -> u64 {
+        let started_at_us = self.get_now_us();
+        self.restart_probe();
+        self.wait_until(|it| it.run_probe().is_none());
+        self.get_now_us() - started_at_us
+    }
+
+    #[track_caller]
+    fn assert_trades_settle(&mut self, duration_us: u64) {
+        let end_us = self.get_now_us() + duration_us;
+        while self.get_now_us() < end_us {
+            let trade_us = self.measure_trade_us();
+            assert!(trade_us < MAX_TRADE_US, "a trade takes {trade_us} us");
+        }
+    }
+
+    fn list_role(&self, roles: &[Role]) -> Vec<NodeId> {
+        self.list_nodes(|node| roles.contains(&node.role))
+    }
+
+    fn restart_nodes(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| self.retire_node(*node));
+        nodes.iter().for_each(|node| self.deploy_node(*node));
+    }
+
+    fn get_timestamp_lead_us(&self, tier: Tier) -> u64 {
+        self.checkers.chains.get_tip(tier).timestamp.get_us_since(self.get_wall_time())
+    }
+}
+
+#[test]
+fn trading_continues_through_a_short_step_of_every_clock() {
+    let committees = [&[Role::Validator][..], &[Role::Matcher], &[Role::Validator, Role::Matcher]];
+    for roles in committees {
+        for step_us in [30 * SECOND_US as i64, HOUR_US as i64, -(HOUR_US as i64)] {
+            run_script(false, |simulation| {
+                simulation.measure_trade_us();
+                let until_us = simulation.get_now_us() + 4 * SECOND_US;
+                simulation.step_node_clocks(&simulation.list_role(roles), step_us, until_us);
+                simulation.assert_trades_settle(10 * SECOND_US);
+            });
+        }
+    }
+}
+
+#[test]
+fn trading_continues_through_a_long_step_of_the_matchers_clocks() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let until_us = simulation.get_now_us() + 90 * SECOND_US;
+        let matchers = simulation.list_role(&[Role::Matcher]);
+        simulation.step_node_clocks(&matchers, HOUR_US as i64, until_us);
+        simulation.assert_trades_settle(100 * SECOND_US);
+    });
+}
+
+#[test]
+fn settlement_continues_after_its_timestamps_were_an_hour_ahead() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let until_us = simulation.get_now_us() + 6 * SECOND_US;
+        let validators = simulation.list_role(&[Role::Validator]);
+        simulation.step_node_clocks(&validators, HOUR_US as i64, until_us);
+        simulation.restart_nodes(&validators);
+        simulation.advance_time(6 * SECOND_US);
+        // A start adopts the corrected clock at once.
+        simulation.restart_nodes(&validators);
+        simulation.measure_trade_us();
+        let lead_us = simulation.get_timestamp_lead_us(Tier::Settlement);
+        assert!(lead_us > HOUR_US - 60 * SECOND_US);
+        simulation.assert_trades_settle(20 * SECOND_US);
+        // The ledger clock follows the timestamps, which advance at half speed.
+        let decrease_us = lead_us - simulation.get_timestamp_lead_us(Tier::Settlement);
+        assert!((8 * SECOND_US..14 * SECOND_US).contains(&decrease_us), "{decrease_us}");
+    });
+}
+
+#[test]
+fn forced_closure_resets_a_log_time_that_is_an_hour_ahead() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let until_us = simulation.get_now_us() + 6 * SECOND_US;
+        let matchers = simulation.list_role(&[Role::Matcher]);
+        simulation.step_node_clocks(&matchers, HOUR_US as i64, until_us);
+        simulation.restart_nodes(&matchers);
+        simulation.advance_time(6 * SECOND_US);
+        assert!(simulation.get_timestamp_lead_us(Tier::OrderLog) > HOUR_US - 60 * SECOND_US);
+        simulation.restart_nodes(&matchers);
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.measure_trade_us();
+    });
+}
+
+#[test]
+fn corrected_clocks_are_adopted() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let nodes = simulation.list_nodes(|_| true);
+        let until_us = simulation.get_now_us() + 70 * SECOND_US;
+        simulation.step_node_clocks(&nodes, -(HOUR_US as i64), until_us);
+        simulation.restart_nodes(&nodes);
+        simulation.advance_time(70 * SECOND_US + 70 * SECOND_US);
+        for tier in [Tier::Settlement, Tier::OrderLog] {
+            let timestamp = simulation.checkers.chains.get_tip(tier).timestamp;
+            assert!(timestamp.0.abs_diff(simulation.get_wall_time().0) < 2 * SECOND_US);
+        }
+        simulation.assert_trades_settle(5 * SECOND_US);
+    });
+}
+
+/// Pauses `f + 1` members of both committees for 100 s, lets them vote again while messages take up
+/// to `delay_us`, and then pauses `f`, the leaders among them.
+#[test]
+fn timeouts_forget_a_slow_period_that_has_ended() {
+    for (validator_count, matcher_count, delay_us) in
+        [(4, 4, 0), (7, 12, 0), (7, 12, 3 * SECOND_US), (22, 4, 3 * SECOND_US)]
+    {
+        run_sized_script((validator_count, matcher_count), false, |simulation| {
+            simulation.measure_trade_us();
+            let validators: Vec<_> = (0..validator_count as usize).collect();
+            let committees = [validators, simulation.list_active_members()];
+            let resumed_at_us = simulation.get_now_us() + 100 * SECOND_US;
+            for members in &committees {
+                let paused = &members[..=compute_fault_limit(members.len())];
+                simulation.pause_nodes(paused, resumed_at_us);
+            }
+            simulation.advance_time(100 * SECOND_US);
+            if delay_us > 0 {
+                let until_us = resumed_at_us + 40 * SECOND_US;
+                simulation.conditions.delay_us = Condition { severity: delay_us, until_us };
+                simulation.advance_time(40 * SECOND_US + delay_us);
+            }
+            simulation.measure_trade_us();
+            simulation.measure_trade_us();
+
+            let leaders = simulation.list_leaders();
+            let until_us = simulation.get_now_us() + 20 * SECOND_US;
+            for mut members in committees {
+                members.sort_by_key(|member| !leaders.contains(member));
+                simulation.pause_nodes(&members[..compute_fault_limit(members.len())], until_us);
+            }
+            let mut gaps_us = [0; 2];
+            while simulation.get_now_us() < until_us {
+                simulation.advance_time(STEP_US);
+                for tier in [Tier::Settlement, Tier::OrderLog] {
+                    let timestamp = simulation.checkers.chains.get_tip(tier).timestamp;
+                    let age_us = simulation.get_wall_time().get_us_since(timestamp);
+                    gaps_us[tier as usize] = age_us.max(gaps_us[tier as usize]);
+                }
+            }
+            assert!(gaps_us.iter().all(|gap_us| *gap_us < 3 * SECOND_US), "gaps of {gaps_us:?} us");
+        });
+    }
+}

@@ -1,0 +1,40 @@
+# A committee whose clocks were ahead
+
+## Problem
+
+After one committee's clocks were 30 s ahead for 4 s, trading stalled for the size of the error. A scripted
+simulator run measured 27.8 s until the next trade settled, and no trade within 60 s for an error of an hour.
+Timestamps never decrease, and voters refused any that was ahead of their clocks, even the parent's own.
+
+For the order log, accepting such blocks is not enough. A request whose `expires_at` is before the log's time is
+refused, clients treat that as definite, and the retry record forgets it. Clients sign with their own clocks, so
+each new request would be refused for the hour.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Let timestamps decrease | A request whose result was forgotten at the wrong time could execute again, and one that was reported as expired could execute. Closed candles would reopen. Not built. |
+| Let clients sign with the log's time | It needs a verified log header in three clients and a new backlog rule, and does nothing for released clients. One matcher's claim is not enough, because a false one would obtain requests that stay valid for long. Not built. |
+| Limit the rate at which timestamps gain on the monotonic clock | A clock that was an hour *behind* and is corrected would then cost the hour. Not built. |
+| Never follow a step while running | A suspended machine, or a corrected committee, would need restarts, and would lack a quorum midway. Not built. |
+| **Follow a step only once it is confirmed** | Keeps the error out of the chain. Chosen. |
+| **Continue at half speed after an error got in** | Complete for settlement. Chosen too. |
+
+Freezing timestamps instead would stop the ledger clock, and with it refunds and checkpoints, for the hour. A
+fixed allowance over the parent's timestamp would let a Byzantine leader add it with each block. Voters therefore
+extrapolate the final timestamps at 3/4 of real time and leaders at 1/2. The difference gives a node that has just
+restarted its margin.
+
+## Result
+
+In the simulator, every trade settles within 4 s, which is the test's limit:
+
+| Error | Before | After |
+|---|---|---|
+| Validators, matchers or both: +30 s, +1 h or -1 h, for 4 s | 27.8 s in the first case | No stall |
+| Matchers: +1 h for 90 s | Over 60 s | No stall |
+| Validators restart at +1 h, and again when corrected | Over 60 s | No stall |
+| Matchers restart at +1 h, or both tiers keep +1 h for over 60 s | Not measured | **Still stalls** until a forced closure |
+
+The cost is that a committee that was behind, and is corrected as a whole, follows up to 60 s later.
