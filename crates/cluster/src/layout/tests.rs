@@ -53,3 +53,24 @@ fn keeps_the_defaults_where_matchers_have_their_own_disks() {
         );
     }
 }
+
+#[test]
+fn requires_no_more_archives_than_a_small_cluster_has() {
+    let create_entry = |(role, is_archive)| NodeEntry {
+        name: String::new(),
+        role,
+        host: String::new(),
+        node_key: bexley_types::NodeKey::ZERO,
+        peer_address: String::new(),
+        client_address: String::new(),
+        metrics_address: String::new(),
+        is_archive,
+        url: None,
+    };
+    let mut nodes = vec![(NodeRole::Validator, true); 4];
+    nodes.extend([(NodeRole::Matcher, true), (NodeRole::Matcher, false)]);
+    let nodes: Vec<_> = nodes.into_iter().map(create_entry).collect();
+    let shared = SharedSettings::new("chain", &nodes, BlockIntervals::default());
+    assert_eq!(shared.settlement.required_archive_count, 3);
+    assert_eq!(shared.order_log.required_archive_count, 1);
+}

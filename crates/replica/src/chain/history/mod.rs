@@ -4,6 +4,8 @@ mod ancestors;
 mod pruning;
 mod repair;
 mod scrub;
+#[cfg(test)]
+mod tests;
 
 use std::{marker::PhantomData, ops::Range};
 

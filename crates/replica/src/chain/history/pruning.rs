@@ -97,7 +97,7 @@ impl Pruner {
         reports.insert(archive, heights.end);
         let mut ends: Vec<_> = reports.values().copied().collect();
         ends.sort_unstable_by(|left, right| right.cmp(left));
-        let required_count = state.config.required_archive_count.clamp(1, archives.len());
+        let required_count = state.config.required_archive_count.max(1);
         let Some(&confirmed_end) = ends.get(required_count - 1).filter(|end| **end > heights.start)
         else {
             return;
