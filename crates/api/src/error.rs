@@ -2,11 +2,11 @@
 
 use axum::{
     Json,
-    http::StatusCode,
-    response::{IntoResponse, Response},
+    http::{StatusCode, header::RETRY_AFTER},
+    response::{AppendHeaders, IntoResponse, Response},
 };
-use bexley_client::{ClientError, SubmitError};
-use bexley_types::client_protocol::CallError;
+use bexley_client::{ClientError, RefusalReason, SubmitError};
+use bexley_types::{RequestError, TransactionError, client_protocol::CallError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -60,11 +60,14 @@ pub struct ApiError {
     /// The protocol's own error name, such as `invalid_signature`.
     pub reason: Option<String>,
     pub message: String,
+    /// With the reason `allowance_exceeded`, the time until the account can be admitted again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, reason: None, message: message.to_string() }
+        Self { code, reason: None, message: message.to_string(), retry_after_ms: None }
     }
 
     pub fn for_argument(message: impl ToString) -> Self {
@@ -84,7 +87,12 @@ impl ApiError {
     }
 
     fn with_reason(code: ErrorCode, error: &(impl Serialize + ToString)) -> Self {
-        Self { code, reason: Some(get_variant_name(error)), message: error.to_string() }
+        Self { reason: Some(get_variant_name(error)), ..Self::new(code, error.to_string()) }
+    }
+
+    fn for_allowance(error: &(impl Serialize + ToString), retry_after_us: u64) -> Self {
+        let retry_after_ms = Some(retry_after_us.div_ceil(1_000).try_into().unwrap_or(u32::MAX));
+        Self { retry_after_ms, ..Self::with_reason(ErrorCode::RateLimited, error) }
     }
 }
 
@@ -99,7 +107,9 @@ pub fn get_variant_name(value: &impl Serialize) -> String {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.code.get_status(), Json(self)).into_response()
+        let retry_after =
+            self.retry_after_ms.map(|delay_ms| (RETRY_AFTER, delay_ms.div_ceil(1_000)));
+        (self.code.get_status(), AppendHeaders(retry_after), Json(self)).into_response()
     }
 }
 
@@ -121,6 +131,17 @@ impl From<ClientError> for ApiError {
             ClientError::Submit(SubmitError::Rejected(error)) => {
                 Self::with_reason(ErrorCode::RequestRejected, &error)
             }
+            ClientError::Submit(SubmitError::Refused(RefusalReason::Request(
+                error @ RequestError::AllowanceExceeded { retry_after_us },
+            ))) => Self::for_allowance(&error, retry_after_us),
+            // A validator that refuses a transaction may still forward it.
+            ClientError::TransactionOutcomeUnknown {
+                refusal: Some(error @ TransactionError::AllowanceExceeded { retry_after_us }),
+                ..
+            } => Self {
+                code: ErrorCode::OutcomeUnknown,
+                ..Self::for_allowance(&error, retry_after_us)
+            },
             ClientError::Submit(SubmitError::Refused(_)) => {
                 Self::new(ErrorCode::RequestRefused, error)
             }
@@ -132,5 +153,24 @@ impl From<ClientError> for ApiError {
             }
             _ => Self::new(ErrorCode::Unavailable, error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_exceeded_allowance_says_when_to_retry() {
+        let refusal = RequestError::AllowanceExceeded { retry_after_us: 1_200_001 };
+        let error = ClientError::Submit(SubmitError::Refused(RefusalReason::Request(refusal)));
+        let error = ApiError::from(error);
+        assert_eq!(
+            (error.reason.as_deref(), error.retry_after_ms),
+            (Some("allowance_exceeded"), Some(1_201))
+        );
+        let response = error.into_response();
+        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(response.headers()[RETRY_AFTER], "2");
     }
 }

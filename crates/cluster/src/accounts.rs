@@ -1,14 +1,14 @@
 //! The genesis ledger of a generated cluster: its markets and funded test accounts.
 
-use std::path::Path;
+use std::{cmp::Reverse, path::Path};
 
 use anyhow::{Context, Result};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
-use bexley_ledger::GenesisLedgerBuilder;
+use bexley_ledger::{AllowanceMultipliers, GenesisLedgerBuilder};
 use bexley_terminal::progress::create_progress_bar;
 use bexley_types::{
-    AccountId, Amount, Asset, AssetId, Ed25519PublicKey, FeeRates, LedgerTime, Market,
-    MarketStatus, SECOND_US, client_protocol::BalanceView,
+    AccountId, Amount, Asset, AssetId, Ed25519PublicKey, FeeRates, LedgerTime,
+    MAX_ALLOWANCE_GRANT_COUNT, Market, MarketStatus, SECOND_US, client_protocol::BalanceView,
 };
 use bexley_workload::trace::{TraceFunding, compute_trace_funding};
 use rayon::prelude::*;
@@ -63,6 +63,24 @@ impl TestLedger {
         }
         builder.add_account(fee_account_key, LedgerTime(0), &[]);
         Ok(builder)
+    }
+
+    /// Only the busiest accounts get a multiplier of their own if the ledger cannot hold them all.
+    pub fn select_allowances(&self, mut default_multiplier: u32) -> Result<AllowanceMultipliers> {
+        let mut grants = self.funding.allowance_multipliers.clone();
+        grants.sort_by_key(|(_, multiplier)| Reverse(*multiplier));
+        if let Some((_, multiplier)) = grants.get(MAX_ALLOWANCE_GRANT_COUNT) {
+            default_multiplier = default_multiplier.max(*multiplier);
+        }
+        let mut allowances = AllowanceMultipliers::default();
+        if default_multiplier > 1 {
+            allowances.set_multiplier(None, default_multiplier)?;
+        }
+        for (account, multiplier) in grants.into_iter().filter(|grant| grant.1 > default_multiplier)
+        {
+            allowances.set_multiplier(Some(account), multiplier)?;
+        }
+        Ok(allowances)
     }
 
     /// Returns the quote asset, the trace's assets, and further base assets up to three balances.

@@ -12,7 +12,8 @@ use bexley_terminal::{
     progress::create_progress_bar,
 };
 use bexley_types::{
-    AccountId, ChainParameters, GovernanceKeys, Member, compute_genesis_registration_id,
+    AccountId, ChainParameters, GovernanceKeys, Member, RulesVersion,
+    compute_genesis_registration_id,
 };
 use rayon::prelude::*;
 
@@ -70,7 +71,7 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
     let issuer_key = create_key_file(&manifest::get_issuer_key_path(directory))?;
     let fee_account_key = create_key_file(&manifest::get_fee_account_key_path(directory))?;
     create_key_file(&directory.join(manifest::METRICS_TOKEN_FILE))?;
-    let draft = GenesisDraft {
+    let mut draft = GenesisDraft {
         chain_name: chain_name.clone(),
         parameters: select_parameters(options, &ledger, intervals),
         rules_version: options.parameters.get_rules_version(),
@@ -84,6 +85,9 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
             options.expiring_locks,
         )?,
     };
+    if draft.rules_version >= RulesVersion::V2 {
+        draft.ledger.set_allowances(ledger.select_allowances(options.allowance_multiplier)?);
+    }
     draft.write_genesis(directory)?;
     write_configs(directory, layouts, &SharedSettings::new(&chain_name, &nodes, intervals))?;
     let (account_count, market_count) = (options.accounts, options.markets);

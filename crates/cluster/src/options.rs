@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use bexley_ledger::MAX_ASSET_COUNT;
 use bexley_types::{
     AccountId, DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, LedgerTime,
-    MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE,
+    MAX_ALLOWANCE_MULTIPLIER, MAX_MATCHER_COUNT, MAX_VALIDATOR_COUNT, MIN_COMMITTEE_SIZE,
 };
 use clap::{Parser, builder::RangedU64ValueParser, value_parser};
 
@@ -38,6 +38,9 @@ pub struct InitOptions {
     /// Fund and lock what this trace needs, and set limits that admit it
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
+    /// Multiply the allowance of every account that the trace does not give a larger one
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=i64::from(MAX_ALLOWANCE_MULTIPLIER)))]
+    pub allowance_multiplier: u32,
     /// The seed of the test accounts' keys [default: random]
     #[arg(long)]
     pub account_seed: Option<u64>,

@@ -5,16 +5,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bexley_types::{AssetId, AssetTerms};
+use bexley_types::{AssetId, AssetTerms, BlockHeight, RulesVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::rules::RulesSchedule;
+use crate::{AllowanceMultipliers, UnsupportedRules, rules::RulesSchedule};
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExtendedState {
     /// It is the first field in every version, so any build can decode it.
     pub rules: RulesSchedule,
     pub asset_terms: Arc<BTreeMap<AssetId, AssetTerms>>,
+    pub allowances: Arc<AllowanceMultipliers>,
 }
 
 impl ExtendedState {
@@ -22,13 +23,23 @@ impl ExtendedState {
         *self == Self::default()
     }
 
+    pub fn activate_due_rules(&mut self, height: BlockHeight) -> Result<(), UnsupportedRules> {
+        let previous_version = self.rules.version;
+        self.rules = self.rules.advance_to_height(height)?;
+        if previous_version < RulesVersion::V2 && self.rules.version >= RulesVersion::V2 {
+            self.allowances = Arc::new(AllowanceMultipliers::for_upgraded_chain());
+        }
+        Ok(())
+    }
+
     /// Appends the fields that differ from those of `parent`, or nothing if none does.
     /// The pattern is exhaustive, so a new field cannot be left out.
     pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { rules, asset_terms } = self;
+        let Self { rules, asset_terms, allowances } = self;
         if self != parent {
             append_change(rules, &parent.rules, bytes);
             append_change(asset_terms, &parent.asset_terms, bytes);
+            append_change(allowances, &parent.allowances, bytes);
         }
     }
 }

@@ -12,7 +12,7 @@ use bexley_types::{
 };
 
 use crate::{
-    ACCOUNTS_PER_CHUNK, LockStatus,
+    ACCOUNTS_PER_CHUNK, AllowanceMultipliers, LockStatus,
     account_record::{AccountRecord, Credentials},
     account_table::AssetAmount,
     extended_state::ExtendedState,
@@ -39,6 +39,11 @@ impl GenesisLedgerBuilder {
 
     pub fn set_rules_version(&mut self, version: RulesVersion) {
         self.extended.rules.version = version;
+    }
+
+    /// It needs rules version 2.
+    pub fn set_allowances(&mut self, allowances: AllowanceMultipliers) {
+        self.extended.allowances = Arc::new(allowances);
     }
 
     pub fn add_asset(&mut self, asset: Asset) -> AssetId {

@@ -15,7 +15,7 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchError, LockStatus, ReplayPosition, ReplayRecord, UnsupportedRules,
+    AllowanceMultipliers, BatchError, LockStatus, ReplayPosition, ReplayRecord, UnsupportedRules,
     account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
@@ -186,6 +186,16 @@ impl Ledger {
     /// Returns the rules under which the newest block executed.
     pub fn get_rules_version(&self) -> RulesVersion {
         self.globals.extended.rules.version
+    }
+
+    /// Returns `None` under rules version 1, which has no allowances.
+    pub fn get_allowances(&self) -> Option<&Arc<AllowanceMultipliers>> {
+        (self.get_rules_version() >= RulesVersion::V2).then_some(&self.globals.extended.allowances)
+    }
+
+    /// `asset` is listed.
+    pub fn get_asset_decimals(&self, asset: AssetId) -> u8 {
+        self.globals.listings.assets[usize::from(asset.0)].asset.decimals
     }
 
     pub fn get_clock(&self) -> LedgerTime {

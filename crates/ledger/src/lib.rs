@@ -9,6 +9,7 @@
 mod account_record;
 mod account_store;
 mod account_table;
+mod allowances;
 mod epochs;
 mod error;
 mod execution;
@@ -30,6 +31,7 @@ mod views;
 mod write_set;
 
 pub use account_record::LockStatus;
+pub use allowances::AllowanceMultipliers;
 pub use bexley_types::{MAX_ASSET_COUNT, MAX_MARKET_COUNT};
 pub use error::{BatchError, BlockError, SnapshotError, UnsupportedRules};
 pub use execution::{BlockInput, BlockResult};

@@ -10,5 +10,6 @@ mod collections;
 mod engine;
 
 pub use engine::{
-    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, RestoreError,
+    AdmissionRule, BookEvent, EngineRestorer, LARGE_ACCOUNT_ORDER_COUNT, LogBlockResult,
+    MatchingEngine, PayloadUsage, RestoreError,
 };

@@ -3,8 +3,9 @@
 //! A block commits to the variant's index, which is one byte, and not to its text.
 
 use crate::{
-    MAX_ASSET_COUNT, MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT,
-    MAX_SYMBOL_BYTES, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
+    MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ASSET_COUNT,
+    MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_SYMBOL_BYTES,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
 };
 
 wire_types! {
@@ -85,5 +86,9 @@ wire_types! {
         MaxSupplyExceeded,
         #[error("destination has a control character")]
         UnprintableDestination,
+        #[error("multiplier exceeds {MAX_ALLOWANCE_MULTIPLIER}")]
+        MultiplierTooHigh,
+        #[error("{MAX_ALLOWANCE_GRANT_COUNT} accounts already have a multiplier")]
+        AllowanceLimitReached,
     }
 }

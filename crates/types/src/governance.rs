@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Asset, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch, EpochStatus, ErrorCode,
-    FeeRates, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet,
+    AccountId, Asset, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch, EpochStatus,
+    ErrorCode, FeeRates, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet,
     RulesActivation, RulesVersion, SigningDomain, SigningMessage, Timestamp, wire_types,
 };
 
@@ -46,6 +46,9 @@ wire_types! {
         /// the version in force cancels the schedule.
         ActivateRules(RulesActivation),
         ListAssetWithTerms { asset: Asset, terms: AssetTerms },
+        /// Multiplies the allowance of `account`, or with `None` of every account that has no
+        /// multiplier of its own. A `multiplier` of 0 removes the setting.
+        SetAllowance { account: Option<AccountId>, multiplier: u32 },
     }
 }
 

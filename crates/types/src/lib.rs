@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod allowance;
 mod amount;
 mod batch_hash;
 mod block;
@@ -36,6 +37,7 @@ mod time;
 mod transaction;
 mod versions;
 
+pub use allowance::*;
 pub use amount::*;
 pub use block::*;
 pub use byte_arrays::*;

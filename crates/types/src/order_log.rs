@@ -65,6 +65,10 @@ struct RequestBatchParts {
 }
 
 impl RequestBatch {
+    pub fn count_actions(&self) -> usize {
+        self.get_requests().iter().map(|signed| signed.request.actions.len()).sum()
+    }
+
     /// `nonce` gives a batch of retries a digest of its own.
     pub fn new(nonce: u128, requests: Vec<SignedRequest>) -> Self {
         Self::from_parts(encode_value(&(nonce, &requests)), requests)

@@ -70,7 +70,7 @@ wire_types! {
         OwnerKeyRequired,
         #[error("settlement is behind; send the action again in a new request")]
         SettlementBacklog,
-        #[error("the account's rejected orders searched too much of the book; send it again")]
+        #[error("the order's check would search too much of the book; send it again, or split it")]
         ScanLimitExceeded,
     }
 
@@ -106,6 +106,8 @@ wire_types! {
         NoQuorum,
         #[error("an action needs rules version {required_version}, which is not active yet")]
         UnsupportedAction { required_version: RulesVersion },
+        #[error("the account is above its allowance; retry in {retry_after_us} microseconds")]
+        AllowanceExceeded { retry_after_us: u64 },
     }
 }
 
@@ -120,6 +122,7 @@ impl RequestError {
                 | Self::Syncing
                 | Self::NotActiveMatcher
                 | Self::NoQuorum
+                | Self::AllowanceExceeded { .. }
         )
     }
 }

@@ -95,6 +95,9 @@ wire_types! {
         EpochConflict { reason: String },
         #[error("{code}")]
         Rejected { code: ErrorCode },
+        /// A validator's refusal. It is never an outcome in a block.
+        #[error("the account is above its allowance; retry in {retry_after_us} microseconds")]
+        AllowanceExceeded { retry_after_us: u64 },
     }
 
     pub struct ExecutedTransaction {

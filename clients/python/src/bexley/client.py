@@ -114,12 +114,13 @@ class Client:
                 ack = decode_json(views.RequestAck, self._call("/requests", encode_borsh(signed)))
             except GatewayError as error:
                 may_have_executed |= error.code in _AMBIGUOUS_ERROR_CODES
-                is_expired = UnixTime.now() > signed.request.expires_at
+                retry_at = UnixTime.now() + round(error.retry_after_s * 1e6)
+                is_expired = retry_at > signed.request.expires_at
                 if is_expired or error.code not in TEMPORARY_ERROR_CODES:
                     if may_have_executed:
                         raise GatewayError("outcome_unknown", str(error)) from error
                     raise
-                time.sleep(RETRY_INTERVAL_S)
+                time.sleep(max(RETRY_INTERVAL_S, error.retry_after_s))
             else:
                 self._min_log_height = max(self._min_log_height, ack.log_height)
                 return ack

@@ -14,12 +14,18 @@ class ProofError(BexleyError):
 
 
 class GatewayError(BexleyError):
-    """A call failed. `code` is a gateway error code, or `connection_failed`."""
+    """A call failed. `code` is a gateway error code, or `connection_failed`.
 
-    def __init__(self, code: str, message: str, reason: str | None = None) -> None:
+    With the `reason` `allowance_exceeded`, `retry_after_s` is the time to wait.
+    """
+
+    def __init__(
+        self, code: str, message: str, reason: str | None = None, retry_after_s: float = 0
+    ) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.reason = reason
+        self.retry_after_s = retry_after_s
 
 
 class TransactionOutcomeUnknownError(GatewayError):

@@ -41,6 +41,7 @@ _OPERATIONS = _define_variants(
     CloseEpoch=[U64, U8, U64],
     ActivateRules=[U16, U64],
     ListAssetWithTerms=[*_ASSET, U64, U8],
+    SetAllowance=[U32 | None, U32],
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF

@@ -97,5 +97,8 @@ class Subscription:
 def decode_error(body: Any) -> GatewayError:
     """Converts the gateway's error object. Any other body is an intermediary's failure."""
     if isinstance(body, dict) and "code" in body:
-        return GatewayError(str(body["code"]), str(body.get("message")), body.get("reason"))
+        code, message = str(body["code"]), str(body.get("message"))
+        retry_after_ms = body.get("retry_after_ms")
+        retry_after_s = retry_after_ms / 1000 if isinstance(retry_after_ms, int) else 0
+        return GatewayError(code, message, body.get("reason"), retry_after_s)
     return GatewayError("connection_failed", f"unexpected error body {body!r}")

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use bexley_cluster::keys::parse_public_key;
 use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
-    Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch, EpochStatus,
-    FeeRates, GovernanceOperation, MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId,
-    MarketStatus, MatcherSet, RulesActivation, RulesVersion,
+    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
+    EpochStatus, FeeRates, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
+    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
+    RulesActivation, RulesVersion,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -64,6 +65,15 @@ pub enum OperationOptions {
         /// The first block under the new rules [default: the one after the proposal's]
         #[arg(long)]
         height: Option<BlockHeight>,
+    },
+    /// Multiply an account's allowance of 50 actions and 1 transaction a second
+    SetAllowance {
+        /// The account's ID [default: every account that has no multiplier of its own]
+        #[arg(long)]
+        account: Option<AccountId>,
+        /// Up to 1000000; 0 removes the setting
+        #[arg(long, value_parser = value_parser!(u32).range(..=i64::from(MAX_ALLOWANCE_MULTIPLIER)))]
+        multiplier: u32,
     },
 }
 
@@ -178,6 +188,9 @@ impl OperationOptions {
                     epoch,
                     members: read_versioned_files(&members)?,
                 })
+            }
+            Self::SetAllowance { account, multiplier } => {
+                GovernanceOperation::SetAllowance { account, multiplier }
             }
             Self::CloseEpoch { epoch, sealed, drain_period_ms } => {
                 GovernanceOperation::CloseEpoch {

@@ -56,6 +56,11 @@ impl Executor<'_> {
                     drain_period_us,
                 )?;
             }
+            GovernanceOperation::SetAllowance { account, multiplier } => {
+                account.map(|account| self.get_lock(account)).transpose()?;
+                Arc::make_mut(&mut self.globals.extended.allowances)
+                    .set_multiplier(account, multiplier)?;
+            }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());
                 self.globals.extended.rules.schedule_rules(RulesActivation { version, height })?;

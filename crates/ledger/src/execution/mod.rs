@@ -152,8 +152,7 @@ impl Ledger {
         log: &mut WriteLog,
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
-        let rules = &mut self.globals.extended.rules;
-        *rules = rules.advance_to_height(self.globals.height)?;
+        self.globals.extended.activate_due_rules(self.globals.height)?;
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);

@@ -270,7 +270,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn get_lock(&self, account: AccountId) -> Result<LockStatus, TransactionError> {
+    pub(super) fn get_lock(&self, account: AccountId) -> Result<LockStatus, TransactionError> {
         self.writes
             .get_accounts()
             .get_lock(account)

@@ -1,13 +1,13 @@
 //! Approvals and listings.
 
 use bexley_ledger::{
-    BlockError, MAX_ASSET_COUNT,
+    AllowanceMultipliers, BlockError, MAX_ASSET_COUNT,
     fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt},
 };
 use bexley_types::{
-    Approval, Asset, AssetId, Ed25519PublicKey, FeeRates, GovernanceOperation::*,
-    GovernanceProposal, Market, MarketId, MarketStatus, ReceiptOutcome, Transaction,
-    TransactionEffect, TransactionError::*,
+    AccountId, Approval, Asset, AssetId, Ed25519PublicKey, ErrorCode, FeeRates,
+    GovernanceOperation::*, GovernanceProposal, Market, MarketId, MarketStatus, ReceiptOutcome,
+    Transaction, TransactionEffect, TransactionError::*,
 };
 
 use crate::support::*;
@@ -138,4 +138,42 @@ fn checks_a_scheduled_sets_proofs_of_possession_once_whatever_the_transaction_or
         }
         assert_eq!(chain.verifier.get_pairing_count(), initial_count + 4);
     }
+}
+
+#[test]
+fn an_accounts_allowance_overrides_the_default_until_it_is_removed() {
+    let mut chain = create_chain();
+    for (account, multiplier, expected) in [
+        (Some(BUYER), 7, [7, 1]),
+        (None, 20, [7, 20]),
+        (Some(BUYER), 0, [20, 20]),
+        (None, 0, [1, 1]),
+    ] {
+        assert_eq!(run_proposal(&mut chain, SetAllowance { account, multiplier }), APPLIED);
+        let allowances = chain.ledger.get_allowances().unwrap();
+        assert_eq!([BUYER, SELLER].map(|account| allowances.get_multiplier(account)), expected);
+    }
+    let operation = SetAllowance { account: None, multiplier: 1_000_001 };
+    assert_eq!(run_proposal(&mut chain, operation), Err(ErrorCode::MultiplierTooHigh.into()));
+    let account = AccountId(u32::MAX);
+    let operation = SetAllowance { account: Some(account), multiplier: 2 };
+    assert_eq!(run_proposal(&mut chain, operation), Err(UnknownAccount { account }));
+}
+
+#[test]
+fn refuses_an_allowance_above_the_limit_of_accounts() {
+    let mut allowances = AllowanceMultipliers::default();
+    let mut set_multiplier = |account| allowances.set_multiplier(account, 2);
+    (0..65_536).try_for_each(|index| set_multiplier(Some(AccountId(index)))).unwrap();
+    assert_eq!([None, Some(AccountId(0))].map(&mut set_multiplier), [Ok(()), Ok(())]);
+    assert_eq!(set_multiplier(Some(AccountId(65_536))), Err(ErrorCode::AllowanceLimitReached));
+}
+
+#[test]
+fn rules_version_1_has_no_allowances() {
+    let config = TestConfig { rules_version: bexley_types::RulesVersion::V1, ..create_config() };
+    let mut chain = TestChain::new(create_crypto(), config);
+    let proposal = chain.create_proposal(SetAllowance { account: None, multiplier: 2 });
+    assert!(chain.commit_block(0, &[proposal], &[]).is_err());
+    assert_eq!(chain.ledger.get_allowances(), None);
 }

@@ -46,6 +46,7 @@ fn activates_at_the_scheduled_height_on_a_follower_and_after_a_restore() {
         follower = chain.genesis.restore_ledger(encode_state(&follower)).unwrap();
     }
     assert_eq!(follower.get_view(), chain.ledger.get_view());
+    assert_eq!(follower.get_allowances().unwrap().get_default_multiplier(), 1_000);
     assert_eq!(schedule_rules(&mut chain, 1, 0), Err(ErrorCode::RulesDowngrade.into()));
 }
 

@@ -1,7 +1,5 @@
 //! Turns changes to the books into reservations, receipts, order records and events.
 
-use std::collections::BTreeMap;
-
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, BatchHeader, Fill, FillId, LedgerTime, Market, MarketId, RulesVersion, Side,
@@ -12,18 +10,14 @@ use bexley_types::{
 use super::{
     batcher::Batcher,
     funds::{Funds, compute_fill_debits, compute_payment, get_paid_asset},
+    scan_budget::ScanBudget,
     timers::Timers,
+    usage::PayloadUsage,
 };
 use crate::{
     book::{BookListener, Order},
     collections::RetentionLog,
 };
-
-/// A `fok` or `post_only` check may always visit this many levels and orders. Like the next
-/// constant, it is a consensus rule.
-const SHORT_SCAN_LENGTH: usize = 64;
-/// Once an account's longer failed checks reach this total in a block, it gets only short ones.
-const MAX_FAILED_VISITS_PER_BLOCK: usize = 16_384;
 
 /// One change to the books, for market data feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +55,9 @@ pub struct Clearing {
     pub events: Option<Vec<BookEvent>>,
     pub block_fill_count: u64,
     /// Empty between blocks.
-    pub failed_visit_counts: BTreeMap<AccountId, usize>,
+    pub scan_budget: ScanBudget,
+    /// Empty between payloads.
+    pub usage: PayloadUsage,
 }
 
 impl Clearing {
@@ -136,16 +132,12 @@ impl BookListener for Clearing {
     }
 
     fn get_scan_limit(&self, account: AccountId) -> usize {
-        match self.failed_visit_counts.get(&account) {
-            Some(MAX_FAILED_VISITS_PER_BLOCK..) => SHORT_SCAN_LENGTH,
-            _ => usize::MAX,
-        }
+        self.scan_budget.get_scan_limit(self.ledger.get_rules_version(), account)
     }
 
     fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {
-        if visit_count > SHORT_SCAN_LENGTH {
-            *self.failed_visit_counts.entry(account).or_default() += visit_count;
-        }
+        self.scan_budget.record_failed_scan(account, visit_count);
+        self.usage.record_failed_scan(account, visit_count);
     }
 
     fn record_fill(&mut self, market: MarketId, fill: Fill) {
@@ -155,6 +147,7 @@ impl BookListener for Clearing {
         let fill_sequence =
             self.batcher.append_fill(&self.template, market, listing.fee_rates, fill);
         self.block_fill_count += 1;
+        self.usage.record_fill(&self.ledger, &listing, &fill);
         let fill_id =
             FillId { book_generation: self.template.book_generation, market, fill_sequence };
         self.record_event(BookEvent::Filled { fill_id, fill });

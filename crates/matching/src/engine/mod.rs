@@ -12,8 +12,10 @@ mod prefetch;
 mod queries;
 mod requests;
 mod restore;
+mod scan_budget;
 mod snapshot;
 mod timers;
+mod usage;
 
 use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
@@ -27,6 +29,7 @@ use clearing::Clearing;
 use funds::{BalanceKey, collect_receipt_debits};
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
+pub use usage::{LARGE_ACCOUNT_ORDER_COUNT, PayloadUsage};
 
 use crate::{book::OrderBooks, collections::RetentionLog};
 
@@ -34,6 +37,8 @@ use crate::{book::OrderBooks, collections::RetentionLog};
 pub struct LogBlockResult {
     /// One list per payload, empty for a settlement block.
     pub results: Vec<Vec<RequestResult>>,
+    /// One per payload.
+    pub usage: Vec<PayloadUsage>,
     pub closed_batches: Vec<ReceiptBatch>,
     /// Empty unless [`MatchingEngine::set_event_recording`] enabled them.
     pub events: Vec<BookEvent>,
@@ -89,7 +94,8 @@ impl MatchingEngine {
                 request_expires_at: Timestamp(0),
                 events: None,
                 block_fill_count: 0,
-                failed_visit_counts: Default::default(),
+                scan_budget: Default::default(),
+                usage: PayloadUsage::default(),
             },
         };
         engine.refresh_from_ledger();
@@ -127,6 +133,7 @@ impl MatchingEngine {
         template.log_time = header.timestamp.max(template.log_time);
 
         let mut results = Vec::with_capacity(payloads.len());
+        let mut usage = Vec::with_capacity(payloads.len());
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
         let requests: Vec<_> =
             payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
@@ -135,11 +142,13 @@ impl MatchingEngine {
             self.close_due_orders();
             let start_index = end_index;
             end_index += payload.get_requests().len();
+            self.clearing.usage = PayloadUsage::new(&requests[start_index..end_index]);
             results.push(self.execute_requests(&requests, start_index..end_index));
+            usage.push(std::mem::take(&mut self.clearing.usage));
         }
         self.close_due_orders();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
-        self.finish_block(closes_batch, results)
+        self.finish_block(closes_batch, results, usage)
     }
 
     /// The second half of `execute_block`. It issues no receipt.
@@ -164,6 +173,7 @@ impl MatchingEngine {
         &mut self,
         closes_batch: bool,
         results: Vec<Vec<RequestResult>>,
+        usage: Vec<PayloadUsage>,
     ) -> LogBlockResult {
         let log_time = self.clearing.get_log_time();
         let is_close_due = self.get_batch_close_time().is_some_and(|time| time <= log_time);
@@ -173,9 +183,10 @@ impl MatchingEngine {
         }
         self.retained_results.free_expired_segments(log_time);
         clearing.closed_orders.free_expired_segments(log_time);
-        clearing.failed_visit_counts.clear();
+        clearing.scan_budget = Default::default();
         LogBlockResult {
             results,
+            usage,
             closed_batches: std::mem::take(&mut clearing.batcher.newly_closed),
             fill_count: std::mem::take(&mut clearing.block_fill_count),
             events: self.take_events(),

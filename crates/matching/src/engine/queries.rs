@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
-    AccountId, Amount, ClientOrderId, MarketId, ReceiptBatch, Side,
+    AccountId, Action, Amount, ClientOrderId, MarketId, ReceiptBatch, Side,
     client_protocol::{
         AccountSelector, BalanceView, LogPosition, OrderBookView, OrderStatus, OrderView,
         TradingAccountView, TradingFundsView,
@@ -65,6 +65,31 @@ impl MatchingEngine {
         let log_time = self.clearing.get_log_time();
         (self.books.find_slot(account, id).map(|slot| self.create_order_view(slot)))
             .or_else(|| self.clearing.closed_orders.find_value((account, id.0), log_time))
+    }
+
+    pub fn count_account_orders(&self, account: AccountId) -> u32 {
+        self.books.count_account_orders(account)
+    }
+
+    /// Returns how many orders `action` would remove now as a cancel. It visits, and counts, at
+    /// most `max_count`.
+    pub fn count_cancelled_orders(
+        &self,
+        account: AccountId,
+        action: &Action,
+        max_count: usize,
+    ) -> usize {
+        let slots = match *action {
+            Action::Cancel { client_order_id, market } => {
+                let slot = self.books.find_slot(account, client_order_id);
+                return slot
+                    .is_some_and(|slot| self.books.get_order(slot).terms.market == market)
+                    .into();
+            }
+            Action::CancelAll { market } => self.books.iter_account_slots(account, market),
+            _ => return 0,
+        };
+        slots.take(max_count).count()
     }
 
     pub fn get_order_book(

@@ -66,6 +66,14 @@ impl MatchingEngine {
         }
     }
 
+    /// Returns the ack that `request` would get from the log as a retry.
+    pub fn find_retained_ack(&self, request: &Request) -> Option<RequestAck> {
+        match self.admit_request(request, self.clearing.get_log_time()) {
+            Ok(Admission::Retry(ack)) => Some(ack),
+            _ => None,
+        }
+    }
+
     /// `requests` are the whole block's, so that prefetching continues across its small batches.
     pub(super) fn execute_requests(
         &mut self,
@@ -94,7 +102,9 @@ impl MatchingEngine {
             }
             self.execute_action(request.account, key_role, action)
         };
-        let results = request.actions.iter().map(execute_action).collect();
+        let results: Vec<_> = request.actions.iter().map(execute_action).collect();
+        let order_count = self.books.count_account_orders(request.account);
+        self.clearing.usage.record_request(request, &results, order_count);
         self.clearing.request_expires_at = Timestamp(0);
 
         let ack = RequestAck { log_height: self.log_height, results };

@@ -10,3 +10,4 @@ mod random_traffic;
 mod reference;
 mod requests;
 mod snapshots;
+mod work;

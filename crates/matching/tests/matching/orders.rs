@@ -137,7 +137,7 @@ fn million_orders_at_one_price_cancel_from_the_middle() {
 
 #[test]
 fn limits_the_failed_scans_of_one_account_in_one_block() {
-    let mut exchange = Exchange::new();
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V1);
     for id in 0..200 {
         exchange.enter_order(ALICE, create_ask(id, 100, 1));
     }

@@ -1,12 +1,16 @@
 //! Computes the locked funds and the open-order limit with which no action of a trace is rejected
 //! for funds or for its order count, in any execution order. Both are upper bounds: they assume
 //! that every order fills, that no proceeds are spent, and that no order leaves the book.
+//! It also computes the allowances under which no action waits.
 
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use bexley_terminal::progress::create_progress_bar;
-use bexley_types::{AccountId, Action, Amount, AssetId, Market, MarketId, Side, TimeInForce};
+use bexley_types::{
+    ALLOWED_WORK_PER_SECOND, AccountId, Action, Amount, AssetId, MAX_ALLOWANCE_MULTIPLIER, Market,
+    MarketId, SECOND_US, Side, TimeInForce,
+};
 
 use super::{TraceReader, TraceRow};
 
@@ -15,6 +19,8 @@ pub struct TraceFunding {
     /// The amounts to lock, ascending by account and then by asset. Each asset's sum fits a `u64`.
     pub locked_amounts: Vec<(AccountId, AssetId, Amount)>,
     pub max_open_orders_per_account: u32,
+    /// Twice what each account needs in its busiest second, if that is above 1. Ascending by account.
+    pub allowance_multipliers: Vec<(AccountId, u32)>,
     /// The last row's `time_us`.
     pub duration_us: u64,
 }
@@ -33,6 +39,7 @@ pub fn compute_trace_funding(
         amounts: HashMap::new(),
         supplies: vec![0; usize::from(u16::MAX) + 1],
         resting_order_counts: vec![0; account_count as usize],
+        work_rates: vec![WorkRate::default(); account_count as usize],
     };
     let (mut duration_us, mut row_count) = (0, 0u64);
     while let Some(row) = reader.read_row()? {
@@ -50,7 +57,39 @@ pub fn compute_trace_funding(
     // One more than can rest, so that an account at its maximum can still send an `ioc`.
     let max_resting_count = totals.resting_order_counts.into_iter().max().unwrap_or(0);
     let max_open_orders_per_account = max_resting_count.saturating_add(1);
-    Ok(TraceFunding { locked_amounts, max_open_orders_per_account, duration_us })
+    let allowance_multipliers = ((0..).map(AccountId).zip(totals.work_rates))
+        .map(|(account, rate)| (account, rate.compute_multiplier()))
+        .filter(|(_, multiplier)| *multiplier > 1)
+        .collect();
+    Ok(TraceFunding {
+        locked_amounts,
+        max_open_orders_per_account,
+        allowance_multipliers,
+        duration_us,
+    })
+}
+
+/// One account's work in the current second of the trace, and in its busiest one.
+#[derive(Clone, Copy, Default)]
+struct WorkRate {
+    second: u64,
+    work: u32,
+    peak_work: u32,
+}
+
+impl WorkRate {
+    fn add_work(&mut self, time_us: u64, work: u32) {
+        if std::mem::replace(&mut self.second, time_us / SECOND_US) != self.second {
+            self.work = 0;
+        }
+        self.work = self.work.saturating_add(work);
+        self.peak_work = self.peak_work.max(self.work);
+    }
+
+    fn compute_multiplier(self) -> u32 {
+        let multiplier = (2 * u64::from(self.peak_work)).div_ceil(ALLOWED_WORK_PER_SECOND);
+        multiplier.min(MAX_ALLOWANCE_MULTIPLIER.into()) as u32
+    }
 }
 
 struct FundingTotals<'a> {
@@ -60,6 +99,8 @@ struct FundingTotals<'a> {
     supplies: Vec<u64>,
     /// Indexed by `AccountId`.
     resting_order_counts: Vec<u32>,
+    /// Indexed by `AccountId`.
+    work_rates: Vec<WorkRate>,
 }
 
 fn find_market(markets: &mut [Market], id: MarketId) -> Result<&mut Market> {
@@ -69,12 +110,13 @@ fn find_market(markets: &mut [Market], id: MarketId) -> Result<&mut Market> {
 }
 
 impl FundingTotals<'_> {
-    fn add_row(&mut self, &TraceRow { account, action, .. }: &TraceRow) -> Result<()> {
+    fn add_row(&mut self, &TraceRow { time_us, account, action, .. }: &TraceRow) -> Result<()> {
         let account_count = self.resting_order_counts.len();
         ensure!(
             (account.0 as usize) < account_count,
             "account {account} is not below the account count {account_count}"
         );
+        self.work_rates[account.0 as usize].add_work(time_us, action.estimate_work());
         match action {
             Action::Place(order) => {
                 if !matches!(order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok) {

@@ -91,6 +91,7 @@ fn funds_each_order_and_both_sides_of_an_amend() {
             (AccountId(17), AssetId(1), Amount(10_000)),
         ],
         max_open_orders_per_account: 2,
+        allowance_multipliers: Vec::new(),
         duration_us: 95,
     };
     assert_eq!(compute_trace_funding(file.path(), 18, &mut [MARKET]).unwrap(), expected);
@@ -104,6 +105,17 @@ fn raises_market_limits_and_funds_an_order_above_them() {
     assert_eq!(markets, [Market { max_quantity_lots: 1_000_001, ..MARKET }]);
     let atoms = MARKET.compute_base_amount(1_000_001).unwrap();
     assert_eq!(funding.locked_amounts, [(AccountId(1), MARKET.base_asset, atoms)]);
+}
+
+#[test]
+fn allows_twice_the_busiest_second_of_each_account() {
+    let create_rows = |(time_us, account, row_count): (u64, u32, usize)| {
+        format!("{time_us},{account},cancel,1,0,,,,\n").repeat(row_count)
+    };
+    let rows = [(0, 1, 25), (0, 2, 100), (1_000_000, 1, 25), (1_000_000, 2, 30)].map(create_rows);
+    let file = create_file(&format!("{HEADER}{}", rows.concat()));
+    let funding = compute_trace_funding(file.path(), 3, &mut [MARKET]).unwrap();
+    assert_eq!(funding.allowance_multipliers, [(AccountId(2), 4)]);
 }
 
 #[test]

@@ -1,0 +1,44 @@
+//! Bounds the work of `fok` and `post_only` checks, which search the book and may change nothing.
+//!
+//! The constants are consensus rules. A visit is to one price level or one order.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{AccountId, RulesVersion};
+
+/// Any check may make this many visits, and its failure is not counted.
+const SHORT_SCAN_LENGTH: usize = 64;
+/// The first failed check of an account in a block whose budget others have spent.
+const MEDIUM_SCAN_LENGTH: usize = 1_024;
+/// The budget of a block, and its longest check. Under rules version 1, it is the budget of each
+/// account, and a check has no limit until the budget is spent.
+const MAX_FAILED_VISITS_PER_BLOCK: usize = 16_384;
+
+/// The visits of the current block's failed checks.
+#[derive(Clone, Default)]
+pub struct ScanBudget {
+    visits_by_account: BTreeMap<AccountId, usize>,
+    total_visit_count: usize,
+}
+
+impl ScanBudget {
+    pub fn get_scan_limit(&self, rules_version: RulesVersion, account: AccountId) -> usize {
+        let visit_count = self.visits_by_account.get(&account).copied().unwrap_or(0);
+        if rules_version < RulesVersion::V2 {
+            let has_budget = visit_count < MAX_FAILED_VISITS_PER_BLOCK;
+            return if has_budget { usize::MAX } else { SHORT_SCAN_LENGTH };
+        }
+        match (self.total_visit_count, visit_count) {
+            (..MAX_FAILED_VISITS_PER_BLOCK, _) => MAX_FAILED_VISITS_PER_BLOCK,
+            (_, 0) => MEDIUM_SCAN_LENGTH,
+            _ => SHORT_SCAN_LENGTH,
+        }
+    }
+
+    pub fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {
+        if visit_count > SHORT_SCAN_LENGTH {
+            *self.visits_by_account.entry(account).or_default() += visit_count;
+            self.total_visit_count += visit_count;
+        }
+    }
+}
