@@ -3,31 +3,33 @@
 //! A packet costs far more than its bytes, so a batch is formed while a vote is being synced, and
 //! leaves in the same write as that vote.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
+use bexley_ledger::AllowanceMultipliers;
+use bexley_matching::PayloadUsage;
 use bexley_types::{
-    Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request, RequestBatch,
-    RequestError, RequestResult, SignedRequest,
+    BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
+    RequestBatch, RequestError, RequestResult, SignedRequest,
     client_protocol::{CallError, Response},
 };
 use rand::Rng;
 
 use super::{
-    admission::{Admission, WaitingRequest},
-    request_pool::{CheckState, RequestPool, find_invalid_signatures},
+    admission::{
+        Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
+    },
+    request_pool::{CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures},
 };
 use crate::{
     Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget,
     completion::MatcherCompletion, context::Context,
 };
 
-/// The limits on actions between arrival and commit. Cancels get the larger one, and the smaller
-/// one bounds the queue that they wait in.
-const MAX_ACTIONS_IN_FLIGHT: usize = 4_096;
-const MAX_ACTIONS_IN_FLIGHT_FOR_CANCELS: usize = 16_384;
 /// Upper bounds of the encoded sizes.
 const REQUEST_BYTES: usize = 128;
 const ACTION_BYTES: usize = 40;
+/// Each action counts as `ACTION_BYTES`, however short it is.
+const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION_COUNT);
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
@@ -42,20 +44,9 @@ const MAX_BATCH_DELAY_INTERVALS: u64 = 3;
 struct PendingBatch {
     batch: RequestBatch,
     callers: Vec<Caller>,
+    work: PipelineWork,
     released_at: MonotonicTime,
     created_at: MonotonicTime,
-}
-
-impl PendingBatch {
-    fn count_actions(&self) -> usize {
-        self.batch.get_requests().iter().map(|signed| signed.request.actions.len()).sum()
-    }
-}
-
-struct Arrival {
-    waiting: WaitingRequest,
-    /// `None` until it is decided.
-    verdict: Option<Result<(), RequestError>>,
 }
 
 pub(crate) struct RequestsChecked {
@@ -66,12 +57,12 @@ pub(crate) struct RequestsChecked {
 
 pub(super) struct Ingress {
     /// The requests that await `validate_requests`.
-    arrivals: VecDeque<Arrival>,
-    /// The sequence of the first of `arrivals`.
-    first_arrival_sequence: u64,
-    /// How many of the newest `arrivals` `validate_requests` has not seen.
-    new_arrival_count: usize,
+    arrivals: VecDeque<WaitingRequest>,
+    deferred: DeferredRequests,
+    /// Whether an inspection or a batch has finished since the deferred requests were offered.
+    may_retry_deferred: bool,
     admission: Admission,
+    next_expiry_at: MonotonicTime,
     /// One slot per started check. Batches are created in this order, which is that of arrival.
     checks: VecDeque<Option<RequestsChecked>>,
     finished_check_count: usize,
@@ -79,7 +70,6 @@ pub(super) struct Ingress {
     pending: VecDeque<PendingBatch>,
     /// How many of the newest `pending` batches have not been sent.
     unsent_count: usize,
-    actions_in_flight: usize,
     next_resend_at: MonotonicTime,
     invalid_signatures: Budget<u64>,
 }
@@ -93,15 +83,15 @@ impl Ingress {
     pub fn new() -> Self {
         Self {
             arrivals: VecDeque::new(),
-            first_arrival_sequence: 0,
-            new_arrival_count: 0,
+            deferred: DeferredRequests::default(),
+            may_retry_deferred: false,
             admission: Admission::default(),
+            next_expiry_at: MonotonicTime(0),
             checks: VecDeque::new(),
             finished_check_count: 0,
             next_check_at: MonotonicTime(0),
             pending: VecDeque::new(),
             unsent_count: 0,
-            actions_in_flight: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
         }
@@ -113,68 +103,79 @@ impl Ingress {
         caller: Caller,
         signed: SignedRequest,
     ) -> Result<(), RequestError> {
-        let limit = match signed.request.is_cancel_only() {
-            true => MAX_ACTIONS_IN_FLIGHT_FOR_CANCELS,
-            false => MAX_ACTIONS_IN_FLIGHT,
-        };
-        if self.actions_in_flight >= limit
-            || !self.invalid_signatures.has_allowance(now, &caller.connection_id)
-        {
+        if !self.invalid_signatures.has_allowance(now, &caller.connection_id) {
             return Err(RequestError::Overloaded);
         }
-        self.actions_in_flight += signed.request.actions.len();
-        let waiting = WaitingRequest { caller, signed, received_at: now, released_at: now };
-        self.arrivals.push_back(Arrival { waiting, verdict: None });
-        self.new_arrival_count += 1;
+        self.admission.prefetch_account(signed.request.account);
+        self.arrivals.push_back(WaitingRequest::new(now, caller, signed));
         Ok(())
     }
 
-    /// Admits or refuses the requests in order of arrival. Returns the new ones that are not
-    /// `is_admissible`, with their sequences. These and all later ones wait for `record_verdicts`.
+    /// Admits, answers or defers the new requests. The engine must inspect one that fails `is_valid`.
+    /// Returns the requests to inspect now, whose results go to `record_inspections`.
     pub fn validate_requests(
         &mut self,
         context: &mut Context<'_>,
-        is_admissible: impl Fn(&Request) -> bool,
-    ) -> Vec<(u64, Request)> {
-        let mut undecided = Vec::new();
-        let first_index = self.arrivals.len() - std::mem::take(&mut self.new_arrival_count);
-        let sequences = self.first_arrival_sequence + first_index as u64..;
-        for (arrival, sequence) in self.arrivals.range_mut(first_index..).zip(sequences) {
-            let request = &arrival.waiting.signed.request;
-            match is_admissible(request) {
-                true => arrival.verdict = Some(Ok(())),
-                false => undecided.push((sequence, request.clone())),
+        is_valid: impl Fn(&Request) -> bool,
+    ) -> Option<Vec<(u64, Request)>> {
+        let Self { arrivals, deferred, admission, .. } = self;
+        let now = context.now;
+        if std::mem::take(&mut self.may_retry_deferred) {
+            deferred.retry_requests(|waiting| admission.add_request(now, waiting));
+        }
+        for waiting in arrivals.drain(..) {
+            let is_valid = is_valid(&waiting.signed.request);
+            let undecided = match is_valid && !deferred.has_predecessor(&waiting) {
+                true => admission.add_request(now, waiting),
+                false => Some(waiting),
+            };
+            match undecided {
+                Some(waiting) if deferred.is_full() => {
+                    refuse_request(context, waiting.caller, RequestError::Overloaded);
+                }
+                Some(waiting) => {
+                    let needs_inspection = !is_valid || admission.needs_inspection(now, &waiting);
+                    deferred.push_request(waiting, needs_inspection);
+                }
+                None => {}
             }
         }
-        while let Some(Arrival { waiting, verdict: Some(verdict) }) =
-            self.arrivals.pop_front_if(|oldest| oldest.verdict.is_some())
+        if admission.has_queue()
+            && context.take_interval(&mut self.next_expiry_at, EXPIRY_INTERVAL_US)
         {
-            self.first_arrival_sequence += 1;
-            match verdict {
-                Ok(()) => self.admission.add_request(context.now, waiting),
-                Err(error) => self.refuse_waiting(context, waiting, error),
-            }
+            admission.expire_requests(now);
         }
-        undecided
+        self.send_answers(context);
+        self.deferred.start_task()
     }
 
-    /// Ignores the verdict of a request that `refuse_all` has answered.
-    pub fn record_verdicts(&mut self, verdicts: Vec<(u64, Result<(), RequestError>)>) {
-        for (sequence, verdict) in verdicts {
-            if let Some(index) = sequence.checked_sub(self.first_arrival_sequence) {
-                self.arrivals[index as usize].verdict = Some(verdict);
+    pub fn record_inspections(&mut self, results: Vec<(u64, Inspection)>) {
+        self.deferred.finish_task(results);
+        self.may_retry_deferred = true;
+    }
+
+    fn send_answers(&mut self, context: &mut Context<'_>) {
+        for (caller, result) in self.admission.answered.drain(..) {
+            match result {
+                Ok(_) => context.send_response(caller, Response::Request(result)),
+                Err(error) => refuse_request(context, caller, error),
             }
         }
     }
 
-    fn refuse_waiting(
+    /// Follows the engine's ledger.
+    pub fn refresh_accounts(
         &mut self,
-        context: &mut Context<'_>,
-        waiting: WaitingRequest,
-        error: RequestError,
+        account_count: u32,
+        multipliers: &Arc<AllowanceMultipliers>,
     ) {
-        self.actions_in_flight -= waiting.count_actions();
-        refuse_request(context, waiting.caller, error);
+        self.admission.refresh_accounts(account_count, multipliers);
+    }
+
+    fn finish_work(&mut self, context: &mut Context<'_>, work: PipelineWork) {
+        self.admission.finish_work(context.now, work);
+        self.may_retry_deferred = true;
+        context.schedule_poll(context.now);
     }
 
     fn is_batch_due(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) -> bool {
@@ -192,7 +193,11 @@ impl Ingress {
             return;
         }
         while !self.admission.released.is_empty() && self.checks.len() < MAX_CHECK_COUNT {
-            let (requests, environment) = (self.take_next_batch(), &context.environment);
+            let requests = self.take_next_batch(context);
+            if requests.is_empty() {
+                continue;
+            }
+            let environment = &context.environment;
             let (crypto, chain_id) = (environment.crypto.clone(), environment.chain_id);
             let is_inline = requests.len() <= MAX_INLINE_SIGNATURE_COUNT && self.checks.is_empty();
             let sequence = self.finished_check_count + self.checks.len();
@@ -211,7 +216,8 @@ impl Ingress {
         }
     }
 
-    fn take_next_batch(&mut self) -> Vec<WaitingRequest> {
+    /// Refuses the requests of connections that have sent invalid signatures since their arrival.
+    fn take_next_batch(&mut self, context: &mut Context<'_>) -> Vec<WaitingRequest> {
         let (released, mut byte_count) = (&mut self.admission.released, REQUEST_BYTES);
         let even_count = released.len().div_ceil(released.len().div_ceil(MAX_BATCH_REQUEST_COUNT));
         let request_count = (released.iter().take(even_count))
@@ -220,7 +226,16 @@ impl Ingress {
                 byte_count <= MAX_REQUEST_BATCH_BYTES
             })
             .count();
-        released.drain(..request_count).collect()
+        let mut requests: Vec<_> = released.drain(..request_count).collect();
+        let (now, budget) = (context.now, &mut self.invalid_signatures);
+        let is_refused = |waiting: &mut WaitingRequest| {
+            !budget.has_allowance(now, &waiting.caller.connection_id)
+        };
+        for refused in requests.extract_if(.., is_refused).collect::<Vec<_>>() {
+            self.finish_work(context, refused.pipeline_work);
+            refuse_request(context, refused.caller, RequestError::Overloaded);
+        }
+        requests
     }
 
     pub fn finish_check(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
@@ -236,12 +251,14 @@ impl Ingress {
     fn create_batch(&mut self, context: &mut Context<'_>, checked: RequestsChecked) {
         let WaitingRequest { received_at: oldest_at, released_at, .. } = checked.requests[0];
         let (mut callers, mut requests) = (Vec::new(), Vec::new());
+        let mut work = PipelineWork::default();
         for (index, waiting) in checked.requests.into_iter().enumerate() {
             if checked.invalid_indexes.binary_search(&index).is_ok() {
-                self.admission.finish_actions(context.now, waiting.count_actions());
+                self.finish_work(context, waiting.pipeline_work);
                 self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
-                self.refuse_waiting(context, waiting, RequestError::InvalidSignature);
+                refuse_request(context, waiting.caller, RequestError::InvalidSignature);
             } else {
+                work.add_work(waiting.pipeline_work);
                 callers.push(waiting.caller);
                 requests.push(waiting.signed);
             }
@@ -254,6 +271,7 @@ impl Ingress {
         self.pending.push_back(PendingBatch {
             batch,
             callers,
+            work,
             released_at,
             created_at: context.now,
         });
@@ -311,6 +329,20 @@ impl Ingress {
         }
     }
 
+    /// Charges the allowances for every executed payload, before `complete_batch` releases more.
+    pub fn record_usage(
+        &mut self,
+        now: MonotonicTime,
+        header: &BlockHeader,
+        usage: &[PayloadUsage],
+    ) {
+        self.admission.advance_time(header.timestamp);
+        for (digest, usage) in header.payload_digests.iter().zip(usage) {
+            let is_own = self.pending.iter().any(|pending| pending.batch.get_digest() == *digest);
+            self.admission.record_usage(now, usage, is_own);
+        }
+    }
+
     /// Responds to the callers of the batch `digest`, if it is this matcher's.
     pub fn complete_batch(
         &mut self,
@@ -323,8 +355,8 @@ impl Ingress {
             let latency_us = context.now.get_us_since(pending.created_at);
             context.record_duration("stage_order_log_seconds", latency_us);
             let pipeline_us = context.now.get_us_since(pending.released_at);
-            self.admission.record_batch(context.now, pipeline_us, pending.count_actions());
-            self.release_actions(context.now, &pending);
+            self.admission.record_batch(context.now, pipeline_us, pending.work);
+            self.finish_work(context, pending.work);
             for (caller, result) in pending.callers.into_iter().zip(results) {
                 context.send_response(caller, Response::Request(result));
             }
@@ -334,15 +366,15 @@ impl Ingress {
     /// Answers every request that has no result yet. One that is in a batch may still execute, so it
     /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
-        self.first_arrival_sequence += self.arrivals.len() as u64;
-        self.new_arrival_count = 0;
-        let arrivals = std::mem::take(&mut self.arrivals).into_iter().map(|it| it.waiting);
-        for waiting in self.admission.take_requests().into_iter().chain(arrivals) {
-            self.refuse_waiting(context, waiting, error);
+        self.send_answers(context);
+        let deferred = self.deferred.take_requests();
+        for waiting in self.admission.take_requests().chain(deferred).chain(self.arrivals.drain(..))
+        {
+            refuse_request(context, waiting.caller, error);
         }
         self.unsent_count = 0;
         for pending in std::mem::take(&mut self.pending) {
-            self.release_actions(context.now, &pending);
+            self.finish_work(context, pending.work);
             let reason = format!("the request may still execute, but: {error}");
             let response = Response::Error(CallError::Unavailable { reason });
             for caller in pending.callers {
@@ -350,10 +382,26 @@ impl Ingress {
             }
         }
     }
+}
 
-    fn release_actions(&mut self, now: MonotonicTime, pending: &PendingBatch) {
-        let action_count = pending.count_actions();
-        self.actions_in_flight -= action_count;
-        self.admission.finish_actions(now, action_count);
+#[cfg(test)]
+mod tests {
+    use bexley_types::Action;
+
+    use super::*;
+    use crate::{
+        matcher::tests::sign_request,
+        tests::{Fixture, START},
+    };
+
+    #[test]
+    fn short_actions_do_not_make_a_batch_invalid() {
+        let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+        let signed = sign_request(&fixture, vec![Action::CancelAll { market: None }; 256]);
+        let caller = Caller { connection_id: 0, call_id: 0 };
+        let create_waiting = || WaitingRequest::new(START, caller, signed.clone());
+        ingress.admission.released.resize_with(256, create_waiting);
+        let request_count = ingress.take_next_batch(&mut fixture.create_context()).len();
+        assert!((1..=MAX_BATCH_ACTION_COUNT / 256).contains(&request_count), "{request_count}");
     }
 }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use bexley_ledger::ReplayPosition;
-use bexley_matching::{AdmissionRule, BookEvent, MatchingEngine};
+use bexley_ledger::{AllowanceMultipliers, ReplayPosition};
+use bexley_matching::{AdmissionRule, BookEvent, MatchingEngine, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, MonotonicTime, OrderLogBlock, Payload, ReceiptBatch,
-    Request, RequestError, RequestResult, Timestamp, client_protocol::LogPosition,
+    Request, RequestResult, Timestamp, client_protocol::LogPosition,
 };
 
+use super::admission::Inspection;
 use crate::executor::{CapturedState, StateMachine};
 
 /// A block with a settlement payload takes two commands, so that its acks leave between them.
@@ -30,6 +31,7 @@ pub(crate) enum EngineOutcome {
         committed_at: MonotonicTime,
         /// One list per payload.
         results: Vec<Vec<RequestResult>>,
+        usage: Vec<PayloadUsage>,
         closed_batches: Vec<ReceiptBatch>,
         /// `None` if the block has a second command.
         book_events: Option<Vec<BookEvent>>,
@@ -41,8 +43,8 @@ pub(crate) enum EngineOutcome {
     },
     Replayed(UnresolvedBatches),
     Installed(UnresolvedBatches),
-    /// Each request's verdict, by its arrival sequence.
-    RequestsChecked(Vec<(u64, Result<(), RequestError>)>),
+    /// With the IDs of the task's requests.
+    RequestsInspected(Vec<(u64, Inspection)>),
 }
 
 pub(crate) struct UnresolvedBatches {
@@ -56,6 +58,8 @@ pub(crate) struct EngineView {
     pub position: LogPosition,
     pub unresolved_receipt_count: u64,
     pub admission_rule: AdmissionRule,
+    pub account_count: u32,
+    pub allowances: Option<Arc<AllowanceMultipliers>>,
     pub next_due_time: Option<Timestamp>,
     /// Present after a block that ends its epoch.
     pub epoch_end: Option<EpochEnd>,
@@ -75,6 +79,8 @@ impl EngineView {
             position: engine.get_position(),
             unresolved_receipt_count: engine.get_unresolved_receipt_count(),
             admission_rule: engine.get_admission_rule(),
+            account_count: engine.get_ledger().get_account_count(),
+            allowances: engine.get_ledger().get_allowances().cloned(),
             next_due_time: engine.get_next_due_time(),
             epoch_end: header.ends_epoch().then(|| EpochEnd {
                 position: engine.get_batch_position(),
@@ -111,10 +117,9 @@ impl EngineMachine {
         }
     }
 
-    pub fn check_requests(&self, requests: Vec<(u64, Request)>, now: Timestamp) -> EngineOutcome {
-        let check_request =
-            |(sequence, request)| (sequence, self.engine.check_request(&request, now));
-        EngineOutcome::RequestsChecked(requests.into_iter().map(check_request).collect())
+    pub fn inspect_requests(&self, requests: Vec<(u64, Request)>, now: Timestamp) -> EngineOutcome {
+        let inspect_request = |(id, request)| (id, Inspection::new(&self.engine, &request, now));
+        EngineOutcome::RequestsInspected(requests.into_iter().map(inspect_request).collect())
     }
 
     /// Returns the events of the whole block.
@@ -141,6 +146,7 @@ impl StateMachine for EngineMachine {
                     block,
                     committed_at,
                     results: result.results,
+                    usage: result.usage,
                     closed_batches: result.closed_batches,
                 }
             }

@@ -14,6 +14,7 @@ mod ingress;
 mod machine;
 mod membership;
 mod order_path;
+mod origin_shares;
 mod queries;
 mod request_pool;
 #[cfg(test)]

@@ -41,9 +41,9 @@ impl Matcher {
         let undecided = self
             .ingress
             .validate_requests(context, |request| rule.admits_request(keys, request, now));
-        if !undecided.is_empty() {
+        if let Some(requests) = undecided {
             let executor = books.get_executor();
-            executor.submit_task(context, move |machine| machine.check_requests(undecided, now));
+            executor.submit_task(context, move |machine| machine.inspect_requests(requests, now));
         }
         let is_vote_syncing = self.chains.order_log.has_unsynced_vote();
         self.ingress.start_checks(context, is_vote_syncing);
@@ -97,6 +97,13 @@ impl Matcher {
     pub(super) fn handle_order_log_events(&mut self, context: &mut Context<'_>) {
         while let Some(event) = self.chains.books.take_event() {
             match event {
+                OrderLogEvent::UsageReported(block, usage) => {
+                    let view = self.chains.books.get_view();
+                    if let Some(multipliers) = &view.allowances {
+                        self.ingress.refresh_accounts(view.account_count, multipliers);
+                    }
+                    self.ingress.record_usage(context.now, block.get_header(), &usage);
+                }
                 OrderLogEvent::RequestsExecuted { digest, results } => {
                     self.ingress.complete_batch(context, &digest, results);
                 }
@@ -112,7 +119,9 @@ impl Matcher {
                 OrderLogEvent::EngineReplaced => {
                     self.ingress.refuse_all(context, RequestError::Syncing);
                 }
-                OrderLogEvent::RequestsChecked(verdicts) => self.ingress.record_verdicts(verdicts),
+                OrderLogEvent::RequestsInspected(results) => {
+                    self.ingress.record_inspections(results)
+                }
                 OrderLogEvent::SettlementBlockProposed(block) => {
                     self.chains.verify_proposed_block(context, &block);
                 }

@@ -8,6 +8,7 @@ use bexley_types::{
     MonotonicTime, NodeKey, RequestBatch, SignedRequest,
 };
 
+use super::origin_shares::OriginShares;
 use crate::{JobPriority, budget::Budget, completion::MatcherCompletion, context::Context};
 
 /// About three times what an honest matcher has in flight.
@@ -26,6 +27,7 @@ const MAX_LEADER_JOB_DELAY_US: u64 = 300;
 const BASE_JOB_COUNT: usize = 2;
 const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 384;
 const MAX_JOB_COUNT: usize = 8;
+pub(super) const MAX_BATCH_ACTION_COUNT: usize = 8_192;
 const INVALID_BATCHES_PER_SECOND: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,9 +45,16 @@ struct Entry {
     /// `None` for a batch that was only pulled for a vote; this node does not propose it.
     origin: Option<NodeKey>,
     previous: Option<Digest>,
-    /// Two matchers claim the batch, so one is Byzantine, and `previous` may be false.
-    is_contested: bool,
+    action_count: usize,
+    /// The other matchers that claim the batch. If there is one, `previous` may be false.
+    contenders: BTreeSet<NodeKey>,
     received_at: MonotonicTime,
+}
+
+impl Entry {
+    fn iter_origins(&self) -> impl Iterator<Item = NodeKey> {
+        self.origin.into_iter().chain(self.contenders.iter().copied())
+    }
 }
 
 /// Each batch's digest, and whether all its requests are valid.
@@ -133,7 +142,7 @@ impl RequestPool {
                 *self.bytes_by_origin.entry(None).or_default() -= entry.byte_count;
                 *self.bytes_by_origin.entry(Some(origin)).or_default() += entry.byte_count;
             }
-            Some(entry) => entry.is_contested = true,
+            Some(entry) => _ = entry.contenders.insert(origin),
             None => self.insert_entry(now, Some(origin), batch, previous, state),
         }
     }
@@ -157,9 +166,19 @@ impl RequestPool {
             self.queued_signature_count += batch.get_requests().len();
         }
         self.arrival_order.push_back(digest);
+        let (action_count, contenders) = (batch.count_actions(), BTreeSet::new());
         self.entries.insert(
             digest,
-            Entry { batch, byte_count, state, origin, previous, is_contested: false, received_at },
+            Entry {
+                batch,
+                byte_count,
+                state,
+                origin,
+                previous,
+                action_count,
+                contenders,
+                received_at,
+            },
         );
     }
 
@@ -189,18 +208,29 @@ impl RequestPool {
         state
     }
 
-    /// Yields the valid batches outside `included`, each after its origin's previous one.
+    /// Yields the valid batches outside `included`, each after its origin's previous one, and within
+    /// its origin's share of a set of `member_count` matchers.
     pub fn iter_proposable(
         &self,
         mut included: BTreeSet<Digest>,
+        member_count: usize,
     ) -> impl Iterator<Item = &RequestBatch> {
+        let demands =
+            self.entries.values().filter_map(|entry| Some((entry.origin?, entry.action_count)));
+        let mut shares = OriginShares::new(member_count, demands);
+        for entry in included.iter().filter_map(|digest| self.entries.get(digest)) {
+            shares.try_charge(entry.iter_origins(), entry.action_count);
+        }
         self.arrival_order.iter().filter_map(move |digest| {
             let entry = self.entries.get(digest)?;
-            let is_next = entry.is_contested
+            let is_next = !entry.contenders.is_empty()
                 || (entry.previous).is_none_or(|previous| {
                     included.contains(&previous) || self.committed.contains(&previous)
                 });
-            let is_ready = entry.state == CheckState::Valid && entry.origin.is_some() && is_next;
+            let is_ready = entry.state == CheckState::Valid
+                && is_next
+                && !included.contains(digest)
+                && shares.try_charge(entry.iter_origins(), entry.action_count);
             (is_ready && included.insert(*digest)).then_some(&entry.batch)
         })
     }
@@ -300,6 +330,7 @@ fn check_batches(
             (1..=MAX_ACTIONS_PER_REQUEST).contains(&signed.request.actions.len())
         };
         let is_valid = requests.iter().all(has_valid_count)
+            && batch.count_actions() <= MAX_BATCH_ACTION_COUNT
             && !invalid_indexes.iter().any(|index| indexes.contains(index));
         (batch.get_digest(), is_valid)
     });

@@ -1,14 +1,15 @@
 use std::collections::BTreeSet;
 
+use bexley_matching::{LogBlockResult, MatchingEngine};
 use bexley_types::{
-    AccountId, Action, BookGeneration, ClientOrderId, Digest, Ed25519PublicKey,
-    MAX_REQUEST_LIFETIME_US, MarketId, NodeKey, Request, RequestBatch, RequestError, SignedRequest,
-    Timestamp,
+    AccountId, Action, Block, BlockHeader, BookGeneration, ClientOrderId, Digest, Ed25519PublicKey,
+    Epoch, LogPayload, MAX_REQUEST_LIFETIME_US, MarketId, NodeKey, Request, RequestBatch,
+    RequestError, SignedRequest, Timestamp,
     client_protocol::{CallError, Response},
 };
 
 use super::{
-    admission::{Admission, MIN_WINDOW_ACTION_COUNT, OVERLOAD_ACTION_COUNT, WaitingRequest},
+    admission::Inspection,
     ingress::Ingress,
     request_pool::{CheckState, RequestPool},
 };
@@ -22,14 +23,43 @@ const HONEST: NodeKey = Ed25519PublicKey([1; 32]);
 const BYZANTINE: NodeKey = Ed25519PublicKey([2; 32]);
 const CANCEL: Action = Action::CancelAll { market: None };
 
-fn sign_request(fixture: &Fixture, actions: Vec<Action>) -> SignedRequest {
+pub(super) fn create_amend(id: u64) -> Action {
+    let (client_order_id, market) = (ClientOrderId(id), MarketId(0));
+    Action::Amend { client_order_id, market, price_ticks: 1, quantity_lots: 1 }
+}
+
+fn create_anchor(fixture: &Fixture) -> BlockHeader {
+    BlockHeader::create_order_log_anchor(
+        &BlockHeader::from_genesis(&fixture.genesis.header),
+        Epoch(0),
+    )
+}
+
+pub(super) fn create_engine(fixture: &Fixture) -> MatchingEngine {
+    MatchingEngine::new(fixture.genesis.create_ledger(), &create_anchor(fixture))
+}
+
+/// Executes one block with one batch, at the time of genesis.
+pub(super) fn execute_requests(
+    fixture: &Fixture,
+    engine: &mut MatchingEngine,
+    requests: Vec<SignedRequest>,
+) -> (BlockHeader, LogBlockResult) {
+    let batch = RequestBatch::new(0, requests);
+    let header =
+        BlockHeader { payload_digests: vec![batch.get_digest()], ..create_anchor(fixture) };
+    let block = Block::new(header.clone(), Vec::new());
+    (header, engine.execute_block_requests(&block, &[LogPayload::Requests(batch)]))
+}
+
+pub(super) fn sign_request(fixture: &Fixture, actions: Vec<Action>) -> SignedRequest {
     let owner = fixture.genesis.create_owner(AccountId(1));
     let request = Request {
         book_generation: BookGeneration(0),
         account: AccountId(1),
         public_key: owner.get_public_key(),
         request_id: 1,
-        expires_at: Timestamp(0),
+        expires_at: fixture.genesis.header.timestamp,
         actions,
     };
     let signature = owner.sign_message(&request.create_signing_message(&fixture.genesis.chain_id));
@@ -43,7 +73,7 @@ fn create_batches<const COUNT: usize>(fixture: &Fixture) -> [RequestBatch; COUNT
 }
 
 fn list_proposable(pool: &RequestPool) -> Vec<RequestBatch> {
-    pool.iter_proposable(BTreeSet::new()).cloned().collect()
+    pool.iter_proposable(BTreeSet::new(), 4).cloned().collect()
 }
 
 #[test]
@@ -107,19 +137,99 @@ fn one_origin_cannot_fill_the_request_pool() {
 }
 
 #[test]
-fn ingress_accepts_cancels_under_overload_and_answers_each_caller() {
+fn ingress_answers_each_caller_once_whatever_its_stage() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
     let unlock = Action::Unlock { asset: Default::default(), amount: Default::default() };
-    let caller = Caller { connection_id: 0, call_id: 0 };
-    let mut add_request =
-        |action| ingress.add_request(START, caller, sign_request(&fixture, vec![action; 256]));
-    let accepted_count = (0..10_000).take_while(|_| add_request(unlock).is_ok()).count();
-    assert_eq!(add_request(unlock), Err(RequestError::Overloaded));
-    assert_eq!(add_request(CANCEL), Ok(()));
+    for (call_id, action) in (0..).zip([unlock; 1_000].into_iter().chain([create_amend(0), unlock]))
+    {
+        let caller = Caller { connection_id: 0, call_id };
+        ingress.add_request(START, caller, sign_request(&fixture, vec![action])).unwrap();
+    }
+    ingress.validate_requests(&mut fixture.create_context(), |it| it.actions == [unlock]);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
-    let responses =
-        fixture.outputs.iter().filter(|output| matches!(output, crate::Output::Respond { .. }));
-    assert_eq!(responses.count(), accepted_count + 1);
+    let mut call_ids: Vec<_> =
+        list_responses(&fixture).iter().map(|(call_id, _)| *call_id).collect();
+    call_ids.sort_unstable();
+    assert_eq!(call_ids, Vec::from_iter(0..1_002));
+}
+
+fn list_responses(fixture: &Fixture) -> Vec<(u64, Response)> {
+    let get_response = |output: &crate::Output| match output {
+        crate::Output::Respond { caller, response } => Some((caller.call_id, response.clone())),
+        _ => None,
+    };
+    fixture.outputs.iter().filter_map(get_response).collect()
+}
+
+/// Runs `validate_requests` before and after one task of inspections.
+fn validate_with_engine(
+    fixture: &mut Fixture,
+    ingress: &mut Ingress,
+    engine: &MatchingEngine,
+    is_valid: fn(&Request) -> bool,
+) {
+    let requests = ingress.validate_requests(&mut fixture.create_context(), is_valid).unwrap();
+    let inspect_request = |(id, request)| (id, Inspection::new(engine, &request, Timestamp(0)));
+    ingress.record_inspections(requests.into_iter().map(inspect_request).collect());
+    assert!(ingress.validate_requests(&mut fixture.create_context(), is_valid).is_none());
+}
+
+#[test]
+fn a_request_that_needs_the_engine_delays_only_its_own_flow() {
+    let (mut fixture, mut ingress, mut pool) = (Fixture::new(), Ingress::new(), RequestPool::new());
+    let requests = [(0, CANCEL), (0, create_amend(1)), (1, create_amend(2))]
+        .map(|(connection_id, action)| (connection_id, sign_request(&fixture, vec![action])));
+    for (connection_id, signed) in requests.clone() {
+        ingress.add_request(START, Caller { connection_id, call_id: 0 }, signed).unwrap();
+    }
+    let engine = create_engine(&fixture);
+    validate_with_engine(&mut fixture, &mut ingress, &engine, |request| !request.is_cancel_only());
+    ingress.start_checks(&mut fixture.create_context(), false);
+    ingress.send_new_batches(&mut fixture.create_context(), &mut pool, &[], false);
+    assert_eq!(list_proposable(&pool)[0].get_requests(), [2, 0, 1].map(|i| requests[i].1.clone()));
+}
+
+#[test]
+fn answers_retries_without_the_log_once_they_flood_it() {
+    let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+    let (mut engine, signed) = (create_engine(&fixture), sign_request(&fixture, vec![CANCEL; 256]));
+    let (header, result) = execute_requests(&fixture, &mut engine, vec![signed.clone(); 8]);
+    ingress.record_usage(START, &header, &result.usage);
+    let expiring = Request { request_id: 2, ..signed.request.clone() };
+    for (call_id, request) in (0..).zip([signed.request.clone(), expiring]) {
+        let signed = SignedRequest { request, ..signed.clone() };
+        ingress.add_request(START, Caller { connection_id: 0, call_id }, signed).unwrap();
+    }
+    validate_with_engine(&mut fixture, &mut ingress, &engine, |_| true);
+    let expected = [result.results[0][0].clone(), Err(RequestError::Overloaded)];
+    assert_eq!(
+        list_responses(&fixture),
+        Vec::from_iter((0..).zip(expected.map(Response::Request)))
+    );
+}
+
+#[test]
+fn a_leader_gives_no_origin_much_more_than_the_median_origin() {
+    let (fixture, mut pool) = (Fixture::new(), RequestPool::new());
+    let requests = vec![sign_request(&fixture, vec![CANCEL; 256])];
+    let create_batch = |nonce| RequestBatch::new(nonce, requests.clone());
+    (0..100).for_each(|nonce| {
+        pool.add_batch(START, BYZANTINE, create_batch(nonce), None, CheckState::Valid)
+    });
+    // A false claim does not charge a batch to the Byzantine share.
+    for origin in [BYZANTINE, HONEST] {
+        pool.add_batch(START, origin, create_batch(100), None, CheckState::Valid);
+    }
+    let proposed = list_proposable(&pool);
+    assert_eq!(proposed, Vec::from_iter((0..8).chain([100]).map(create_batch)));
+    let included = proposed.iter().map(RequestBatch::get_digest).collect();
+    assert_eq!(pool.iter_proposable(included, 4).count(), 0);
+
+    for nonce in 200..220 {
+        let origin = Ed25519PublicKey([3 + nonce as u8 % 2; 32]);
+        pool.add_batch(START, origin, create_batch(nonce), None, CheckState::Valid);
+    }
+    assert_eq!(list_proposable(&pool).len(), 30 + 1 + 20);
 }
 
 #[test]
@@ -131,7 +241,7 @@ fn limits_an_origin_by_entry_count_and_by_decoded_size() {
             let batch = RequestBatch::new(nonce as u128, requests.clone());
             pool.add_batch(START, BYZANTINE, batch, None, CheckState::Valid);
         }
-        assert!((1..=max_count).contains(&list_proposable(&pool).len()));
+        assert!((1..=max_count).contains(&pool.iter_proposable(BTreeSet::new(), 1).count()));
     }
 }
 
@@ -139,7 +249,7 @@ fn limits_an_origin_by_entry_count_and_by_decoded_size() {
 fn a_request_in_a_batch_is_not_refused() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
     let (caller, signed) =
-        (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![CANCEL]));
+        (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![create_amend(1)]));
     ingress.add_request(START, caller, signed).unwrap();
     ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
@@ -153,49 +263,13 @@ fn a_request_in_a_batch_is_not_refused() {
     ));
 }
 
-/// Returns a request with `action_count` amends of order `id`, or with one cancel if that is 0.
-fn create_waiting(fixture: &Fixture, id: u64, action_count: usize) -> WaitingRequest {
-    let (client_order_id, market) = (ClientOrderId(id), MarketId(0));
-    let amend = Action::Amend { client_order_id, market, price_ticks: 1, quantity_lots: 1 };
-    let actions = match action_count {
-        0 => vec![Action::Cancel { client_order_id, market }],
-        _ => vec![amend; action_count],
-    };
-    let caller = Caller { connection_id: 0, call_id: id };
-    WaitingRequest {
-        caller,
-        signed: sign_request(fixture, actions),
-        received_at: START,
-        released_at: START,
-    }
-}
-
-fn take_released_ids(admission: &mut Admission) -> Vec<u64> {
-    admission.released.drain(..).map(|waiting| waiting.caller.call_id).collect()
-}
-
-#[test]
-fn a_cancel_overtakes_held_orders_but_follows_the_one_that_it_names() {
-    let (fixture, mut admission) = (Fixture::new(), Admission::default());
-    let orders = [(1, OVERLOAD_ACTION_COUNT), (2, 1), (3, 1), (4, 1)];
-    for (id, action_count) in orders.into_iter().chain([(1, 0), (3, 0), (5, 1)]) {
-        admission.add_request(START, create_waiting(&fixture, id, action_count));
-    }
-    assert_eq!(take_released_ids(&mut admission), [1, 1, 2, 3, 3]);
-    let signed = sign_request(&fixture, vec![CANCEL]);
-    admission.add_request(START, WaitingRequest { signed, ..create_waiting(&fixture, 6, 0) });
-    admission.add_request(START, create_waiting(&fixture, 7, 1));
-    assert_eq!(take_released_ids(&mut admission), [4, 5, 6]);
-    admission.finish_actions(START, OVERLOAD_ACTION_COUNT);
-    assert_eq!(take_released_ids(&mut admission), [7]);
-}
-
 #[test]
 fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
     let (mut fixture, mut ingress, mut pool) = (Fixture::new(), Ingress::new(), RequestPool::new());
-    let waiting: Vec<_> = (0..600).map(|id| create_waiting(&fixture, id, 1)).collect();
-    for WaitingRequest { caller, signed, .. } in &waiting {
-        ingress.add_request(START, *caller, signed.clone()).unwrap();
+    let sent: Vec<_> = (0..600).map(|id| sign_request(&fixture, vec![create_amend(id)])).collect();
+    for signed in &sent {
+        let caller = Caller { connection_id: 0, call_id: 0 };
+        ingress.add_request(START, caller, signed.clone()).unwrap();
     }
     ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
@@ -209,37 +283,5 @@ fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
     let batches = list_proposable(&pool);
     assert_eq!(batches.len(), 3);
     let requests = batches.iter().flat_map(RequestBatch::get_requests);
-    assert!(requests.eq(waiting.iter().map(|waiting| &waiting.signed)));
-}
-
-/// Keeps a pipeline overloaded whose latency is `round_trip_us` plus 50 µs for each action in it.
-/// Returns its final action count.
-fn simulate_window(round_trip_us: u64) -> usize {
-    let (fixture, mut admission, mut now) = (Fixture::new(), Admission::default(), START);
-    let signed = create_waiting(&fixture, 1, 64).signed;
-    let (caller, mut pipeline) = (Caller { connection_id: 0, call_id: 0 }, Vec::new());
-    let mut request_count = 0;
-    for _ in 0..5_000 {
-        for _ in request_count..64 {
-            let signed = signed.clone();
-            admission.add_request(
-                now,
-                WaitingRequest { caller, signed, received_at: now, released_at: now },
-            );
-        }
-        pipeline.extend(admission.released.drain(..).map(|_| now));
-        let entered_at = pipeline.remove(0);
-        now = now.max(entered_at.add_us(round_trip_us)).add_us(64 * 50);
-        admission.record_batch(now, now.get_us_since(entered_at), 64);
-        admission.finish_actions(now, 64);
-        request_count = 63;
-    }
-    (pipeline.len() + admission.released.len()) * 64
-}
-
-#[test]
-fn the_window_covers_the_round_trip_and_a_bounded_queue() {
-    let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
-    assert!((MIN_WINDOW_ACTION_COUNT..1_200).contains(&near_count), "{near_count}");
-    assert!((2_000..3_600).contains(&distant_count), "{distant_count}");
+    assert!(requests.eq(&sent));
 }

@@ -8,6 +8,7 @@ mod machine;
 mod queries;
 #[cfg(test)]
 mod tests;
+mod transaction_meter;
 mod transaction_pool;
 
 pub(crate) use application::{SettlementApplication, SettlementEvent};

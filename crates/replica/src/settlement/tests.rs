@@ -3,8 +3,8 @@ use bexley_ledger::{
     fixtures::{TestChain, assemble_batch, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, LedgerTime, OwnerCommand,
-    OwnerOperation, Payload, ReceiptBatch, SECOND_US, Transaction, TransactionError,
+    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, GovernanceOperation, LedgerTime,
+    OwnerCommand, OwnerOperation, Payload, ReceiptBatch, SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -155,6 +155,46 @@ fn nonces_that_are_ahead_cannot_fill_the_transaction_pool() {
 }
 
 #[test]
+fn accounts_above_their_allowance_leave_room_for_the_nonces_of_another() {
+    let mut pools = Pools::new();
+    for (account, nonce) in (1..32).flat_map(|account| (0..=512).map(move |nonce| (account, nonce)))
+    {
+        pools.add_command(account, nonce).ok();
+    }
+    assert_eq!((0..=16).try_for_each(|nonce| pools.add_command(0, nonce)), Ok(()));
+    let selected = pools.transactions.select_transactions(&pools.ledger);
+    assert_eq!(selected.len(), 32 * 17 + 128);
+}
+
+#[test]
+fn refuses_an_account_for_as_long_as_it_exceeds_its_allowance() {
+    let mut pools = Pools::new();
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let mut commit_block = |pools: &mut Pools, elapsed_us, transactions: &[Transaction]| {
+        let block = chain.commit_block(elapsed_us, transactions, &[]).unwrap().block;
+        pools.ledger = chain.ledger.clone();
+        pools.transactions.resolve_transactions(&block, &pools.ledger, true);
+    };
+    // The copies of nonce 0 cost nothing.
+    let transactions: Vec<_> =
+        (0..603).chain([0; 9]).map(|nonce| pools.sign_command(1, nonce)).collect();
+    commit_block(&mut pools, 1, &transactions);
+    let outcome = Err(TransactionError::AllowanceExceeded { retry_after_us: 3 * SECOND_US });
+    assert_eq!(pools.add_command(1, 603), Err(Response::Transaction { height: None, outcome }));
+    assert_eq!(pools.add_command(2, 0), Ok(()));
+    commit_block(&mut pools, 3 * SECOND_US, &[]);
+    assert_eq!(pools.add_command(1, 603), Ok(()));
+    assert!(pools.add_command(1, 604).is_err());
+
+    let operation =
+        GovernanceOperation::SetAllowance { account: Some(AccountId(1)), multiplier: 2 };
+    let proposal =
+        TestChain::from_genesis(pools.fixture.genesis.clone()).create_proposal(operation);
+    commit_block(&mut pools, 1, &[proposal]);
+    assert_eq!(pools.add_command(1, 604), Ok(()));
+}
+
+#[test]
 fn answers_the_caller_of_an_expired_transaction() {
     let mut pools = Pools::new();
     assert_eq!(pools.add_command(1, 1), Ok(()));
@@ -207,13 +247,16 @@ fn a_premature_copy_does_not_answer_the_caller() {
 #[test]
 fn busy_accounts_do_not_exclude_another_from_the_block() {
     let mut pools = Pools::new();
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let operation = GovernanceOperation::SetAllowance { account: None, multiplier: 1_000 };
+    chain.commit_transaction(chain.create_proposal(operation)).unwrap();
+    pools.ledger = chain.ledger.clone();
     for (account, nonce) in (1..4).flat_map(|account| (0..512).map(move |nonce| (account, nonce))) {
         assert_eq!(pools.add_command(account, nonce), Ok(()));
     }
     assert_eq!(pools.add_command(31, 0), Ok(()));
     let selected = pools.transactions.select_transactions(&pools.ledger);
     assert_eq!((selected.len(), selected.last()), (1_024, Some(&pools.sign_command(31, 0))));
-    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
     let block = chain.commit_block(1, &selected, &[]).unwrap().block;
     assert!(block.get_transactions().iter().all(|executed| executed.outcome.is_ok()));
 }

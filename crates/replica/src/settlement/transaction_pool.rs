@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
-    Block, Digest, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK, MonotonicTime, NodeKey,
-    SECOND_US, Transaction, TransactionError,
+    Block, Digest, MAX_ALLOWANCE_DEBT_US, MAX_BLOCK_TRANSACTION_BYTES, MAX_TRANSACTIONS_PER_BLOCK,
+    MonotonicTime, NodeKey, SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
+use super::transaction_meter::TransactionMeter;
 use crate::Caller;
 
 const MAX_ENTRY_COUNT: usize = 8_192;
@@ -18,6 +19,10 @@ const MAX_CALLERS_PER_ENTRY: usize = 16;
 const MAX_SEQUENCE_LEAD: u64 = 512;
 /// At most one of them can execute.
 const MAX_ENTRIES_PER_SEQUENCE: usize = 4;
+/// An account with more debt against its allowance gets only spare room in the pool and in a block,
+/// apart from its next transaction.
+const MAX_NORMAL_DEBT_US: u64 = 16 * SECOND_US;
+const MAX_EXCESS_TRANSACTIONS_PER_BLOCK: usize = 128;
 const ENTRY_LIFETIME_US: u64 = 30 * SECOND_US;
 /// A check against speculative state is trusted once it has failed for this many commits.
 const MAX_FAILED_CHECK_COUNT: u32 = 8;
@@ -61,20 +66,21 @@ fn create_key(transaction: &Transaction) -> EntryKey {
     (counter, sequence, transaction.compute_digest())
 }
 
-/// Returns whether `transaction`, whose counter value is `sequence`, can execute next.
+/// Returns how many transactions must execute before `transaction`, whose counter value is
+/// `sequence`, or `None` if that value is used.
 fn check_sequence(
     ledger: &Ledger,
     transaction: &Transaction,
     sequence: u64,
-) -> Result<bool, TransactionError> {
+) -> Result<Option<u64>, TransactionError> {
     match ledger.check_transaction(transaction) {
-        Ok(()) => Ok(true),
+        Ok(()) => Ok(Some(0)),
         // A used sequence may be of a speculative block, so a commit decides.
-        Err(TransactionError::SequenceUsed { .. }) => Ok(false),
+        Err(TransactionError::SequenceUsed { .. }) => Ok(None),
         Err(TransactionError::SequenceAhead { expected })
             if sequence - expected <= MAX_SEQUENCE_LEAD =>
         {
-            Ok(false)
+            Ok(Some(sequence - expected))
         }
         Err(error) => Err(error),
     }
@@ -96,12 +102,14 @@ struct Entry {
 pub(crate) struct TransactionPool {
     entries: BTreeMap<EntryKey, Entry>,
     total_bytes: usize,
+    meter: TransactionMeter,
     has_unforwarded_entry: bool,
 }
 
 impl TransactionPool {
     pub fn new() -> Self {
-        Self { entries: BTreeMap::new(), total_bytes: 0, has_unforwarded_entry: false }
+        let meter = TransactionMeter::default();
+        Self { entries: BTreeMap::new(), total_bytes: 0, meter, has_unforwarded_entry: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -130,9 +138,20 @@ impl TransactionPool {
             entry.should_forward |= should_forward;
             return Ok(());
         }
-        let is_next = check_sequence(ledger, transaction, key.1).map_err(refuse)?;
-        // Entries that are not next in sequence may never execute, so they get only half of the pool.
-        let capacity_divisor = if is_next { 1 } else { 2 };
+        let lead = check_sequence(ledger, transaction, key.1).map_err(refuse)?;
+        let debt_us = lead.map(|lead| self.compute_debt_us(ledger, key.0, lead));
+        if let Some(retry_after_us @ 1..) =
+            debt_us.map(|us| us.saturating_sub(MAX_ALLOWANCE_DEBT_US))
+        {
+            return Err(refuse(TransactionError::AllowanceExceeded { retry_after_us }));
+        }
+        // Entries that are not next in sequence may never execute, so they get a part of the pool.
+        let is_next = lead == Some(0);
+        let capacity_divisor = match debt_us {
+            _ if is_next => 1,
+            Some(..=MAX_NORMAL_DEBT_US) => 2,
+            _ => 8,
+        };
         let byte_count = borsh::object_length(transaction).unwrap_or(usize::MAX);
         let is_full = self.entries.len() >= MAX_ENTRY_COUNT / capacity_divisor
             || self.total_bytes >= MAX_POOL_BYTES / capacity_divisor;
@@ -157,6 +176,14 @@ impl TransactionPool {
         };
         self.entries.insert(key, entry);
         Ok(())
+    }
+
+    /// Returns the debt of the counter's account after `lead` more transactions.
+    fn compute_debt_us(&self, ledger: &Ledger, counter: Counter, lead: u64) -> u64 {
+        match counter {
+            Counter::Account(account) => self.meter.compute_debt_us(ledger, account, lead),
+            Counter::Seal | Counter::Governance | Counter::Deposits(_) => 0,
+        }
     }
 
     /// Anyone can replay a counter's old transactions, so they never exclude its next one.
@@ -189,7 +216,14 @@ impl TransactionPool {
         candidates.sort_by_key(|(depth, key, entry)| {
             (key.0 > Counter::Governance, *depth, entry.added_at)
         });
-        let mut byte_count = 0;
+        let (mut byte_count, mut excess_count) = (0, 0);
+        // Debt grows with depth, so a skipped transaction's successors are skipped too.
+        candidates.retain(|&(depth, key, _)| {
+            let is_excess =
+                depth > 0 && self.compute_debt_us(ledger, key.0, depth as u64) > MAX_NORMAL_DEBT_US;
+            excess_count += usize::from(is_excess);
+            !is_excess || excess_count <= MAX_EXCESS_TRANSACTIONS_PER_BLOCK
+        });
         let mut selected: Vec<_> = (candidates.into_iter().take(MAX_TRANSACTIONS_PER_BLOCK))
             .take_while(|(.., entry)| {
                 byte_count += entry.byte_count;
@@ -214,6 +248,7 @@ impl TransactionPool {
         ledger: &Ledger,
         is_state_final: bool,
     ) -> Responses {
+        self.meter.record_block(ledger, block);
         let mut responses = Vec::new();
         if self.entries.is_empty() {
             return responses;
@@ -253,16 +288,21 @@ impl TransactionPool {
         }
     }
 
-    /// Returns the transactions for the leader: all, or only those that it never returned.
+    /// Returns the transactions for the leader: all, or only those that it never returned. A busy
+    /// leader drops the last ones, so every counter's first goes before any counter's second.
     pub fn list_for_forwarding(&mut self, sends_all: bool) -> Vec<Transaction> {
         self.has_unforwarded_entry = false;
-        (self.entries.values_mut())
-            .filter(|entry| entry.should_forward)
-            .filter_map(|entry| {
-                let was_forwarded = std::mem::replace(&mut entry.is_forwarded, true);
-                (sends_all || !was_forwarded).then(|| entry.transaction.clone())
-            })
-            .collect()
+        let (mut listed, mut previous) = (Vec::new(), None);
+        for (&(counter, ..), entry) in self.entries.iter_mut().filter(|it| it.1.should_forward) {
+            let depth =
+                previous.filter(|(last, _)| *last == counter).map_or(0, |(_, depth)| depth + 1);
+            previous = Some((counter, depth));
+            if !std::mem::replace(&mut entry.is_forwarded, true) || sends_all {
+                listed.push((depth, &entry.transaction));
+            }
+        }
+        listed.sort_by_key(|(depth, _)| *depth);
+        listed.into_iter().map(|(_, transaction)| transaction.clone()).collect()
     }
 
     pub fn expire_entries(&mut self, now: MonotonicTime) -> Responses {

@@ -1,17 +1,21 @@
 //! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
 
+mod submission_queue;
 mod submissions;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use bexley_consensus::Grid;
 use bexley_types::{
-    CertifiedBatch, EpochStatus, MAX_TRANSACTIONS_PER_BLOCK, NodeKey, ReceiptBatch, SignedRequest,
+    CertifiedBatch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
 pub(crate) use self::submissions::SubmissionChecked;
-use self::submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND};
+use self::{
+    submission_queue::SubmissionQueue,
+    submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
+};
 use crate::{
     BatchDelivery, Caller, ChainRecord, PeerMessage, StartError,
     budget::Budget,
@@ -26,8 +30,6 @@ use crate::{
 
 /// Five times the fills of 240,000 actions/s.
 const RELAYED_BYTES_PER_SECOND: u64 = 32 << 20;
-/// Beyond this many unchecked transactions, those from peers are dropped. Their senders repeat them.
-const MAX_RECEIVED_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
 pub(crate) struct Validator {
     chain: SettlementChain,
@@ -44,7 +46,7 @@ pub(crate) struct Validator {
     invalid_submissions: Budget<Submitter>,
     total_invalid_submissions: Budget<()>,
     submission_job_count: usize,
-    unchecked_transactions: VecDeque<Submission>,
+    unchecked_transactions: SubmissionQueue,
     is_checking_transactions: bool,
 }
 
@@ -74,7 +76,7 @@ impl Validator {
             invalid_submissions: Budget::new(INVALID_SUBMISSIONS_PER_SECOND),
             total_invalid_submissions: Budget::new(TOTAL_INVALID_SUBMISSIONS_PER_SECOND),
             submission_job_count: 0,
-            unchecked_transactions: VecDeque::new(),
+            unchecked_transactions: SubmissionQueue::default(),
             is_checking_transactions: false,
         };
         validator.handle_ledger_events(context);
@@ -164,18 +166,14 @@ impl RoleLogic for Validator {
             }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
             PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
-                let free_count = MAX_RECEIVED_TRANSACTION_COUNT
-                    .saturating_sub(self.unchecked_transactions.len());
-                let accepted =
-                    transactions.into_iter().take(free_count.min(MAX_TRANSACTIONS_PER_BLOCK));
+                let capacity = self.unchecked_transactions.get_peer_capacity();
                 let (submitter, should_forward) =
                     (Submitter::Peer(sender), self.matchers.contains(&sender));
-                self.unchecked_transactions.extend(accepted.map(|transaction| Submission {
-                    transaction,
-                    submitter,
-                    caller: None,
-                    should_forward,
-                }));
+                for transaction in transactions.into_iter().take(capacity) {
+                    let submission =
+                        Submission { transaction, submitter, caller: None, should_forward };
+                    self.unchecked_transactions.push_back(submission);
+                }
             }
             _ => {}
         }

@@ -8,13 +8,14 @@ use std::{
 };
 
 use bexley_crypto::{Committee, SharedCrypto};
-use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine};
+use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestError, RequestResult, SettlementBlock, Tier,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestResult, SettlementBlock, Tier,
 };
 
 use super::{
+    admission::Inspection,
     machine::{EngineCommand, EngineMachine, EngineOutcome, EngineView, UnresolvedBatches},
     request_pool::RequestPool,
 };
@@ -34,6 +35,8 @@ const MAX_QUEUED_SETTLEMENT_BLOCKS: u64 = 512;
 
 /// What the matcher acts on, in this order.
 pub(super) enum OrderLogEvent {
+    /// What each payload of this block cost its accounts. It precedes the results.
+    UsageReported(Block, Vec<PayloadUsage>),
     /// The final results of the request batch `digest`.
     RequestsExecuted {
         digest: Digest,
@@ -44,8 +47,8 @@ pub(super) enum OrderLogEvent {
     BatchesReplaced(UnresolvedBatches),
     /// A snapshot or empty books replaced the engine, so pending requests get no results.
     EngineReplaced,
-    /// The engine's verdicts on new requests, by arrival sequence.
-    RequestsChecked(Vec<(u64, Result<(), RequestError>)>),
+    /// With the IDs that `validate_requests` returned.
+    RequestsInspected(Vec<(u64, Inspection)>),
     /// A proposal embeds this block, which this node has not verified.
     SettlementBlockProposed(Arc<SettlementBlock>),
 }
@@ -207,9 +210,11 @@ impl Application for OrderLogApplication {
                 block,
                 committed_at,
                 results,
+                usage,
                 closed_batches,
                 book_events,
             } => {
+                self.events.push_back(OrderLogEvent::UsageReported(block.clone(), usage));
                 for (&digest, results) in block.get_header().payload_digests.iter().zip(results) {
                     self.events.push_back(OrderLogEvent::RequestsExecuted { digest, results });
                 }
@@ -229,8 +234,8 @@ impl Application for OrderLogApplication {
                 self.events.push_back(OrderLogEvent::EngineReplaced);
                 self.replace_batches(batches);
             }
-            EngineOutcome::RequestsChecked(verdicts) => {
-                self.events.push_back(OrderLogEvent::RequestsChecked(verdicts));
+            EngineOutcome::RequestsInspected(results) => {
+                self.events.push_back(OrderLogEvent::RequestsInspected(results));
             }
         }
     }

@@ -20,11 +20,20 @@ use crate::{
 /// A block's payloads, apart from the last one, stay below this size.
 const MAX_LOG_BLOCK_BYTES: usize = 2 << 20;
 const _: () = assert!(MAX_LOG_BLOCK_BYTES <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
-/// With the limit above, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
+/// The same for their actions, which can be as short as 2 bytes. Executing them takes about 50 ms.
+const MAX_LOG_BLOCK_ACTION_COUNT: usize = 32_768;
+/// With the limit on bytes, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
     *header.as_order_log().expect("the order log holds order log blocks")
+}
+
+fn count_actions(payload: &LogPayload) -> usize {
+    match payload {
+        LogPayload::Requests(batch) => batch.count_actions(),
+        LogPayload::Settlement(_) => 0,
+    }
 }
 
 fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
@@ -87,11 +96,18 @@ impl OrderLogApplication {
         let included: BTreeSet<_> = (branch.ancestors.iter())
             .flat_map(|ancestor| ancestor.block.get_header().payload_digests.iter().copied())
             .collect();
-        let requests = self.requests.iter_proposable(included).cloned().map(LogPayload::Requests);
-        let mut byte_count = 0;
+        let member_count = self.committees.values().last().map_or(0, |set| set.get_members().len());
+        let requests = self
+            .requests
+            .iter_proposable(included, member_count)
+            .cloned()
+            .map(LogPayload::Requests);
+        let (mut byte_count, mut action_count) = (0, 0);
         (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
             .take_while(|payload| {
-                let does_fit = byte_count < MAX_LOG_BLOCK_BYTES;
+                let does_fit =
+                    byte_count < MAX_LOG_BLOCK_BYTES && action_count < MAX_LOG_BLOCK_ACTION_COUNT;
+                action_count += count_actions(payload);
                 byte_count += payload.count_bytes();
                 does_fit
             })
@@ -112,10 +128,11 @@ impl OrderLogApplication {
                 LogPayload::Requests(_) => None,
             })
             .collect();
-        let leading_bytes: usize =
-            proposal.payloads.iter().rev().skip(1).map(Payload::count_bytes).sum();
+        let leading_payloads = proposal.payloads.iter().rev().skip(1);
+        let leading_bytes: usize = leading_payloads.clone().map(Payload::count_bytes).sum();
         if !proposal.block.get_transactions().is_empty()
             || leading_bytes >= MAX_LOG_BLOCK_BYTES
+            || leading_payloads.map(count_actions).sum::<usize>() >= MAX_LOG_BLOCK_ACTION_COUNT
             || settlement_blocks.len() > MAX_SETTLEMENT_BLOCKS_PER_BLOCK
             || content.settlement_height.0 != parent_height.0 + settlement_blocks.len() as u64
         {

@@ -1,0 +1,124 @@
+//! The requests that wait for an inspection, or for a large `cancel_all` of another account.
+//!
+//! Only their own flows wait behind them. One task of inspections runs at a time, and it is short,
+//! because a final block waits for it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bexley_types::{Action, Request};
+
+use super::{FlowKey, Inspection, WaitingRequest};
+
+/// About 25 MiB with the copies to inspect. The node also limits the count of pending requests.
+const MAX_ACTION_COUNT: usize = 262_144;
+/// A task looks up this many orders, in about 0.2 ms.
+const MAX_TASK_LOOKUP_COUNT: usize = 4_096;
+const LOOKUPS_PER_REQUEST: usize = 4;
+const LOOKUPS_PER_CANCEL_ALL: usize = 256;
+
+/// A request, with the ID of its inspection if it has asked for one.
+type Entry = (WaitingRequest, Option<u64>);
+
+#[derive(Default)]
+pub(in crate::matcher) struct DeferredRequests {
+    /// No queue is empty.
+    flows: BTreeMap<FlowKey, VecDeque<Entry>>,
+    action_count: usize,
+    inspections: Inspections,
+}
+
+#[derive(Default)]
+struct Inspections {
+    unstarted: VecDeque<(u64, Request)>,
+    is_task_running: bool,
+    finished: BTreeMap<u64, Inspection>,
+    next_id: u64,
+    /// The requests of lower IDs have been answered.
+    first_live_id: u64,
+}
+
+impl Inspections {
+    fn add_request(&mut self, waiting: &WaitingRequest) -> u64 {
+        self.unstarted.push_back((self.next_id, waiting.signed.request.clone()));
+        self.next_id += 1;
+        self.next_id - 1
+    }
+}
+
+fn count_lookups(request: &Request) -> usize {
+    let is_cancel_all = |action: &&Action| matches!(action, Action::CancelAll { .. });
+    let cancel_all_count = request.actions.iter().filter(is_cancel_all).count();
+    LOOKUPS_PER_REQUEST + request.actions.len() + LOOKUPS_PER_CANCEL_ALL * cancel_all_count.min(1)
+}
+
+impl DeferredRequests {
+    pub fn has_predecessor(&self, waiting: &WaitingRequest) -> bool {
+        self.flows.contains_key(&waiting.get_flow_key())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.action_count >= MAX_ACTION_COUNT
+    }
+
+    pub fn push_request(&mut self, waiting: WaitingRequest, needs_inspection: bool) {
+        let inspection_id = needs_inspection.then(|| self.inspections.add_request(&waiting));
+        self.action_count += waiting.count_actions();
+        self.flows.entry(waiting.get_flow_key()).or_default().push_back((waiting, inspection_id));
+    }
+
+    /// Returns the requests of the next task, which `finish_task` must follow.
+    pub fn start_task(&mut self) -> Option<Vec<(u64, Request)>> {
+        let Inspections { unstarted, is_task_running, .. } = &mut self.inspections;
+        if unstarted.is_empty() || std::mem::replace(is_task_running, true) {
+            return None;
+        }
+        let mut lookup_count = 0;
+        let does_fit = |(_, request): &&(u64, Request)| {
+            let previous_count = lookup_count;
+            lookup_count += count_lookups(request);
+            previous_count < MAX_TASK_LOOKUP_COUNT
+        };
+        let request_count = unstarted.iter().take_while(does_fit).count();
+        Some(unstarted.drain(..request_count).collect())
+    }
+
+    pub fn finish_task(&mut self, results: Vec<(u64, Inspection)>) {
+        let Inspections { is_task_running, finished, first_live_id, .. } = &mut self.inspections;
+        *is_task_running = false;
+        finished.extend(results.into_iter().filter(|(id, _)| id >= first_live_id));
+    }
+
+    /// Passes each flow's requests to `decide_request` in order, until it returns one undecided.
+    /// That one is inspected, unless it already was.
+    pub fn retry_requests(
+        &mut self,
+        mut decide_request: impl FnMut(WaitingRequest) -> Option<WaitingRequest>,
+    ) {
+        let Self { flows, action_count, inspections } = self;
+        flows.retain(|_, entries| {
+            while let Some((mut waiting, inspection_id)) = entries
+                .pop_front_if(|(_, id)| id.is_none_or(|id| inspections.finished.contains_key(&id)))
+            {
+                if let Some(id) = inspection_id {
+                    waiting.inspection = inspections.finished.remove(&id).map(Box::new);
+                }
+                let decided_count = waiting.count_actions();
+                if let Some(undecided) = decide_request(waiting) {
+                    let id =
+                        undecided.inspection.is_none().then(|| inspections.add_request(&undecided));
+                    entries.push_front((undecided, id));
+                    break;
+                }
+                *action_count -= decided_count;
+            }
+            !entries.is_empty()
+        });
+    }
+
+    pub fn take_requests(&mut self) -> impl Iterator<Item = WaitingRequest> + use<> {
+        let Inspections { unstarted, finished, next_id, first_live_id, .. } = &mut self.inspections;
+        (*unstarted, *finished, self.action_count) = Default::default();
+        *first_live_id = *next_id;
+        std::mem::take(&mut self.flows).into_values().flatten().map(|(waiting, _)| waiting)
+    }
+}

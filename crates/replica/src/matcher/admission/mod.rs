@@ -1,0 +1,423 @@
+//! Decides when this matcher's requests may enter the order log; see `docs/limits.md`.
+//!
+//! While the pipeline has room, a request enters at once, in constant time. Otherwise it waits in
+//! a fair queue. Accounts above their allowance share a small window of their own, so they never
+//! fill the pipeline. A cancel that can remove an order passes the queue, but never a request of its
+//! own flow that names the same order.
+
+mod cancels;
+mod deferred;
+mod inspection;
+mod meter;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bexley_ledger::AllowanceMultipliers;
+use bexley_matching::{LARGE_ACCOUNT_ORDER_COUNT, PayloadUsage};
+use bexley_types::{
+    AccountId, Action, MILLISECOND_US, MonotonicTime, RequestError, RequestResult, SECOND_US,
+    SignedRequest, Timestamp,
+};
+
+pub(super) use self::deferred::DeferredRequests;
+pub(crate) use self::inspection::Inspection;
+use self::{cancels::CancelClaims, meter::UsageMeter, queue::FairQueue, window::Window};
+use crate::Caller;
+
+/// The window applies from this much unanswered work, so that ordinary jitter holds no order.
+const OVERLOAD_WORK: usize = 2_048;
+/// The window follows the throughput, so a burst gets `OVERLOAD_WORK` until it has been measured.
+const BURST_ONSET_US: u64 = 100 * MILLISECOND_US;
+/// Cancels of accounts within their allowance need no look at the book below this many windows.
+const CANCEL_WINDOW_COUNT: usize = 4;
+/// Even a cancel that can remove an order waits above this.
+const MAX_PIPELINE_WORK: usize = 32_768;
+/// The window of the accounts above their allowance, and the smaller one that applies while other
+/// matchers serve such accounts too.
+const EXCESS_WINDOW_WORK: usize = 1_024;
+const SHARED_EXCESS_WINDOW_WORK: usize = 128;
+const EXCESS_SHARING_US: u64 = 200 * MILLISECOND_US;
+/// What a request's signature check adds to its work in that window.
+const SIGNATURE_WORK: usize = 3;
+/// A request that removes more than `LARGE_ACCOUNT_ORDER_COUNT` orders waits while this many are
+/// being removed.
+const BULK_WINDOW_WORK: usize = 2_048;
+/// More than one of 12 matchers gets in a second with 230,000 actions.
+const MAX_NORMAL_QUEUE_WORK: usize = 32_768;
+/// Fits one account's 10,000 open orders.
+const MAX_EXCESS_QUEUE_WORK: usize = 16_384;
+/// Below the SDK's timeout, after which it would leave this matcher.
+const MAX_WAIT_US: u64 = 1_500 * MILLISECOND_US;
+/// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WAIT_US`.
+const MAX_BURST_US: u64 = 2 * SECOND_US;
+const SUSTAINED_WAIT_US: u64 = 150 * MILLISECOND_US;
+pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
+/// The time in which the excess lane's queue usually drains.
+const EXCESS_RETRY_DELAY_US: u64 = SECOND_US;
+/// Above this rate of actions that reach the log and do not execute, requests are inspected.
+const UNEXECUTED_ACTIONS_PER_SECOND: u64 = 1_000;
+const MAX_UNEXECUTED_BACKLOG_US: u64 = 5 * SECOND_US;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    /// The account is within its allowance.
+    Normal,
+    Excess,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct FlowKey {
+    connection_id: u64,
+    account: AccountId,
+}
+
+/// The work that requests have in each window of the pipeline.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PipelineWork {
+    normal: usize,
+    excess: usize,
+    bulk: usize,
+}
+
+impl PipelineWork {
+    pub fn add_work(&mut self, other: Self) {
+        self.normal += other.normal;
+        self.excess += other.excess;
+        self.bulk += other.bulk;
+    }
+
+    fn subtract_work(&mut self, other: Self) {
+        self.normal -= other.normal;
+        self.excess -= other.excess;
+        self.bulk -= other.bulk;
+    }
+}
+
+pub(super) struct WaitingRequest {
+    pub caller: Caller,
+    pub signed: SignedRequest,
+    pub received_at: MonotonicTime,
+    pub released_at: MonotonicTime,
+    /// Set by the release.
+    pub pipeline_work: PipelineWork,
+    inspection: Option<Box<Inspection>>,
+}
+
+impl WaitingRequest {
+    pub fn new(now: MonotonicTime, caller: Caller, signed: SignedRequest) -> Self {
+        let pipeline_work = PipelineWork::default();
+        Self { caller, signed, received_at: now, released_at: now, pipeline_work, inspection: None }
+    }
+
+    pub fn count_actions(&self) -> usize {
+        self.signed.request.actions.len()
+    }
+
+    fn estimate_work(&self) -> usize {
+        self.signed.request.estimate_work() as usize
+    }
+
+    /// Returns 0 without an inspection.
+    fn count_removed_orders(&self) -> usize {
+        self.inspection.as_ref().map_or(0, |inspection| inspection.removal_counts.iter().sum())
+    }
+
+    /// Such a request is never refused for its account's allowance.
+    fn only_removes_orders(&self) -> bool {
+        self.signed.request.is_cancel_only() && self.count_removed_orders() > 0
+    }
+
+    fn get_flow_key(&self) -> FlowKey {
+        FlowKey { connection_id: self.caller.connection_id, account: self.signed.request.account }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    /// The requests of the next batches.
+    pub released: VecDeque<WaitingRequest>,
+    /// The refusals, and the acks of retries, to send.
+    pub answered: Vec<(Caller, RequestResult)>,
+    meter: UsageMeter,
+    queue: FairQueue,
+    claims: CancelClaims,
+    /// The accounts that may have more than `LARGE_ACCOUNT_ORDER_COUNT` orders.
+    large_accounts: BTreeSet<AccountId>,
+    window: Window,
+    /// The work that is released and has no result.
+    pipeline: PipelineWork,
+    /// Since when the normal lane has had a queue.
+    backlogged_at: Option<MonotonicTime>,
+    excess_shared_until: MonotonicTime,
+    /// A leaky bucket of the log's unexecuted actions.
+    unexecuted_drained_at: MonotonicTime,
+}
+
+impl Admission {
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.meter.prefetch_account(account);
+    }
+
+    /// Returns whether the engine must see a valid request first: to find the orders that it
+    /// removes, or to answer it as a retry, if it would be refused or retries flood the log.
+    pub fn needs_inspection(&self, now: MonotonicTime, waiting: &WaitingRequest) -> bool {
+        let request = &waiting.signed.request;
+        let is_cancel_all = |action: &Action| matches!(action, Action::CancelAll { .. });
+        self.is_log_flooded(now)
+            || self.meter.get_standing(request.account).find_refusal_us().is_some()
+            || (request.is_cancel_only() && !self.trusts_cancel(self.select_lane(waiting)))
+            || (request.actions.iter().any(is_cancel_all)
+                && self.large_accounts.contains(&request.account))
+    }
+
+    /// Returns whether the log holds many requests that do not execute, and so cost no allowance.
+    fn is_log_flooded(&self, now: MonotonicTime) -> bool {
+        self.unexecuted_drained_at.get_us_since(now) > SECOND_US
+    }
+
+    fn select_lane(&self, waiting: &WaitingRequest) -> Lane {
+        let key = waiting.get_flow_key();
+        let work = self.queue.get_flow_work(key) + waiting.estimate_work();
+        self.meter.get_standing(key.account).select_lane(work)
+    }
+
+    /// A cancel's order may still be in the pipeline, or may have just filled.
+    fn trusts_cancel(&self, lane: Lane) -> bool {
+        lane == Lane::Normal && self.has_cancel_capacity()
+    }
+
+    /// Releases, queues or answers a request that is valid or inspected. Returns it if it must be
+    /// offered again: after an inspection, or if it has had one, after `finish_work`.
+    pub fn add_request(
+        &mut self,
+        now: MonotonicTime,
+        waiting: WaitingRequest,
+    ) -> Option<WaitingRequest> {
+        let Some(inspection) = &waiting.inspection else {
+            if self.needs_inspection(now, &waiting) {
+                return Some(waiting);
+            }
+            self.schedule_request(now, waiting, false);
+            return None;
+        };
+        let request = &waiting.signed.request;
+        if !inspection.is_large_account {
+            self.large_accounts.remove(&request.account);
+        }
+        if let Some(result) = inspection.verdict.clone().transpose() {
+            self.answered.push((waiting.caller, result));
+        } else if inspection.may_expire && self.is_log_flooded(now) {
+            self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
+        } else if waiting.count_removed_orders() > LARGE_ACCOUNT_ORDER_COUNT
+            && self.pipeline.bulk >= BULK_WINDOW_WORK
+        {
+            return Some(waiting);
+        } else {
+            let is_effective_cancel = request.is_cancel_only()
+                && self.pipeline.normal < MAX_PIPELINE_WORK
+                && 2 * self.claims.claim_orders(now, request, &inspection.removal_counts)
+                    >= request.actions.len();
+            self.schedule_request(now, waiting, is_effective_cancel);
+        }
+        None
+    }
+
+    /// With `is_effective_cancel`, at least half of the actions remove an order.
+    fn schedule_request(
+        &mut self,
+        now: MonotonicTime,
+        waiting: WaitingRequest,
+        is_effective_cancel: bool,
+    ) {
+        let (key, lane) = (waiting.get_flow_key(), self.select_lane(&waiting));
+        if is_effective_cancel
+            || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(lane))
+        {
+            self.add_cancel(now, waiting, lane);
+        } else if let Some(retry_after_us) = self.meter.get_standing(key.account).find_refusal_us()
+            && !waiting.only_removes_orders()
+        {
+            let error = RequestError::AllowanceExceeded { retry_after_us };
+            self.answered.push((waiting.caller, Err(error)));
+        } else if self.queue.get_flow_work(key) == 0
+            && self.queue.get_lane_work(lane) == 0
+            && self.has_capacity(now, lane)
+        {
+            self.release_request(now, waiting, lane);
+        } else {
+            self.queue_request(now, waiting);
+        }
+    }
+
+    /// The requests that the cancel must follow enter with it if there is room. Otherwise they are
+    /// refused, or else a cancel would be a way around the queue.
+    fn add_cancel(&mut self, now: MonotonicTime, cancel: WaitingRequest, lane: Lane) {
+        if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
+            let is_refused = lane == Lane::Excess
+                || (self.get_backlog_us(now) >= MAX_BURST_US
+                    && self.pipeline.normal >= self.window.get_size() * 3 / 2);
+            let key = cancel.get_flow_key();
+            while is_refused || self.has_cancel_capacity() {
+                match self.queue.pop_oldest(&self.meter, key, last_sequence) {
+                    Some(waiting) if is_refused => self.refuse_queued(&waiting, lane),
+                    Some(waiting) => self.release_request(now, waiting, Lane::Normal),
+                    None => break,
+                }
+            }
+            if self.queue.find_last_predecessor(&cancel).is_some() {
+                return self.queue_request(now, cancel);
+            }
+        }
+        self.release_request(now, cancel, Lane::Normal);
+    }
+
+    fn queue_request(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
+        self.queue.push_request(&self.meter, waiting);
+        for (lane, max_work) in
+            [(Lane::Normal, MAX_NORMAL_QUEUE_WORK), (Lane::Excess, MAX_EXCESS_QUEUE_WORK)]
+        {
+            while self.queue.get_lane_work(lane) > max_work
+                && let Some(last) = self.queue.pop_last(&self.meter, lane)
+            {
+                self.refuse_queued(&last, lane);
+            }
+        }
+        self.release_queued(now);
+    }
+
+    fn refuse_queued(&mut self, waiting: &WaitingRequest, lane: Lane) {
+        let error = match lane {
+            Lane::Normal => RequestError::Overloaded,
+            Lane::Excess => {
+                RequestError::AllowanceExceeded { retry_after_us: EXCESS_RETRY_DELAY_US }
+            }
+        };
+        self.answered.push((waiting.caller, Err(error)));
+    }
+
+    fn get_backlog_us(&self, now: MonotonicTime) -> u64 {
+        self.backlogged_at.map_or(0, |backlogged_at| now.get_us_since(backlogged_at))
+    }
+
+    fn has_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
+        let (pipeline, queued_work) = (self.pipeline, self.queue.get_lane_work(Lane::Normal));
+        match lane {
+            Lane::Normal if self.get_backlog_us(now) < BURST_ONSET_US => {
+                pipeline.normal < self.window.get_size().max(OVERLOAD_WORK)
+            }
+            Lane::Normal => {
+                pipeline.normal < self.window.get_size()
+                    || pipeline.normal + queued_work < OVERLOAD_WORK
+            }
+            Lane::Excess if queued_work > 0 => false,
+            Lane::Excess if now < self.excess_shared_until => {
+                pipeline.excess < SHARED_EXCESS_WINDOW_WORK
+            }
+            Lane::Excess => pipeline.excess < EXCESS_WINDOW_WORK,
+        }
+    }
+
+    fn has_cancel_capacity(&self) -> bool {
+        let max_work = CANCEL_WINDOW_COUNT * self.window.get_size();
+        self.pipeline.normal < max_work.clamp(2 * OVERLOAD_WORK, MAX_PIPELINE_WORK)
+    }
+
+    fn release_request(&mut self, now: MonotonicTime, waiting: WaitingRequest, lane: Lane) {
+        let (work, removal_count) = (waiting.estimate_work(), waiting.count_removed_orders());
+        let bulk = if removal_count > LARGE_ACCOUNT_ORDER_COUNT { removal_count } else { 0 };
+        let pipeline_work = match lane {
+            Lane::Normal => PipelineWork { normal: work, excess: 0, bulk },
+            Lane::Excess => PipelineWork { normal: 0, excess: work + bulk + SIGNATURE_WORK, bulk },
+        };
+        self.pipeline.add_work(pipeline_work);
+        self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
+    }
+
+    /// Releases the queued requests that fit. An account may have used its allowance meanwhile.
+    fn release_queued(&mut self, now: MonotonicTime) {
+        while let Some((lane, key)) = self.queue.find_first_flow(&self.meter)
+            && self.has_capacity(now, lane)
+            && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
+        {
+            match self.meter.get_standing(key.account).find_refusal_us() {
+                Some(retry_after_us) if !waiting.only_removes_orders() => {
+                    let error = RequestError::AllowanceExceeded { retry_after_us };
+                    self.answered.push((waiting.caller, Err(error)));
+                }
+                _ => self.release_request(now, waiting, lane),
+            }
+        }
+        let is_backlogged = self.queue.get_lane_work(Lane::Normal) > 0;
+        self.backlogged_at = is_backlogged.then(|| self.backlogged_at.unwrap_or(now));
+    }
+
+    pub fn has_queue(&self) -> bool {
+        [Lane::Normal, Lane::Excess].into_iter().any(|lane| self.queue.get_lane_work(lane) > 0)
+    }
+
+    /// Refuses each flow whose oldest request has waited too long. Its later requests would
+    /// execute out of order.
+    pub fn expire_requests(&mut self, now: MonotonicTime) {
+        let is_sustained = self.get_backlog_us(now) >= MAX_BURST_US;
+        let max_wait_us = if is_sustained { SUSTAINED_WAIT_US } else { MAX_WAIT_US };
+        for (key, lane, received_at) in self.queue.refresh_flows(&self.meter) {
+            while now.get_us_since(received_at) > max_wait_us
+                && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
+            {
+                self.refuse_queued(&waiting, lane);
+            }
+        }
+        self.release_queued(now);
+    }
+
+    /// Follows the engine's ledger.
+    pub fn refresh_accounts(
+        &mut self,
+        account_count: u32,
+        multipliers: &Arc<AllowanceMultipliers>,
+    ) {
+        self.meter.refresh_accounts(account_count, multipliers);
+    }
+
+    pub fn advance_time(&mut self, log_time: Timestamp) {
+        self.meter.advance_time(log_time);
+    }
+
+    /// Charges for one executed payload, of this matcher if `is_own` and else of another.
+    pub fn record_usage(&mut self, now: MonotonicTime, usage: &PayloadUsage, is_own: bool) {
+        self.large_accounts.extend(&usage.large_accounts);
+        if self.meter.record_usage(usage) > 0 && !is_own {
+            self.excess_shared_until = now.add_us(EXCESS_SHARING_US);
+        }
+        let cost_us =
+            usage.unexecuted_action_count as u64 * SECOND_US / UNEXECUTED_ACTIONS_PER_SECOND;
+        let drained_at = now.max(self.unexecuted_drained_at).add_us(cost_us);
+        self.unexecuted_drained_at = drained_at.min(now.add_us(MAX_UNEXECUTED_BACKLOG_US));
+    }
+
+    /// Adapts the window to a batch that executed `latency_us` after its release.
+    pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, work: PipelineWork) {
+        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal);
+    }
+
+    /// Takes `work` out of the pipeline, and releases the queued requests that fit.
+    pub fn finish_work(&mut self, now: MonotonicTime, work: PipelineWork) {
+        self.pipeline.subtract_work(work);
+        self.release_queued(now);
+    }
+
+    /// Removes the requests that are in no batch.
+    pub fn take_requests(&mut self) -> impl Iterator<Item = WaitingRequest> + use<> {
+        let released = std::mem::take(&mut self.released);
+        released.iter().for_each(|waiting| self.pipeline.subtract_work(waiting.pipeline_work));
+        self.backlogged_at = None;
+        released.into_iter().chain(std::mem::take(&mut self.queue).into_requests())
+    }
+}

@@ -1,0 +1,315 @@
+use std::collections::BTreeMap;
+
+use bexley_ledger::fixtures::TestChain;
+use bexley_matching::MatchingEngine;
+use bexley_types::{
+    BookGeneration, ClientOrderId, Ed25519Signature, GovernanceOperation, MarketId, NewOrder,
+    Request, Side, TimeInForce,
+};
+
+use super::{window::MIN_WINDOW_WORK, *};
+use crate::{
+    matcher::tests::{create_amend, create_engine, execute_requests},
+    tests::{Fixture, START},
+};
+
+const MAKER: u32 = 1;
+const FLOODER: u32 = 2;
+const TRADER: u32 = 3;
+const CANCEL_ALL: Action = Action::CancelAll { market: None };
+
+fn create_cancel(id: u64) -> Action {
+    Action::Cancel { client_order_id: ClientOrderId(id), market: MarketId(0) }
+}
+
+fn create_bid(id: u64) -> Action {
+    Action::Place(NewOrder {
+        client_order_id: ClientOrderId(id),
+        market: MarketId(0),
+        side: Side::Buy,
+        time_in_force: TimeInForce::Gtc,
+        self_trade_mode: Default::default(),
+        price_ticks: 1,
+        quantity_lots: 1,
+    })
+}
+
+/// Governance has given `MAKER` 1,000 times the allowance.
+struct TestMatcher {
+    fixture: Fixture,
+    engine: MatchingEngine,
+    admission: Admission,
+    now: MonotonicTime,
+    last_call_id: u64,
+}
+
+impl TestMatcher {
+    fn new() -> Self {
+        let fixture = Fixture::new();
+        let mut chain = TestChain::from_genesis(fixture.genesis.clone());
+        let account = Some(AccountId(MAKER));
+        let operation = GovernanceOperation::SetAllowance { account, multiplier: 1_000 };
+        chain.commit_transaction(chain.create_proposal(operation)).unwrap();
+        let mut admission = Admission::default();
+        admission.refresh_accounts(32, chain.ledger.get_allowances().unwrap());
+        Self { engine: create_engine(&fixture), fixture, admission, now: START, last_call_id: 0 }
+    }
+
+    fn create_waiting(&mut self, account: u32, actions: Vec<Action>) -> WaitingRequest {
+        self.last_call_id += 1;
+        let request = Request {
+            book_generation: BookGeneration(0),
+            account: AccountId(account),
+            public_key: self.fixture.genesis.create_owner(AccountId(account)).get_public_key(),
+            request_id: self.last_call_id,
+            expires_at: self.fixture.genesis.header.timestamp,
+            actions,
+        };
+        let caller = Caller { connection_id: 0, call_id: self.last_call_id };
+        WaitingRequest::new(
+            self.now,
+            caller,
+            SignedRequest { request, signature: Ed25519Signature::ZERO },
+        )
+    }
+
+    /// Inspects the request if admission asks for that.
+    fn offer_request(&mut self, waiting: WaitingRequest) -> Option<WaitingRequest> {
+        let waiting = self.admission.add_request(self.now, waiting)?;
+        let inspection = Inspection::new(&self.engine, &waiting.signed.request, Timestamp(0));
+        self.admission.add_request(
+            self.now,
+            WaitingRequest { inspection: Some(inspection.into()), ..waiting },
+        )
+    }
+
+    /// Returns the request's call ID.
+    fn send_actions(&mut self, account: u32, actions: Vec<Action>) -> u64 {
+        let waiting = self.create_waiting(account, actions);
+        assert!(self.offer_request(waiting).is_none());
+        self.last_call_id
+    }
+
+    fn rest_orders(&mut self, account: u32, order_count: u64) {
+        let create_request = |id| self.create_waiting(account, vec![create_bid(id)]).signed;
+        let requests = (0..order_count).map(create_request).collect();
+        let (_, result) = execute_requests(&self.fixture, &mut self.engine, requests);
+        self.admission.record_usage(self.now, &result.usage[0], true);
+        assert_eq!(u64::from(self.engine.count_account_orders(AccountId(account))), order_count);
+    }
+
+    /// Another matcher has served `work` of the account, whose fees have paid for `credit`.
+    fn record_usage(&mut self, account: u32, work: u32, credit: u32) {
+        let [charges, credits] = [work, credit].map(|amount| vec![(AccountId(account), amount)]);
+        let usage = PayloadUsage { charges, credits, ..Default::default() };
+        self.admission.record_usage(self.now, &usage, false);
+    }
+
+    /// Returns the work that it has put in the pipeline.
+    fn fill_pipeline(&mut self, action: Action, work: usize) -> PipelineWork {
+        (0..work / 256).for_each(|_| _ = self.send_actions(MAKER, vec![action; 256]));
+        assert_eq!(self.take_released_ids().len(), work / 256);
+        PipelineWork { normal: work, ..Default::default() }
+    }
+
+    fn take_released_ids(&mut self) -> Vec<u64> {
+        self.admission.released.drain(..).map(|waiting| waiting.caller.call_id).collect()
+    }
+
+    fn take_refusals(&mut self) -> Vec<(u64, RequestError)> {
+        self.admission
+            .answered
+            .drain(..)
+            .map(|(caller, result)| (caller.call_id, result.unwrap_err()))
+            .collect()
+    }
+
+    /// Completes the released requests after 20 ms, and returns them.
+    fn complete_requests(&mut self) -> VecDeque<WaitingRequest> {
+        let (released, mut work) =
+            (std::mem::take(&mut self.admission.released), PipelineWork::default());
+        released.iter().for_each(|waiting| work.add_work(waiting.pipeline_work));
+        self.now = self.now.add_us(20_000);
+        self.admission.record_batch(self.now, 20_000, work);
+        self.admission.finish_work(self.now, work);
+        self.admission.expire_requests(self.now);
+        released
+    }
+}
+
+#[test]
+fn a_cancel_overtakes_queued_orders_but_follows_the_one_that_it_names() {
+    let mut matcher = TestMatcher::new();
+    let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    let actions = [1, 2, 3].map(create_amend).into_iter().chain([0, 2].map(create_cancel));
+    let ids: Vec<_> = actions.map(|action| matcher.send_actions(TRADER, vec![action])).collect();
+    assert_eq!(matcher.take_released_ids(), [ids[3], ids[0], ids[1], ids[4]]);
+    let [cancel_all, last] =
+        [CANCEL_ALL, create_amend(4)].map(|it| matcher.send_actions(TRADER, vec![it]));
+    assert_eq!(matcher.take_released_ids(), [ids[2], cancel_all]);
+    matcher.admission.finish_work(START, work);
+    assert_eq!(matcher.take_released_ids(), [last]);
+}
+
+#[test]
+fn absorbs_a_burst_in_order() {
+    let mut matcher = TestMatcher::new();
+    let accounts = (0..30_000).map(|index| if index % 2 == 0 { MAKER } else { 4 + index % 28 });
+    (4..32).for_each(|account| matcher.record_usage(account, 0, 2_000));
+    accounts.for_each(|account| _ = matcher.send_actions(account, vec![create_amend(0)]));
+    let mut last_ids = BTreeMap::new();
+    let completed: Vec<_> = (0..15).flat_map(|_| matcher.complete_requests()).collect();
+    for WaitingRequest { caller, signed, .. } in &completed {
+        assert!(last_ids.insert(signed.request.account, caller.call_id) < Some(caller.call_id));
+    }
+    assert_eq!((completed.len(), matcher.take_refusals()), (30_000, Vec::new()));
+}
+
+#[test]
+fn a_full_queue_refuses_the_heaviest_account_and_serves_the_lightest() {
+    for account in [MAKER, FLOODER] {
+        let mut matcher = TestMatcher::new();
+        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        let flood_ids: Vec<_> =
+            (0..200).map(|_| matcher.send_actions(account, vec![create_amend(0); 256])).collect();
+        let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+        let refusals = matcher.take_refusals();
+        assert!(refusals.len() >= 200 - MAX_NORMAL_QUEUE_WORK / 256);
+        assert!(refusals.iter().all(|(id, _)| flood_ids[64..].contains(id)), "{refusals:?}");
+        matcher.take_released_ids();
+        matcher.admission.finish_work(START, work);
+        assert_eq!(matcher.take_released_ids()[0], id);
+    }
+}
+
+#[test]
+fn accounts_above_their_allowance_share_a_small_window() {
+    let mut matcher = TestMatcher::new();
+    for account in (4..32).cycle().take(28 * 20) {
+        matcher.record_usage(account, 400, 0);
+        matcher.send_actions(account, vec![create_amend(0)]);
+    }
+    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+    let released_ids = matcher.take_released_ids();
+    assert_eq!(released_ids.len(), SHARED_EXCESS_WINDOW_WORK / (1 + SIGNATURE_WORK) + 1);
+    assert_eq!(released_ids.last(), Some(&id));
+}
+
+#[test]
+fn refuses_an_account_until_time_or_fees_pay_its_debt() {
+    let mut matcher = TestMatcher::new();
+    let find_refusal = |matcher: &mut TestMatcher, account| {
+        matcher.send_actions(account, vec![create_amend(0)]);
+        matcher.take_refusals().pop().map(|(_, error)| error)
+    };
+    for account in [MAKER, FLOODER, TRADER] {
+        matcher.record_usage(account, 30_100, 0);
+    }
+    let retry_after_us = 2 * SECOND_US + 1;
+    let expected = Some(RequestError::AllowanceExceeded { retry_after_us });
+    assert_eq!(
+        [MAKER, FLOODER].map(|account| find_refusal(&mut matcher, account)),
+        [None, expected]
+    );
+    matcher.record_usage(TRADER, 0, 101);
+    assert_eq!(find_refusal(&mut matcher, TRADER), None);
+    matcher.admission.advance_time(Timestamp(retry_after_us - 1));
+    assert!(find_refusal(&mut matcher, FLOODER).is_some());
+    matcher.admission.advance_time(Timestamp(retry_after_us));
+    assert_eq!(find_refusal(&mut matcher, FLOODER), None);
+}
+
+#[test]
+fn an_account_without_allowance_can_only_cancel_resting_orders() {
+    let mut matcher = TestMatcher::new();
+    matcher.rest_orders(FLOODER, 3);
+    matcher.record_usage(FLOODER, 100_000, 0);
+    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    let diluted = [1, 7, 8].map(create_cancel).to_vec();
+    let [first, _copy, missing, _diluted, mixed, cancel_all] = [
+        vec![create_cancel(0)],
+        vec![create_cancel(0)],
+        vec![create_cancel(7)],
+        diluted,
+        vec![create_cancel(2), create_bid(7)],
+        vec![CANCEL_ALL],
+    ]
+    .map(|actions| matcher.send_actions(FLOODER, actions));
+    // The copy and the diluted request get spare capacity, which is the excess lane's.
+    let released = matcher.admission.released.iter();
+    let prioritized = released.filter(|waiting| waiting.pipeline_work.excess == 0);
+    assert!(prioritized.map(|waiting| waiting.caller.call_id).eq([first, cancel_all]));
+    assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([missing, mixed]));
+}
+
+#[test]
+fn cancels_of_missing_orders_lose_their_priority_under_overload() {
+    let mut matcher = TestMatcher::new();
+    matcher.rest_orders(TRADER, 1);
+    matcher.fill_pipeline(create_cancel(0), 2 * OVERLOAD_WORK);
+    let [_missing, resting] =
+        [7, 0].map(|id| matcher.send_actions(TRADER, vec![create_cancel(id)]));
+    assert_eq!(matcher.take_released_ids(), [resting]);
+}
+
+#[test]
+fn a_cancel_takes_no_excess_orders_around_the_queue() {
+    let mut matcher = TestMatcher::new();
+    matcher.rest_orders(FLOODER, 1);
+    matcher.record_usage(FLOODER, 400, 0);
+    let ids = [(); 8].map(|()| matcher.send_actions(FLOODER, vec![create_amend(0); 256]));
+    let cancel_id = matcher.send_actions(FLOODER, vec![CANCEL_ALL]);
+    assert_eq!(matcher.take_released_ids(), [&ids[..4], &[cancel_id]].concat());
+    assert!(matcher.take_refusals().iter().map(|(id, _)| id).eq(&ids[4..]));
+}
+
+#[test]
+fn large_cancel_alls_enter_one_after_another() {
+    let mut matcher = TestMatcher::new();
+    for (account, order_count) in [(MAKER, 3_000), (FLOODER, 3_000), (TRADER, 256)] {
+        matcher.rest_orders(account, order_count);
+    }
+    matcher.send_actions(MAKER, vec![CANCEL_ALL]);
+    let waiting = matcher.create_waiting(FLOODER, vec![CANCEL_ALL]);
+    let waiting = matcher.offer_request(waiting).unwrap();
+    matcher.send_actions(TRADER, vec![CANCEL_ALL]);
+    assert_eq!(matcher.complete_requests().len(), 2);
+    assert!(matcher.offer_request(waiting).is_none());
+    assert_eq!(matcher.complete_requests().len(), 1);
+}
+
+#[test]
+fn a_stalled_pipeline_refuses_the_queue_before_the_clients_time_out() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+    matcher.admission.expire_requests(START.add_us(MAX_WAIT_US));
+    assert_eq!(matcher.take_refusals(), []);
+    matcher.admission.expire_requests(START.add_us(MAX_WAIT_US + 1));
+    assert_eq!(matcher.take_refusals(), [(id, RequestError::Overloaded)]);
+    assert!(!matcher.admission.has_queue());
+}
+
+/// Keeps a pipeline overloaded whose latency is `round_trip_us` plus 50 µs for each action in it.
+/// Returns its final action count.
+fn simulate_window(round_trip_us: u64) -> usize {
+    let (mut matcher, mut pipeline) = (TestMatcher::new(), VecDeque::new());
+    let work = PipelineWork { normal: 64, ..Default::default() };
+    for request_count in [64].into_iter().chain([1; 5_000]) {
+        (0..request_count).for_each(|_| _ = matcher.send_actions(MAKER, vec![create_amend(0); 64]));
+        pipeline.extend(matcher.admission.released.drain(..).map(|_| matcher.now));
+        let entered_at = pipeline.pop_front().unwrap();
+        let now = matcher.now.max(entered_at.add_us(round_trip_us)).add_us(64 * 50);
+        matcher.admission.record_batch(now, now.get_us_since(entered_at), work);
+        matcher.admission.finish_work(now, work);
+        matcher.now = now;
+    }
+    matcher.admission.pipeline.normal
+}
+
+#[test]
+fn the_window_covers_the_round_trip_and_a_bounded_queue() {
+    let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
+    assert!((MIN_WINDOW_WORK..1_200).contains(&near_count), "{near_count}");
+    assert!((2_000..3_600).contains(&distant_count), "{distant_count}");
+}

@@ -1,0 +1,48 @@
+//! Limits each matcher's part of the proposed and unexecuted requests.
+//!
+//! An honest matcher limits itself by its window. A Byzantine one does not, so a leader gives no
+//! origin much more than the median origin asks for, and that is an honest matcher's demand.
+
+use std::collections::BTreeMap;
+
+use bexley_types::NodeKey;
+
+/// The share while half of the matchers are idle, as they are if clients use only a few. It equals
+/// the window of a burst.
+const MIN_SHARE_ACTION_COUNT: usize = 2_048;
+/// The matcher of an account with 10% of all traffic has about twice the median load.
+const MEDIAN_MULTIPLIER: usize = 3;
+
+pub(super) struct OriginShares {
+    share_action_count: usize,
+    used_action_counts: BTreeMap<NodeKey, usize>,
+}
+
+impl OriginShares {
+    /// `batches` yields the origin and the action count of each unexecuted batch.
+    pub fn new(member_count: usize, batches: impl Iterator<Item = (NodeKey, usize)>) -> Self {
+        let mut demands = BTreeMap::<_, usize>::new();
+        batches
+            .for_each(|(origin, action_count)| *demands.entry(origin).or_default() += action_count);
+        let mut demands: Vec<_> = demands.into_values().collect();
+        demands.sort_unstable();
+        let median = demands.into_iter().nth_back(member_count / 2).unwrap_or(0);
+        let share_action_count = MIN_SHARE_ACTION_COUNT.max(MEDIAN_MULTIPLIER * median);
+        Self { share_action_count, used_action_counts: BTreeMap::new() }
+    }
+
+    /// Charges a batch to the first of the matchers that claim it whose share is not used up.
+    /// Returns `false` if there is none.
+    pub fn try_charge(
+        &mut self,
+        mut origins: impl Iterator<Item = NodeKey>,
+        action_count: usize,
+    ) -> bool {
+        origins.any(|origin| {
+            let used_count = self.used_action_counts.entry(origin).or_default();
+            let has_share = *used_count < self.share_action_count;
+            *used_count += if has_share { action_count } else { 0 };
+            has_share
+        })
+    }
+}

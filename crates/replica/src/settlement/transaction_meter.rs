@@ -1,0 +1,62 @@
+//! Each account's debt against its allowance of transactions.
+//!
+//! Only final transactions are charged, in block time, so every validator knows an account's use of
+//! all validators. The meter is not replicated: a validator that restarts forgets the debts.
+
+use std::collections::BTreeMap;
+
+use bexley_ledger::Ledger;
+use bexley_types::{
+    ALLOWED_TRANSACTIONS_PER_SECOND, AccountId, Block, SECOND_US, Timestamp, Transaction,
+    TransactionError,
+};
+
+const CLEANUP_INTERVAL_US: u64 = 10 * SECOND_US;
+
+#[derive(Default)]
+pub(super) struct TransactionMeter {
+    /// The block time at which each debt is 0, and the cost at which it was incurred.
+    debts: BTreeMap<AccountId, (Timestamp, u64)>,
+    block_time: Timestamp,
+    next_cleanup_at: Timestamp,
+}
+
+/// Returns the debt of one transaction, which is 0 on a chain without allowances.
+fn compute_cost_us(ledger: &Ledger, account: AccountId) -> u64 {
+    ledger.get_allowances().map_or(0, |allowances| {
+        SECOND_US / ALLOWED_TRANSACTIONS_PER_SECOND / u64::from(allowances.get_multiplier(account))
+    })
+}
+
+impl TransactionMeter {
+    /// Returns the debt after `added_count` more transactions. A changed multiplier clears it.
+    pub fn compute_debt_us(&self, ledger: &Ledger, account: AccountId, added_count: u64) -> u64 {
+        let cost_us = compute_cost_us(ledger, account);
+        let debt = self.debts.get(&account).filter(|debt| debt.1 == cost_us);
+        debt.map_or(0, |debt| debt.0.get_us_since(self.block_time)) + added_count * cost_us
+    }
+
+    /// Any leader can include a copy of a transaction, so only one that uses its nonce is charged.
+    pub fn record_block(&mut self, ledger: &Ledger, block: &Block) {
+        let block_time = block.get_header().timestamp;
+        self.block_time = block_time;
+        for executed in block.get_transactions() {
+            use TransactionError::{SequenceAhead, SequenceUsed, Unauthorized};
+            if let Transaction::Owner { command, .. } = &executed.transaction
+                && !matches!(
+                    executed.outcome,
+                    Err(SequenceAhead { .. } | SequenceUsed { .. } | Unauthorized)
+                )
+            {
+                let drained_at =
+                    block_time.add_us(self.compute_debt_us(ledger, command.account, 1));
+                let cost_us = compute_cost_us(ledger, command.account);
+                self.debts.insert(command.account, (drained_at, cost_us));
+            }
+        }
+        if block_time >= self.next_cleanup_at {
+            self.next_cleanup_at = block_time.add_us(CLEANUP_INTERVAL_US);
+            self.debts.retain(|_, debt| debt.0 > block_time);
+        }
+    }
+}
