@@ -63,6 +63,11 @@ fn refund_passes() {
     assert_scenario_passes("refund");
 }
 
+#[test]
+fn flood_passes() {
+    assert_scenario_passes("flood");
+}
+
 struct ExistingCluster(tempfile::TempDir);
 
 impl Drop for ExistingCluster {

@@ -22,8 +22,12 @@ use bexley_cluster::{Cluster, NodeEntry, read_log_tail};
 use bexley_node::NodeRole;
 use bexley_types::BlockHeight;
 
-use self::load::{Load, OrderSender};
-pub use self::{deployment::Deployment, load::PRICE_TICKS, report::Report};
+use self::load::Load;
+pub use self::{
+    deployment::Deployment,
+    load::{OrderSender, PRICE_TICKS, create_order},
+    report::Report,
+};
 use crate::history::{History, OrderLog};
 
 /// Only a stalled cluster reaches it, even on a loaded machine.

@@ -1,6 +1,7 @@
 //! The scenarios, and the cluster that each one needs at each size.
 
 mod bad_receipts;
+mod flood;
 mod forced_rotation;
 mod refund;
 mod replay;
@@ -23,6 +24,7 @@ enum Scenario {
     BadReceipts,
     Replay,
     Refund,
+    Flood,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -53,7 +55,10 @@ pub struct RunArguments {
     /// In `bad-receipts`, forge only 1% of the deliveries: no matcher or client floods
     #[arg(long)]
     no_floods: bool,
-    /// Run `rotation` or `bad-receipts` on this generated cluster, which `bexley-scenario cluster
+    /// In `flood`, run only these floods [default: all]
+    #[arg(long, value_delimiter = ',')]
+    floods: Vec<flood::FloodKind>,
+    /// Run `rotation`, `bad-receipts` or `flood` on this generated cluster, which `bexley-scenario cluster
     /// start` has started on each of its hosts
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -75,6 +80,7 @@ pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
 
 async fn run_checks(arguments: RunArguments) -> Result<()> {
     let RunArguments { name, size, no_floods, .. } = arguments;
+    let floods = arguments.floods.clone();
     let harness = &start_harness(arguments).await?;
     match name {
         Scenario::Rotation => rotation::run_checks(harness, size).await?,
@@ -82,6 +88,7 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::BadReceipts => bad_receipts::run_checks(harness, size, !no_floods).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
+        Scenario::Flood => flood::run_checks(harness, size, &floods).await?,
     }
     let failure_count = harness.report.get_failure_count();
     ensure!(failure_count == 0, "{failure_count} checks failed");
@@ -93,7 +100,8 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
     let RunArguments { name, size, rate, validators, directory, keep_directory, .. } = arguments;
     let report = Report::new(size == Size::Full);
     let (deployment, account_count) = if let Some(directory) = directory {
-        let is_supported = matches!(name, Scenario::Rotation | Scenario::BadReceipts);
+        let is_supported =
+            matches!(name, Scenario::Rotation | Scenario::BadReceipts | Scenario::Flood);
         ensure!(is_supported, "{name:?} kills nodes, so it cannot use --directory");
         (Deployment::open(&directory)?, u32::MAX)
     } else {
@@ -107,10 +115,13 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
             Scenario::BadReceipts => {}
             Scenario::Replay => replay::configure_cluster(&mut options, size),
             Scenario::Refund => refund::configure_cluster(&mut options, size),
+            Scenario::Flood => (options.gateways, options.allowance_multiplier) = (1, 1),
         }
         (Deployment::create(options, keep_directory).await?, account_count)
     };
-    let (cluster, rate) = (&deployment.cluster, rate.unwrap_or(size.select_value(100, 20_000)));
+    // The load's fills are too small to earn allowance, so `flood` adds traffic of its own.
+    let full_rate = if name == Scenario::Flood { 1_000 } else { 20_000 };
+    let (cluster, rate) = (&deployment.cluster, rate.unwrap_or(size.select_value(100, full_rate)));
     report.print_note(format_args!(
         "{name:?} at {rate} fills/s: {} matchers, {} validators, {} accounts and {} markets in {}",
         cluster.genesis.matchers.members.len(),
@@ -131,6 +142,7 @@ fn create_options(size: Size) -> InitOptions {
         archive_validators: size.select_value(2, 7),
         archive_matchers: 2,
         gateways: 0,
+        allowance_multiplier: 1_000,
         ..InitOptions::new("")
     }
 }
