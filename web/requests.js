@@ -32,7 +32,8 @@ async function lookUpOrder(path, expiresAtUs, bookGeneration) {
 }
 
 /** Returns the action's `result`. If no ack arrives before the request expires, it returns a
- * `lookup` of the order `clientOrderId` instead. It throws only if the action did not execute.
+ * `lookup` of the order `clientOrderId` instead, with the first `refusal` of a retry. It throws
+ * only if the action did not execute.
  * @param {Signer} signer @param {number[]} action @param {bigint} clientOrderId
  * @param {() => void} onRetry Called while the outcome is unknown. */
 export async function submitAction(signer, action, clientOrderId, onRetry) {
@@ -44,12 +45,15 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
   const expiresAtMs = performance.now() + REQUEST_LIFETIME_MS;
   const signedRequest = await signRequest(signer, status, expiresAtUs, action);
   const orderPath = `accounts/${signer.account}/orders/${clientOrderId}`;
+  let refusal = "";
   // The matchers execute the same bytes at most once, and answer a retry with the first result.
   for (let isFirstAttempt = true; ; isFirstAttempt = false) {
     const timeout = AbortSignal.timeout(RELAY_TIMEOUT_MS);
     const ack = await relayBytes("requests", signedRequest, timeout).catch((error) => {
+      if (!REFUSAL_CODES.includes(getErrorCode(error) ?? "")) return;
       // The refusal of a later copy says nothing about an earlier one.
-      if (isFirstAttempt && REFUSAL_CODES.includes(getErrorCode(error) ?? "")) throw error;
+      if (isFirstAttempt) throw error;
+      refusal ||= ` (${getErrorMessage(error)})`;
     });
     const result = ack?.results?.[0];
     if (result?.type === "error") throw new Error(result.message);
@@ -59,7 +63,7 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
       const lookup = await lookUpOrder(orderPath, expiresAtUs, status.book_generation).catch(
         console.warn,
       );
-      if (lookup) return { lookup };
+      if (lookup) return { lookup, refusal };
     }
     await sleep(RETRY_DELAY_MS);
   }

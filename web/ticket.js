@@ -80,14 +80,14 @@ async function placeOrder(signer, { market, symbol, tick, lot }, showProgress) {
   const subject = `${side} ${lot.formatCount(quantityLots)} ${symbol} at ${tick.formatCount(priceTicks)}`;
   showProgress(`Sending: ${subject}`);
   const onRetry = () => showProgress(`${RETRY_TEXT}: ${subject}`);
-  const { result, lookup } = await submitAction(signer, action, clientOrderId, onRetry);
+  const { result, lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry);
   if (lookup && !lookup.order && !lookup.isComplete) {
     throw new Error(
       `Outcome unknown: ${subject}. It is not open; check My fills before you repeat it`,
     );
   }
   const order = result ?? lookup?.order;
-  if (!order || order.status === "rejected") throw new Error(`Not placed: ${subject}`);
+  if (!order || order.status === "rejected") throw new Error(`Not placed: ${subject}${refusal}`);
   const [filled, resting] = [order.filled_lots, order.resting_lots].map((lots) =>
     lot.formatCount(lots),
   );
@@ -101,9 +101,9 @@ export function cancelOrder(signer, order, subject) {
     const action = encodeCancel(clientOrderId, order.market);
     showProgress(`Cancelling: ${subject}`);
     const onRetry = () => showProgress(`${RETRY_TEXT}: cancel ${subject}`);
-    const { lookup } = await submitAction(signer, action, clientOrderId, onRetry);
+    const { lookup, refusal } = await submitAction(signer, action, clientOrderId, onRetry);
     const status = lookup ? lookup.order?.status : "cancelled";
-    if (status === "resting") throw new Error(`Still open: ${subject}`);
+    if (status === "resting") throw new Error(`Still open: ${subject}${refusal}`);
     return `${status === "cancelled" ? "Cancelled" : "No longer open"}: ${subject}`;
   });
 }

@@ -103,6 +103,17 @@ test("reports an order and a cancel that never reached the gateway", async (cont
   assert.equal(cluster.countOpenOrders(trader), 1);
 });
 
+test("shows why the gateway refused an order", async (context) => {
+  const { tab, page } = await cluster.openTraderTab(context);
+  const json = { code: "rate_limited", message: "the account is above its allowance" };
+  await page.route(RELAY, (route) => route.fulfill({ status: 429, json }));
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result.failure", json.message);
+  await page.route(RELAY, sendBadGateway, { times: 1 });
+  await tab.placeOrder();
+  await tab.waitForText("#ticket-result.failure", /Not placed.*above its allowance/);
+});
+
 test("does not send an order late after the gateway hung", async (context) => {
   const { trader, tab } = await cluster.openTraderTab(context);
   await cluster.runWhilePaused("gateway", async () => {

@@ -7,11 +7,11 @@ use std::{fmt::Display, io, net::SocketAddr, path::PathBuf};
 
 use axum::{
     Json,
-    http::StatusCode,
-    response::{IntoResponse, Response},
+    http::{StatusCode, header::RETRY_AFTER},
+    response::{AppendHeaders, IntoResponse, Response},
 };
-use bexley_client::{ClientError, SubmitError};
-use bexley_types::{ActionError, RequestError};
+use bexley_client::{ClientError, RefusalReason, SubmitError};
+use bexley_types::{ActionError, RequestError, SECOND_US};
 use serde::Serialize;
 
 use crate::lock::RENEWAL_ADVICE;
@@ -40,6 +40,7 @@ pub enum Code {
     Timeout = -1007,
     ServerBusy = -1008,
     FilterFailure = -1013,
+    TooManyOrders = -1015,
     UnsupportedOperation = -1020,
     InvalidTimestamp = -1021,
     InvalidSignature = -1022,
@@ -81,6 +82,8 @@ pub struct ApiError {
     pub code: i32,
     #[serde(rename = "msg")]
     message: String,
+    #[serde(skip)]
+    retry_after_s: Option<u64>,
 }
 
 impl ApiError {
@@ -88,12 +91,13 @@ impl ApiError {
         let status = match code {
             Code::Unknown => StatusCode::INTERNAL_SERVER_ERROR,
             Code::Disconnected | Code::ServerBusy => StatusCode::SERVICE_UNAVAILABLE,
+            Code::TooManyOrders => StatusCode::TOO_MANY_REQUESTS,
             Code::Timeout => StatusCode::GATEWAY_TIMEOUT,
             Code::UnsupportedOperation => StatusCode::NOT_FOUND,
             Code::BadApiKeyFormat | Code::RejectedApiKey => StatusCode::UNAUTHORIZED,
             _ => StatusCode::BAD_REQUEST,
         };
-        Self { status, code: code as i32, message: message.to_string() }
+        Self { status, code: code as i32, message: message.to_string(), retry_after_s: None }
     }
 
     pub fn for_gateway(reason: impl Display) -> Self {
@@ -123,7 +127,8 @@ impl ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, Json(self)).into_response()
+        let retry_after = self.retry_after_s.map(|delay_s| (RETRY_AFTER, delay_s));
+        (self.status, AppendHeaders(retry_after), Json(self)).into_response()
     }
 }
 
@@ -154,6 +159,15 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let code = match &error {
             ClientError::Action(error) => return (*error).into(),
+            ClientError::Submit(SubmitError::Refused(RefusalReason::Request(
+                RequestError::AllowanceExceeded { retry_after_us },
+            ))) => {
+                let retry_after_s = Some(retry_after_us.div_ceil(SECOND_US));
+                return Self {
+                    retry_after_s,
+                    ..Self::new(Code::TooManyOrders, "Too many new orders.")
+                };
+            }
             ClientError::Submit(SubmitError::Refused(_)) => Code::ServerBusy,
             ClientError::Submit(SubmitError::Rejected(RequestError::UnauthorizedKey {
                 ..
@@ -176,5 +190,21 @@ impl From<ClientError> for ApiError {
 impl From<fjall::Error> for ApiError {
     fn from(error: fjall::Error) -> Self {
         Self::new(Code::Unknown, format!("The order database failed: {error}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exceeded_allowance_is_a_rate_limit_with_a_retry_time() {
+        let refusal = RequestError::AllowanceExceeded { retry_after_us: 1_200_000 };
+        let error = ClientError::Submit(SubmitError::Refused(RefusalReason::Request(refusal)));
+        let error = ApiError::from(error);
+        assert_eq!((error.code, error.is_ambiguous()), (-1015, false));
+        let response = error.into_response();
+        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(response.headers()[RETRY_AFTER], "2");
     }
 }
