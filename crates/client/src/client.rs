@@ -73,9 +73,8 @@ impl Client {
     }
 
     /// Queues `request` without waiting, from any thread. The same bytes are retried until
-    /// `expires_at`. An account's requests execute in the order of these calls, except that later
-    /// ones may overtake a request that a matcher refused, and that cancels overtake orders that
-    /// wait for a matcher with 4,096 unanswered requests.
+    /// `expires_at`. An account's requests execute in the order of these calls, or not at all. Only
+    /// a cancel may run ahead, and never of a request that places or amends an order that it names.
     ///
     /// `on_outcome` runs exactly once, normally on the submission task, so it must not block.
     pub fn enqueue_request(

@@ -17,6 +17,8 @@ use crate::{
 
 const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 
+/// An action is submitted by the call, not by the first poll of its future, so actions execute in
+/// call order.
 pub struct Trader {
     pub(crate) client: Client,
     pub(crate) account: AccountId,
@@ -67,32 +69,45 @@ impl Trader {
     }
 
     /// Executes up to 256 actions consecutively. Each succeeds or fails by itself.
-    pub async fn submit_actions(&self, actions: Vec<Action>) -> Result<RequestAck, SubmitError> {
-        self.client.submit_request(self.sign_actions(actions)).await
+    pub fn submit_actions(
+        &self,
+        actions: Vec<Action>,
+    ) -> impl Future<Output = Result<RequestAck, SubmitError>> + use<> {
+        self.client.submit_request(self.sign_actions(actions))
     }
 
-    async fn submit_action(&self, action: Action) -> Result<ActionEffect, ClientError> {
-        let ack = self.submit_actions(vec![action]).await?;
-        Ok(match_response!(ack.results[..], [result] => result)??)
+    fn submit_action(
+        &self,
+        action: Action,
+    ) -> impl Future<Output = Result<ActionEffect, ClientError>> + use<> {
+        let ack = self.submit_actions(vec![action]);
+        async { Ok(match_response!(ack.await?.results[..], [result] => result)??) }
     }
 
-    async fn submit_order_action(&self, action: Action) -> Result<OrderEffect, ClientError> {
-        match_response!(self.submit_action(action).await?, ActionEffect::Order(effect) => effect)
+    fn submit_order_action(
+        &self,
+        action: Action,
+    ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
+        let effect = self.submit_action(action);
+        async { match_response!(effect.await?, ActionEffect::Order(effect) => effect) }
     }
 
-    pub async fn place_order(&self, order: NewOrder) -> Result<OrderEffect, ClientError> {
-        self.submit_order_action(Action::Place(order)).await
+    pub fn place_order(
+        &self,
+        order: NewOrder,
+    ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
+        self.submit_order_action(Action::Place(order))
     }
 
     /// Fills at `price_cap_ticks` or better, and drops the remainder.
-    pub async fn place_market_order(
+    pub fn place_market_order(
         &self,
         client_order_id: ClientOrderId,
         market: MarketId,
         side: Side,
         price_cap_ticks: u64,
         quantity_lots: u64,
-    ) -> Result<OrderEffect, ClientError> {
+    ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
         self.place_order(NewOrder {
             client_order_id,
             market,
@@ -102,62 +117,74 @@ impl Trader {
             price_ticks: price_cap_ticks,
             quantity_lots,
         })
-        .await
     }
 
     /// Sets the order's price, and the most that it fills in all. The order is cancelled if it has
     /// already filled `total_quantity_lots`.
-    pub async fn amend_order_total(
+    pub fn amend_order_total(
         &self,
         client_order_id: ClientOrderId,
         market: MarketId,
         price_ticks: u64,
         total_quantity_lots: u64,
-    ) -> Result<OrderEffect, ClientError> {
+    ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
         let action =
             Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots };
-        self.submit_order_action(action).await
+        self.submit_order_action(action)
     }
 
     /// `quantity_lots` is the new remaining quantity, on top of any fill that the caller has not
     /// seen yet. To reduce an order, use [`Self::amend_order_total`].
-    pub async fn amend_order(
+    pub fn amend_order(
         &self,
         client_order_id: ClientOrderId,
         market: MarketId,
         price_ticks: u64,
         quantity_lots: u64,
-    ) -> Result<OrderEffect, ClientError> {
+    ) -> impl Future<Output = Result<OrderEffect, ClientError>> + use<> {
         let action = Action::Amend { client_order_id, market, price_ticks, quantity_lots };
-        self.submit_order_action(action).await
+        self.submit_order_action(action)
     }
 
-    pub async fn cancel_order(
+    pub fn cancel_order(
         &self,
         client_order_id: ClientOrderId,
         market: MarketId,
-    ) -> Result<(), ClientError> {
-        self.submit_action(Action::Cancel { client_order_id, market }).await.map(drop)
+    ) -> impl Future<Output = Result<(), ClientError>> + use<> {
+        let effect = self.submit_action(Action::Cancel { client_order_id, market });
+        async { effect.await.map(drop) }
     }
 
     /// Returns the number of cancelled orders. `None` selects every market.
-    pub async fn cancel_all_orders(&self, market: Option<MarketId>) -> Result<u32, ClientError> {
-        let effect = self.submit_action(Action::CancelAll { market }).await?;
-        match_response!(effect, ActionEffect::Cancelled { order_count } => order_count)
+    pub fn cancel_all_orders(
+        &self,
+        market: Option<MarketId>,
+    ) -> impl Future<Output = Result<u32, ClientError>> + use<> {
+        let effect = self.submit_action(Action::CancelAll { market });
+        async {
+            match_response!(effect.await?, ActionEffect::Cancelled { order_count } => order_count)
+        }
     }
 
     /// Replaces the time at which the matchers cancel all of the account's orders.
-    pub async fn schedule_cancel_all(
+    pub fn schedule_cancel_all(
         &self,
         trigger_at: Option<Timestamp>,
-    ) -> Result<(), ClientError> {
-        self.submit_action(Action::ScheduleCancelAll { trigger_at }).await.map(drop)
+    ) -> impl Future<Output = Result<(), ClientError>> + use<> {
+        let effect = self.submit_action(Action::ScheduleCancelAll { trigger_at });
+        async { effect.await.map(drop) }
     }
 
     /// Returns the sequence of the receipt that makes `amount` available when it settles.
-    pub async fn unlock_funds(&self, asset: AssetId, amount: Amount) -> Result<u64, ClientError> {
-        let effect = self.submit_action(Action::Unlock { asset, amount }).await?;
-        match_response!(effect, ActionEffect::UnlockIssued { receipt_sequence } => receipt_sequence)
+    pub fn unlock_funds(
+        &self,
+        asset: AssetId,
+        amount: Amount,
+    ) -> impl Future<Output = Result<u64, ClientError>> + use<> {
+        let effect = self.submit_action(Action::Unlock { asset, amount });
+        async {
+            match_response!(effect.await?, ActionEffect::UnlockIssued { receipt_sequence } => receipt_sequence)
+        }
     }
 
     pub async fn get_order(

@@ -3,7 +3,7 @@
 use bexley_crypto::Committee;
 use bexley_types::{
     MonotonicTime, NodeKey, SECOND_US, SignedRequest,
-    client_protocol::{CallError, NodeStatus, Query, Response},
+    client_protocol::{CallError, MAX_PREDECESSOR_COUNT, NodeStatus, Query, Response},
 };
 
 use crate::{
@@ -47,7 +47,13 @@ pub(crate) trait RoleLogic {
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion);
 
     /// Takes a trader's request. `caller` gets one response, now or later.
-    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, signed: SignedRequest);
+    fn submit_request(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
+    );
 
     /// Returns `Ok(None)` if the response follows later.
     fn answer_query(
@@ -148,7 +154,18 @@ impl Replica for RoleReplica {
                 self.role.handle_link_change(context, &peer, is_connected);
             }
             Input::QueryReceived { caller, query: Query::SubmitRequest(signed) } => {
-                self.role.submit_request(context, caller, signed);
+                self.role.submit_request(context, caller, signed, Vec::new());
+            }
+            Input::QueryReceived {
+                caller,
+                query: Query::SubmitRequestAfter { signed, predecessor_ids },
+            } => {
+                if predecessor_ids.len() > MAX_PREDECESSOR_COUNT {
+                    let reason = format!("predecessor_ids exceeds {MAX_PREDECESSOR_COUNT} items");
+                    context.send_response(caller, Response::Error(CallError::Malformed { reason }));
+                } else {
+                    self.role.submit_request(context, caller, signed, predecessor_ids);
+                }
             }
             Input::QueryReceived { caller, query } => {
                 let needs_job = matches!(query, Query::GetBalanceProof { .. });

@@ -108,6 +108,8 @@ wire_types! {
         UnsupportedAction { required_version: RulesVersion },
         #[error("the account is above its allowance; retry in {retry_after_us} microseconds")]
         AllowanceExceeded { retry_after_us: u64 },
+        #[error("the matcher has not taken a request in predecessor_ids; retry after that one")]
+        PredecessorMissing,
     }
 }
 
@@ -123,6 +125,7 @@ impl RequestError {
                 | Self::NotActiveMatcher
                 | Self::NoQuorum
                 | Self::AllowanceExceeded { .. }
+                | Self::PredecessorMissing
         )
     }
 }

@@ -6,7 +6,7 @@ use bexley_client::get_wall_time;
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, Workspace};
+use crate::support::{TestCluster, Workspace, wait_until};
 
 const BENCH: &str = "bench --trace trace.csv --timeout-seconds 50";
 
@@ -110,4 +110,42 @@ fn rematches_across_a_rotation_and_a_forced_closure() {
         (&json!(2), &json!(3))
     );
     assert_eq!(test.call("export actions --output actions.csv")["row_count"], 6);
+}
+
+#[test]
+fn executes_a_burst_in_trace_order_across_a_failover() {
+    const ORDER_COUNT: usize = 15_000;
+    let workspace = Workspace::new();
+    let mut trace = "time_us,account,action,client_order_id,market,side,time_in_force,price_ticks,\
+                     quantity_lots\n"
+        .to_owned();
+    for id in 1..=ORDER_COUNT {
+        // The first quantity is above a generated market's default limit.
+        let quantity_lots = if id == 1 { 1_000_001 } else { 1 };
+        trace += &format!("0,0,place,{id},0,buy,gtc,1,{quantity_lots}\n0,0,cancel,{id},0,,,,\n");
+    }
+    trace += "0,0,cancel_all,,0,,,,\n";
+    fs::write(workspace.get_path("trace.csv"), trace).unwrap();
+    let test = TestCluster::start_in(workspace, "--trace trace.csv");
+    let bench = thread::scope(|scope| {
+        let bench = scope.spawn(|| test.call(BENCH));
+        // Account 0 uses `matcher-0`.
+        wait_until("the burst has started", || {
+            test.is_call_successful("order show --account 0 --client-order-id 1")
+        });
+        test.call("cluster stop --node matcher-0");
+        bench.join().unwrap()
+    });
+    test.call("export actions --output actions.csv");
+    let (executed, submitted) =
+        (read_actions(&test, "actions.csv"), read_actions(&test, "trace.csv"));
+    // A slow machine may refuse some, and a cancel may then pass other orders.
+    let is_place = |row: &&String| row.contains(",place,");
+    let mut places = submitted.iter().filter(is_place);
+    assert!(
+        executed.iter().filter(is_place).all(|row| places.any(|place| place == row)),
+        "{bench}"
+    );
+    assert_eq!(executed[0], submitted[0]);
+    assert_eq!(test.call("market book --market 0")["bids"], json!([]), "{bench}");
 }

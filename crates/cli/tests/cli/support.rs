@@ -131,6 +131,11 @@ impl TestCluster {
         self.run_json(&format!("{arguments} --directory net"))
     }
 
+    pub fn is_call_successful(&self, arguments: &str) -> bool {
+        let mut command = self.create_command(&format!("{arguments} --directory net"));
+        command.output().unwrap().status.success()
+    }
+
     #[track_caller]
     pub fn assert_call_failure(&self, arguments: &str, expected_text: &str) {
         self.assert_failure(&format!("{arguments} --directory net"), expected_text);

@@ -1,37 +1,43 @@
 //! Applies submissions, responses and timeouts to the pending requests.
 //!
 //! Whenever a link changes state, all unsent requests are sent in submission order before any new
-//! one. So each matcher receives an account's requests in order, and failover keeps that order.
-//! Only a cancel overtakes the orders in a backlog.
+//! one. `Sequencer` keeps each account's order, and `Router` chooses its matcher.
 
 use std::{
     collections::BTreeMap,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
 use bexley_types::{
-    RequestError, RequestResult,
+    AccountId, RequestError, RequestResult,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
 
 use super::{
     RequestOutcome, Submission,
-    backlog::Backlog,
+    backlog::Backlogs,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::PendingRequest,
     router::Router,
+    sequencer::Sequencer,
 };
 use crate::{
     AttemptKind, RefusalReason, SubmitError, channel::ChannelEvent, directory::Directory,
     get_wall_time,
 };
 
+/// The limit on a cancel's wait behind orders that the matchers refuse.
+const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
+
 /// What a response means for its request and its link.
 enum Answer {
     Result(RequestResult),
     /// Concerns this request; it is retried after a delay.
     RequestRefused(RefusalReason),
+    /// An earlier request was not taken; this one is retried after it.
+    PredecessorMissing,
     /// Concerns the matcher; all its requests move.
     LinkRefused(RefusalReason),
 }
@@ -43,6 +49,7 @@ impl From<Response> for Answer {
             Response::Request(Err(error @ (NoQuorum | NotActiveMatcher | Syncing))) => {
                 Self::LinkRefused(RefusalReason::Request(error))
             }
+            Response::Request(Err(RequestError::PredecessorMissing)) => Self::PredecessorMissing,
             Response::Request(Err(error)) if error.is_retryable() => {
                 Self::RequestRefused(RefusalReason::Request(error))
             }
@@ -60,11 +67,12 @@ pub struct Dispatcher<'a> {
     router: Router<'a>,
     events: EventSender,
     free_slot_count: &'a AtomicUsize,
-    /// By `call_id`, which is the submission order.
+    /// By `call_id`, which is the order of execution, apart from cancels that run ahead.
     requests: BTreeMap<u64, PendingRequest>,
     last_call_id: u64,
-    /// One per link. These orders are newer than their accounts' orders in `requests`.
-    backlogs: Vec<Backlog>,
+    sequencer: Sequencer,
+    /// These requests follow their accounts' requests in `requests`.
+    backlogs: Backlogs,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -75,12 +83,13 @@ impl<'a> Dispatcher<'a> {
     ) -> Self {
         let router = Router::new(directory, &events, Instant::now());
         let (requests, last_call_id) = (BTreeMap::new(), PROBE_CALL_ID);
-        let backlogs = router.links.iter().map(|_| Backlog::default()).collect();
-        Self { router, events, free_slot_count, requests, last_call_id, backlogs }
+        let (sequencer, mut backlogs) = (Sequencer::default(), Backlogs::default());
+        backlogs.set_link_count(router.links.len());
+        Self { router, events, free_slot_count, requests, last_call_id, sequencer, backlogs }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.requests.is_empty() && self.backlogs.iter().all(|backlog| backlog.requests.is_empty())
+        self.requests.is_empty() && self.backlogs.is_empty()
     }
 
     pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
@@ -94,46 +103,44 @@ impl<'a> Dispatcher<'a> {
 
     /// Sends a request that has had no attempt, or appends it to its link's backlog.
     fn route_request(&mut self, mut pending: PendingRequest, now: Instant) {
-        let signed = &pending.request;
-        if !signed.request.is_cancel_only()
-            && let Some(index) = self.router.select_link(signed.request.account)
-            && let Backlog { requests, .. } = &mut self.backlogs[index]
-            && !(requests.is_empty() && self.router.links[index].has_capacity_for(signed))
+        let (signed, account) = (&pending.request, pending.get_account());
+        if !self.backlogs.permits_overtaking(&signed.request)
+            && let Some(index) =
+                self.backlogs.find_link_index(account).or_else(|| self.router.select_link(account))
+            && (self.backlogs.has_requests(index)
+                || !self.router.links[index].has_capacity_for(signed))
         {
             pending.wait_for_window();
-            return requests.push_back(pending);
+            return self.backlogs.push_request(index, pending);
         }
         self.start_request(pending, now);
     }
 
     fn start_request(&mut self, mut pending: PendingRequest, now: Instant) {
         self.last_call_id += 1;
-        self.router.send_attempts(self.last_call_id, &mut pending, now);
+        pending.started_at = now;
+        self.sequencer.add_request(self.last_call_id, &mut pending);
+        self.router.offer_request(&mut self.sequencer, self.last_call_id, &mut pending, now);
         self.requests.insert(self.last_call_id, pending);
     }
 
-    /// Refuses the overdue orders, and sends those for which a window has capacity.
+    /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
         let max_burst = self.router.directory.options.max_burst_duration;
-        for index in 0..self.backlogs.len() {
-            while let Some(pending) = self.backlogs[index].pop_overdue(max_burst, now) {
-                let error = pending.create_expiry_error();
-                self.report_outcome(pending, Err(error));
-            }
-            while let Some(pending) = (self.backlogs[index].requests)
-                .pop_front_if(|oldest| self.router.links[index].has_capacity_for(&oldest.request))
-            {
-                self.start_request(pending, now);
+        for index in 0..self.router.links.len() {
+            loop {
+                if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {
+                    let error = pending.create_expiry_error();
+                    self.report_outcome(pending, Err(error));
+                } else if let Some(pending) = self.backlogs.pop_oldest_if(index, |oldest| {
+                    self.router.links[index].has_capacity_for(&oldest.request)
+                }) {
+                    self.start_request(pending, now);
+                } else {
+                    break;
+                }
             }
         }
-    }
-
-    /// Empties every backlog, and returns the requests in submission order.
-    fn take_backlogs(&mut self) -> Vec<PendingRequest> {
-        let backlogs = self.backlogs.iter_mut();
-        let mut unsent: Vec<_> = backlogs.flat_map(|backlog| backlog.requests.drain(..)).collect();
-        unsent.sort_by_key(|pending| pending.submitted_at);
-        unsent
     }
 
     /// Moves every request to the directory's new matcher set.
@@ -146,8 +153,8 @@ impl<'a> Dispatcher<'a> {
             router.retain_route(pending);
         }
         self.router = router;
-        let unsent = self.take_backlogs();
-        self.backlogs.resize_with(self.router.links.len(), Backlog::default);
+        let unsent = self.backlogs.take_requests();
+        self.backlogs.set_link_count(self.router.links.len());
         unsent.iter().for_each(|pending| self.router.retain_route(pending));
         self.resend_requests(now);
         unsent.into_iter().for_each(|pending| self.route_request(pending, now));
@@ -166,7 +173,7 @@ impl<'a> Dispatcher<'a> {
         }
         let mut expired_call_ids = Vec::new();
         for (call_id, pending) in &self.requests {
-            if now >= pending.deadline {
+            if now >= pending.deadline || pending.has_waited_too_long(now) {
                 expired_call_ids.push(*call_id);
             }
             for attempt in pending.attempts.iter().filter(|attempt| now >= attempt.timeout_at) {
@@ -176,10 +183,31 @@ impl<'a> Dispatcher<'a> {
         for call_id in expired_call_ids {
             self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()));
         }
+        self.unblock_cancels(now);
         self.resend_requests(now);
         self.drain_backlogs(now);
         if is_busy && !self.router.links.iter().any(|link| link.is_usable) {
             directory.refresh_signal.notify_one();
+        }
+    }
+
+    /// Refuses the orders that matchers keep refusing ahead of a cancel that may not pass them.
+    fn unblock_cancels(&mut self, now: Instant) {
+        let mut blocked_accounts = foldhash::HashSet::default();
+        let mut refusals = Vec::new();
+        for (call_id, pending) in self.requests.iter().rev() {
+            let account = pending.get_account();
+            let Some(reason) = self.sequencer.get_refusal(account) else { continue };
+            if pending.is_cancel_only() {
+                if !pending.may_run_ahead && now - pending.started_at >= MAX_CANCEL_DELAY {
+                    blocked_accounts.insert(account);
+                }
+            } else if blocked_accounts.contains(&account) && !pending.may_have_executed() {
+                refusals.push((*call_id, SubmitError::Refused(reason.clone())));
+            }
+        }
+        for (call_id, error) in refusals.into_iter().rev() {
+            self.complete_request(call_id, Err(error));
         }
     }
 
@@ -227,33 +255,46 @@ impl<'a> Dispatcher<'a> {
         self.router.report_attempt(pending, index, AttemptKind::Answered(&response));
         let may_execute = matches!(response, Response::Error(CallError::Unavailable { .. }));
         pending.record_answer(index, may_execute);
-        match Answer::from(response) {
-            Answer::Result(result) => {
-                if let Ok(ack) = &result {
-                    let Directory { acked_heights, log_height, options, .. } =
-                        self.router.directory;
-                    if !options.requires_ack_quorum {
-                        acked_heights.record_ack(index, ack.log_height, log_height.get());
-                    }
-                    self.router.links[index].record_ack();
-                }
-                match pending.record_result(index, result, self.router.thresholds) {
-                    Some(outcome) => self.complete_request(call_id, outcome),
-                    None => self.router.send_attempts(call_id, pending, now),
+        let account = pending.get_account();
+        let answer = match response {
+            // No retry can succeed soon, and waiting would block the account's other requests.
+            Response::Request(result @ Err(RequestError::FutureGeneration { .. }))
+                if pending.request.request.book_generation
+                    > self.router.directory.get_cached_ledger().book_generation =>
+            {
+                Answer::Result(result)
+            }
+            // Waiting it out would let one account fill a shared client's queue.
+            Response::Request(result @ Err(RequestError::AllowanceExceeded { .. }))
+                if !pending.may_have_executed() =>
+            {
+                Answer::Result(result)
+            }
+            response => Answer::from(response),
+        };
+        let max_burst = self.router.directory.options.max_burst_duration;
+        let may_refuse = now - pending.submitted_at >= max_burst
+            && !pending.may_have_executed()
+            && pending.results.is_empty();
+        match answer {
+            Answer::Result(result) => self.handle_result(index, call_id, result, now),
+            Answer::PredecessorMissing => {
+                let error = RefusalReason::Request(RequestError::PredecessorMissing);
+                let reason = self.sequencer.get_refusal(account).cloned().unwrap_or(error);
+                pending.last_refusal = Some(reason.clone());
+                self.sequencer.start_draining(account, None);
+                if may_refuse && reason == RefusalReason::Request(RequestError::Overloaded) {
+                    self.complete_request(call_id, Err(SubmitError::Refused(reason)));
                 }
             }
             Answer::RequestRefused(reason) => {
-                let is_overloaded = reason == RefusalReason::Request(RequestError::Overloaded);
                 pending.last_refusal = Some(reason.clone());
                 pending.delay_retry(now);
-                if is_overloaded {
+                self.sequencer.start_draining(account, Some(reason.clone()));
+                if reason == RefusalReason::Request(RequestError::Overloaded) {
                     self.router.links[index].record_overload();
-                    let max_burst = self.router.directory.options.max_burst_duration;
-                    if pending.delay_count as usize >= self.router.thresholds.rejection_count
-                        && now - pending.submitted_at >= max_burst
-                        && !pending.may_have_executed()
-                        && pending.results.is_empty()
-                    {
+                    let refusal_count = pending.delay_count as usize;
+                    if may_refuse && refusal_count >= self.router.thresholds.rejection_count {
                         self.complete_request(call_id, Err(SubmitError::Refused(reason)));
                     }
                 }
@@ -268,24 +309,67 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    fn handle_result(&mut self, index: usize, call_id: u64, result: RequestResult, now: Instant) {
+        let pending = self.requests.get_mut(&call_id).expect("the request is pending");
+        let (account, may_run_ahead) = (pending.get_account(), pending.may_run_ahead);
+        if let Ok(ack) = &result {
+            let Directory { acked_heights, log_height, options, .. } = self.router.directory;
+            if !options.requires_ack_quorum {
+                acked_heights.record_ack(index, ack.log_height, log_height.get());
+            }
+            self.router.links[index].record_ack();
+        } else if self.sequencer.has_successor(account, call_id) {
+            self.sequencer.start_draining(account, None);
+        }
+        match pending.record_result(index, result, self.router.thresholds) {
+            Some(outcome) => {
+                if outcome.is_ok() && !may_run_ahead && self.sequencer.is_on_hold(account) {
+                    self.end_overtaken_requests(account, call_id);
+                }
+                self.complete_request(call_id, outcome);
+            }
+            None => self.router.offer_request(&mut self.sequencer, call_id, pending, now),
+        }
+    }
+
+    /// A request can fail in the log while its successor `call_id` executes. A retry would then
+    /// execute out of order, so it gets none.
+    fn end_overtaken_requests(&mut self, account: AccountId, call_id: u64) {
+        let is_overtaken = |call_id: &u64| {
+            let earlier = &self.requests[call_id];
+            !earlier.may_have_executed() || (earlier.has_rejection() && !earlier.has_ack())
+        };
+        let overtaken: Vec<_> =
+            self.sequencer.iter_earlier(account, call_id).filter(is_overtaken).collect();
+        for call_id in overtaken {
+            self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()));
+        }
+    }
+
     fn resend_requests(&mut self, now: Instant) {
         self.router.links.iter_mut().for_each(Link::reopen_window);
-        for (call_id, pending) in &mut self.requests {
-            self.router.abandon_attempts(pending);
-            self.router.send_attempts(*call_id, pending, now);
+        self.requests.values_mut().for_each(|pending| self.router.abandon_attempts(pending));
+        for account in self.sequencer.start_resend(self.requests.values()) {
+            self.router.advance_route(account);
         }
+        for (call_id, pending) in &mut self.requests {
+            self.router.offer_request(&mut self.sequencer, *call_id, pending, now);
+        }
+        self.sequencer.finish_resend();
         let mut is_misrouted = false;
-        for (link, backlog) in self.router.links.iter_mut().zip(&self.backlogs) {
+        for (index, link) in self.router.links.iter_mut().enumerate() {
             is_misrouted |=
-                std::mem::take(&mut link.has_new_failure) && !backlog.requests.is_empty();
+                std::mem::take(&mut link.has_new_failure) && self.backlogs.has_requests(index);
         }
         if is_misrouted {
-            self.take_backlogs().into_iter().for_each(|pending| self.route_request(pending, now));
+            let unsent = self.backlogs.take_requests();
+            unsent.into_iter().for_each(|pending| self.route_request(pending, now));
         }
     }
 
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
+        self.sequencer.remove_request(call_id, &pending);
         self.report_outcome(pending, outcome);
     }
 

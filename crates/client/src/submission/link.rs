@@ -109,11 +109,11 @@ impl Link {
         (self.used_window_count, self.has_blocked_request) = (self.unanswered_count, false);
     }
 
-    pub fn send_request(&mut self, call_id: u64, signed: SignedRequest, now: Instant) {
+    pub fn send_request(&mut self, call_id: u64, query: Query, now: Instant) {
         if self.unanswered_count == 0 {
             self.idle_since = now;
         }
-        self.send_query(call_id, Query::SubmitRequest(signed));
+        self.send_query(call_id, query);
         self.unanswered_count += 1;
         self.used_window_count = self.used_window_count.max(self.unanswered_count);
     }

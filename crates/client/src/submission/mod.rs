@@ -2,10 +2,12 @@
 //! no task and no timer.
 
 mod backlog;
+mod conflicts;
 mod dispatcher;
 mod link;
 mod pending;
 mod router;
+mod sequencer;
 
 use std::{
     sync::{

@@ -5,7 +5,7 @@
 
 use std::{mem::discriminant, time::Duration};
 
-use bexley_types::{RequestError, RequestResult, SignedRequest, Timestamp};
+use bexley_types::{AccountId, RequestError, RequestResult, SignedRequest, Timestamp};
 use tokio::time::Instant;
 
 use super::{OutcomeCallback, RequestOutcome, Submission};
@@ -37,6 +37,10 @@ pub struct PendingRequest {
     pub request: SignedRequest,
     pub on_outcome: OutcomeCallback,
     pub submitted_at: Instant,
+    /// When it left the backlog.
+    pub started_at: Instant,
+    /// Set for a cancel that may execute before its account's earlier requests.
+    pub may_run_ahead: bool,
     pub deadline: Instant,
     pub retry_at: Instant,
     /// The attempts that await an answer.
@@ -67,6 +71,8 @@ impl PendingRequest {
             request,
             on_outcome,
             submitted_at: now,
+            started_at: now,
+            may_run_ahead: false,
             deadline: now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE,
             retry_at: now,
             attempts: Vec::new(),
@@ -77,6 +83,22 @@ impl PendingRequest {
             has_waited_for_window: false,
             last_refusal: None,
         }
+    }
+
+    pub fn get_account(&self) -> AccountId {
+        self.request.request.account
+    }
+
+    pub fn is_cancel_only(&self) -> bool {
+        self.request.request.is_cancel_only()
+    }
+
+    pub fn has_ack(&self) -> bool {
+        self.results.iter().any(|(_, result)| result.is_ok())
+    }
+
+    pub fn has_rejection(&self) -> bool {
+        self.results.iter().any(|(_, result)| result.is_err())
     }
 
     pub fn has_used_link(&self, link_index: usize) -> bool {
@@ -162,12 +184,15 @@ impl PendingRequest {
             {
                 SubmitError::Timeout
             }
+            RequestError::AllowanceExceeded { .. } => {
+                SubmitError::Refused(RefusalReason::Request(error))
+            }
             _ => SubmitError::Rejected(error),
         }))
     }
 
     pub fn may_have_executed(&self) -> bool {
-        self.unanswered_count > 0 || self.results.iter().any(|(_, result)| result.is_ok())
+        self.unanswered_count > 0 || self.has_ack()
     }
 
     pub fn create_expiry_error(&self) -> SubmitError {

@@ -1,17 +1,21 @@
 //! Chooses the matchers of each attempt.
 //!
-//! An account keeps its link while it has a pending request and the link is usable, so it returns
-//! to a recovered matcher only when that cannot reorder its requests.
+//! An account keeps its link while it has a pending request, unless the link fails or refuses it.
 
 use std::collections::hash_map::Entry;
 
-use bexley_types::{AccountId, Epoch, client_protocol::Response, compute_fault_limit};
+use bexley_types::{
+    AccountId, Epoch,
+    client_protocol::{Query, Response},
+    compute_fault_limit,
+};
 use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::{
     link::{EventSender, Link},
     pending::{Attempt, PendingRequest, Thresholds},
+    sequencer::Sequencer,
 };
 use crate::{AttemptEvent, AttemptKind, RefusalReason, directory::Directory};
 
@@ -90,18 +94,55 @@ impl<'a> Router<'a> {
         route.link_index
     }
 
-    /// Sends as many attempts as `pending` lacks, unless its retry is delayed.
-    pub fn send_attempts(&mut self, call_id: u64, pending: &mut PendingRequest, now: Instant) {
-        let mut missing_count = pending.count_missing_attempts(self.thresholds);
-        if missing_count == 0 || now < pending.retry_at || pending.has_waited_too_long(now) {
+    /// Gives the account the next usable link.
+    pub fn advance_route(&mut self, account: AccountId) {
+        if let Some(Route { link_index: Some(index), .. }) = self.routes.get_mut(&account) {
+            let (links, first_index) = (&self.links, *index + 1);
+            let mut candidates = (first_index..).take(links.len()).map(|i| i % links.len());
+            *index = candidates.find(|candidate| links[*candidate].is_usable).unwrap_or(*index);
+        }
+    }
+
+    /// Sends the attempts that `pending` lacks. If it is then not on its way to its account's
+    /// matcher, that matcher would refuse its successors, so they are blocked.
+    pub fn offer_request(
+        &mut self,
+        sequencer: &mut Sequencer,
+        call_id: u64,
+        pending: &mut PendingRequest,
+        now: Instant,
+    ) {
+        let account = pending.get_account();
+        let lacks_attempts = pending.count_missing_attempts(self.thresholds) > 0;
+        if !(lacks_attempts || sequencer.is_on_hold(account)) {
             return;
         }
-        let Some(route_index) = self.select_link(pending.request.request.account) else {
+        let Some(route_index) = self.select_link(account) else {
             pending.last_refusal.get_or_insert(RefusalReason::NoMatcherAvailable);
-            return;
+            return sequencer.block_successors(account);
         };
-        // A delayed request has lost its order anyway, so it tries another matcher each time.
-        let first_index = route_index + pending.delay_count as usize;
+        if lacks_attempts
+            && now >= pending.retry_at
+            && !pending.has_waited_too_long(now)
+            && sequencer.permits_attempt(pending)
+            && let Some(predecessor_ids) = sequencer.list_predecessor_ids(call_id, pending)
+        {
+            self.send_attempts(route_index, call_id, pending, &predecessor_ids, now);
+        }
+        if !(pending.has_ack() || pending.attempts.iter().any(|a| a.link_index == route_index)) {
+            sequencer.block_successors(account);
+        }
+    }
+
+    fn send_attempts(
+        &mut self,
+        first_index: usize,
+        call_id: u64,
+        pending: &mut PendingRequest,
+        predecessor_ids: &[u64],
+        now: Instant,
+    ) {
+        let mut missing_count = pending.count_missing_attempts(self.thresholds);
         let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
         let link_count = self.links.len();
         for link_index in (first_index..).take(link_count).map(|i| i % link_count) {
@@ -110,11 +151,16 @@ impl<'a> Router<'a> {
                 continue;
             }
             if !link.has_capacity_for(&pending.request) {
-                // Another link would reorder the account's requests.
+                // Another link lacks the request's predecessors.
                 link.has_blocked_request = true;
                 return pending.wait_for_window();
             }
-            link.send_request(call_id, pending.request.clone(), now);
+            let signed = pending.request.clone();
+            let query = match predecessor_ids {
+                [] => Query::SubmitRequest(signed),
+                _ => Query::SubmitRequestAfter { signed, predecessor_ids: predecessor_ids.into() },
+            };
+            link.send_request(call_id, query, now);
             pending.attempts.push(Attempt { link_index, timeout_at: now + timeout });
             pending.unanswered_count += 1;
             pending.awaited_links |= 1 << link_index;

@@ -5,6 +5,7 @@ mod evidence;
 mod fill_stream;
 mod ledger;
 mod mock;
+mod ordering;
 mod outcomes;
 mod protocol_vectors;
 mod submission;

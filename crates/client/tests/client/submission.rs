@@ -28,7 +28,7 @@ fn submit_requests(
 }
 
 /// Asserts that each account's requests first executed in order, and returns the nodes that acked.
-fn check_execution_order(cluster: &MockCluster) -> BTreeSet<usize> {
+pub fn check_execution_order(cluster: &MockCluster) -> BTreeSet<usize> {
     let acked_requests = cluster.read(|state| state.acked_requests.clone());
     let mut executed = BTreeSet::new();
     for (_, account, request_id) in &acked_requests {
@@ -40,7 +40,7 @@ fn check_execution_order(cluster: &MockCluster) -> BTreeSet<usize> {
 }
 
 /// Options under which a slow test machine causes no failover.
-fn create_long_timeout_options() -> ClientOptions {
+pub fn create_long_timeout_options() -> ClientOptions {
     let timeout = Duration::from_secs(600);
     ClientOptions { silence_timeout: timeout, attempt_timeout: timeout, ..ClientOptions::default() }
 }
@@ -210,6 +210,7 @@ async fn distinguishes_rejection_refusal_and_timeout() {
             SubmitError::OutcomeUnknown { book_generation },
         ),
         refuse(SettlementBacklog),
+        refuse(AllowanceExceeded { retry_after_us: 1 }),
         (Fault::IgnoresCalls, Timeout),
     ];
     for (fault, expected) in cases {

@@ -149,8 +149,9 @@ impl CallHandler<'_> {
 
 /// Clients probe liveness with `GetStatus`, so it never waits.
 fn is_paced_read(query: &Query) -> bool {
-    use Query::{GetStatus, SubmitBatch, SubmitRequest, SubmitTransaction};
-    !matches!(query, SubmitRequest(_) | SubmitTransaction(_) | SubmitBatch(_) | GetStatus)
+    use Query::{GetStatus, SubmitBatch, SubmitTransaction};
+    query.get_request().is_none()
+        && !matches!(query, SubmitTransaction(_) | SubmitBatch(_) | GetStatus)
 }
 
 /// Writes until the outbox is closed and empty, or the client is gone.

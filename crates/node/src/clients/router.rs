@@ -64,7 +64,7 @@ impl QueryRouter {
     ) {
         let mut inputs = Vec::with_capacity(queries.len());
         let mut refusals = Vec::new();
-        if queries.iter().any(|(query, _)| matches!(query, Query::SubmitRequest(_))) {
+        if queries.iter().any(|(query, _)| query.get_request().is_some()) {
             context.read_limits.record_trading();
         }
         let mut pending = self.0.lock();
@@ -133,7 +133,7 @@ impl PendingQueries {
             return false;
         }
         let has_headroom =
-            matches!(query, Query::SubmitRequest(signed) if signed.request.is_cancel_only());
+            query.get_request().is_some_and(|signed| signed.request.is_cancel_only());
         let is_below = |cost: usize, limit: usize| {
             cost < limit.saturating_add(if has_headroom { limit.div_ceil(4) } else { 0 })
         };
@@ -165,13 +165,16 @@ impl PendingQueries {
 }
 
 fn is_new_order(query: &Query) -> bool {
-    matches!(query, Query::SubmitRequest(signed) if !signed.request.is_cancel_only())
+    query.get_request().is_some_and(|signed| !signed.request.is_cancel_only())
 }
 
 /// Weighs a query by its memory and its time on the replica thread, in single-action requests.
 fn estimate_cost(query: &Query) -> usize {
     match query {
         Query::SubmitRequest(signed) => 1 + signed.request.actions.len() / 16,
+        Query::SubmitRequestAfter { signed, predecessor_ids } => {
+            1 + signed.request.actions.len() / 16 + predecessor_ids.len() / 64
+        }
         Query::GetStatus | Query::GetOrder { .. } => 1,
         Query::GetFinalHeader { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
@@ -199,7 +202,9 @@ fn refuse_query(
 ) -> Response {
     match query {
         Query::GetStatus => Response::Status(Box::new(context.status.get_status())),
-        Query::SubmitRequest(_) => Response::Request(Err(request_error)),
+        Query::SubmitRequest(_) | Query::SubmitRequestAfter { .. } => {
+            Response::Request(Err(request_error))
+        }
         _ => Response::Error(call_error),
     }
 }

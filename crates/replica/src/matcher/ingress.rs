@@ -18,6 +18,7 @@ use super::{
     admission::{
         Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
     },
+    predecessors::BatchedRequests,
     request_pool::{CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures},
 };
 use crate::{
@@ -68,6 +69,7 @@ pub(super) struct Ingress {
     finished_check_count: usize,
     next_check_at: MonotonicTime,
     pending: VecDeque<PendingBatch>,
+    batched: BatchedRequests,
     /// How many of the newest `pending` batches have not been sent.
     unsent_count: usize,
     next_resend_at: MonotonicTime,
@@ -91,6 +93,7 @@ impl Ingress {
             finished_check_count: 0,
             next_check_at: MonotonicTime(0),
             pending: VecDeque::new(),
+            batched: BatchedRequests::default(),
             unsent_count: 0,
             next_resend_at: MonotonicTime(0),
             invalid_signatures: Budget::new(INVALID_SIGNATURES_PER_SECOND),
@@ -102,12 +105,15 @@ impl Ingress {
         now: MonotonicTime,
         caller: Caller,
         signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
     ) -> Result<(), RequestError> {
         if !self.invalid_signatures.has_allowance(now, &caller.connection_id) {
             return Err(RequestError::Overloaded);
         }
         self.admission.prefetch_account(signed.request.account);
-        self.arrivals.push_back(WaitingRequest::new(now, caller, signed));
+        let mut waiting = WaitingRequest::new(now, caller, signed);
+        waiting.predecessor_ids = predecessor_ids;
+        self.arrivals.push_back(waiting);
         Ok(())
     }
 
@@ -257,6 +263,13 @@ impl Ingress {
                 self.finish_work(context, waiting.pipeline_work);
                 self.invalid_signatures.charge_sender(context.now, waiting.caller.connection_id, 1);
                 refuse_request(context, waiting.caller, RequestError::InvalidSignature);
+            } else if let Err(error) = self.batched.add_request(
+                context.now,
+                &waiting.signed.request,
+                &waiting.predecessor_ids,
+            ) {
+                self.finish_work(context, waiting.pipeline_work);
+                refuse_request(context, waiting.caller, error);
             } else {
                 work.add_work(waiting.pipeline_work);
                 callers.push(waiting.caller);
@@ -357,6 +370,11 @@ impl Ingress {
             let pipeline_us = context.now.get_us_since(pending.released_at);
             self.admission.record_batch(context.now, pipeline_us, pending.work);
             self.finish_work(context, pending.work);
+            for (signed, result) in pending.batch.get_requests().iter().zip(&results) {
+                if result.is_err() {
+                    self.batched.remove_request(&signed.request);
+                }
+            }
             for (caller, result) in pending.callers.into_iter().zip(results) {
                 context.send_response(caller, Response::Request(result));
             }
@@ -373,6 +391,8 @@ impl Ingress {
             refuse_request(context, waiting.caller, error);
         }
         self.unsent_count = 0;
+        // A later batch does not wait for these.
+        self.batched = BatchedRequests::default();
         for pending in std::mem::take(&mut self.pending) {
             self.finish_work(context, pending.work);
             let reason = format!("the request may still execute, but: {error}");

@@ -15,6 +15,7 @@ mod machine;
 mod membership;
 mod order_path;
 mod origin_shares;
+mod predecessors;
 mod queries;
 mod request_pool;
 #[cfg(test)]
@@ -212,8 +213,14 @@ impl RoleLogic for Matcher {
         }
     }
 
-    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, signed: SignedRequest) {
-        self.receive_request(context, caller, signed);
+    fn submit_request(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
+    ) {
+        self.receive_request(context, caller, signed, predecessor_ids);
     }
 
     fn answer_query(

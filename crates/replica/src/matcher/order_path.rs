@@ -20,10 +20,11 @@ impl Matcher {
         context: &mut Context<'_>,
         caller: Caller,
         signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
     ) {
         self.chains.ledger.get_keys().prefetch_account(signed.request.account);
         let result = (self.availability.check_request(context.now, &signed.request))
-            .and_then(|()| self.ingress.add_request(context.now, caller, signed));
+            .and_then(|()| self.ingress.add_request(context.now, caller, signed, predecessor_ids));
         if let Err(error) = result {
             refuse_request(context, caller, error);
         }

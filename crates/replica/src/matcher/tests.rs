@@ -143,7 +143,9 @@ fn ingress_answers_each_caller_once_whatever_its_stage() {
     for (call_id, action) in (0..).zip([unlock; 1_000].into_iter().chain([create_amend(0), unlock]))
     {
         let caller = Caller { connection_id: 0, call_id };
-        ingress.add_request(START, caller, sign_request(&fixture, vec![action])).unwrap();
+        ingress
+            .add_request(START, caller, sign_request(&fixture, vec![action]), Vec::new())
+            .unwrap();
     }
     ingress.validate_requests(&mut fixture.create_context(), |it| it.actions == [unlock]);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
@@ -180,7 +182,9 @@ fn a_request_that_needs_the_engine_delays_only_its_own_flow() {
     let requests = [(0, CANCEL), (0, create_amend(1)), (1, create_amend(2))]
         .map(|(connection_id, action)| (connection_id, sign_request(&fixture, vec![action])));
     for (connection_id, signed) in requests.clone() {
-        ingress.add_request(START, Caller { connection_id, call_id: 0 }, signed).unwrap();
+        ingress
+            .add_request(START, Caller { connection_id, call_id: 0 }, signed, Vec::new())
+            .unwrap();
     }
     let engine = create_engine(&fixture);
     validate_with_engine(&mut fixture, &mut ingress, &engine, |request| !request.is_cancel_only());
@@ -198,7 +202,9 @@ fn answers_retries_without_the_log_once_they_flood_it() {
     let expiring = Request { request_id: 2, ..signed.request.clone() };
     for (call_id, request) in (0..).zip([signed.request.clone(), expiring]) {
         let signed = SignedRequest { request, ..signed.clone() };
-        ingress.add_request(START, Caller { connection_id: 0, call_id }, signed).unwrap();
+        ingress
+            .add_request(START, Caller { connection_id: 0, call_id }, signed, Vec::new())
+            .unwrap();
     }
     validate_with_engine(&mut fixture, &mut ingress, &engine, |_| true);
     let expected = [result.results[0][0].clone(), Err(RequestError::Overloaded)];
@@ -250,7 +256,7 @@ fn a_request_in_a_batch_is_not_refused() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
     let (caller, signed) =
         (Caller { connection_id: 0, call_id: 0 }, sign_request(&fixture, vec![create_amend(1)]));
-    ingress.add_request(START, caller, signed).unwrap();
+    ingress.add_request(START, caller, signed, Vec::new()).unwrap();
     ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
     ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
@@ -269,7 +275,7 @@ fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
     let sent: Vec<_> = (0..600).map(|id| sign_request(&fixture, vec![create_amend(id)])).collect();
     for signed in &sent {
         let caller = Caller { connection_id: 0, call_id: 0 };
-        ingress.add_request(START, caller, signed.clone()).unwrap();
+        ingress.add_request(START, caller, signed.clone(), Vec::new()).unwrap();
     }
     ingress.validate_requests(&mut fixture.create_context(), |_| true);
     ingress.start_checks(&mut fixture.create_context(), false);
@@ -284,4 +290,36 @@ fn batches_keep_arrival_order_when_their_checks_finish_in_reverse() {
     assert_eq!(batches.len(), 3);
     let requests = batches.iter().flat_map(RequestBatch::get_requests);
     assert!(requests.eq(&sent));
+}
+
+#[test]
+fn a_request_enters_a_batch_only_after_its_predecessors() {
+    let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+    let mut submit_requests = |ingress: &mut Ingress, requests: &[(u64, &[u64])]| {
+        for (request_id, predecessor_ids) in requests {
+            let mut signed = sign_request(&fixture, vec![create_amend(1)]);
+            signed.request.request_id = *request_id;
+            let message = signed.request.create_signing_message(&fixture.genesis.chain_id);
+            signed.signature = fixture.genesis.create_owner(AccountId(1)).sign_message(&message);
+            let caller = Caller { connection_id: 0, call_id: *request_id };
+            ingress.add_request(START, caller, signed, predecessor_ids.to_vec()).unwrap();
+        }
+        ingress.validate_requests(&mut fixture.create_context(), |_| true);
+        ingress.start_checks(&mut fixture.create_context(), false);
+        ingress.refuse_all(&mut fixture.create_context(), RequestError::NoQuorum);
+        let refusal = Response::Request(Err(RequestError::PredecessorMissing));
+        let refused_ids = fixture.outputs.drain(..).filter_map(|output| match output {
+            crate::Output::Respond { caller, response } if response == refusal => {
+                Some(caller.call_id)
+            }
+            _ => None,
+        });
+        let refused_ids: Vec<_> = refused_ids.collect();
+        fixture.now = fixture.now.add_us(bexley_types::SECOND_US);
+        refused_ids
+    };
+    let requests: [(u64, &[u64]); 5] = [(1, &[]), (2, &[1]), (4, &[2, 3]), (5, &[4]), (3, &[2])];
+    assert_eq!(submit_requests(&mut ingress, &requests), [4, 5]);
+    // The batch with request 3 was abandoned, and may enter the log at any time.
+    assert_eq!(submit_requests(&mut ingress, &[(4, &[3])]), [4]);
 }

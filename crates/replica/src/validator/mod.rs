@@ -213,7 +213,13 @@ impl RoleLogic for Validator {
         }
     }
 
-    fn submit_request(&mut self, context: &mut Context<'_>, caller: Caller, _: SignedRequest) {
+    fn submit_request(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: Caller,
+        _: SignedRequest,
+        _: Vec<u64>,
+    ) {
         context.send_response(caller, Response::Error(CallError::Unsupported));
     }
 

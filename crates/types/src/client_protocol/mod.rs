@@ -13,6 +13,8 @@ use crate::{
     SettlementBlock, SignedRequest, Tier, Transaction, TransactionOutcome, wire_types,
 };
 
+/// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
+pub const MAX_PREDECESSOR_COUNT: usize = 256;
 /// Fits a full receipt batch, which is the largest request.
 pub const MAX_CLIENT_FRAME_BYTES: usize = 320 << 10;
 /// Fits an order log block at its limits.
@@ -84,6 +86,22 @@ pub enum Query {
     GetFinalHeader {
         tier: Tier,
     },
+    /// Like `SubmitRequest`, but the request enters the order log only after the account's
+    /// requests with `predecessor_ids`, which must have been submitted to the same matcher.
+    SubmitRequestAfter {
+        signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
+    },
+}
+
+impl Query {
+    /// Returns the request that the query submits, if any.
+    pub fn get_request(&self) -> Option<&SignedRequest> {
+        match self {
+            Self::SubmitRequest(signed) | Self::SubmitRequestAfter { signed, .. } => Some(signed),
+            _ => None,
+        }
+    }
 }
 
 /// The calls that a node answers from its stored chains and its event feed.

@@ -1,6 +1,6 @@
 //! The state that all mock nodes share, and their answers.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bexley_ledger::fixtures::{TestChain, create_fill};
 use bexley_types::{
@@ -29,6 +29,12 @@ pub enum Fault {
     /// Answers only `GetStatus`.
     IgnoresCalls,
     RefusesRequests(RequestError),
+    /// Refuses every request but a cancel.
+    RefusesOrders(RequestError),
+    /// Refuses the first attempt of each request whose ID is a multiple of 50.
+    RefusesSomeOnce(RequestError),
+    /// Takes request 0, whose execution fails the first time.
+    FailsFirstRequestInLog(RequestError),
     ForgesAcks,
     /// Executes a transaction and then goes down.
     CrashesAfterTransaction,
@@ -70,6 +76,9 @@ pub struct ClusterState {
     pub blocks: Vec<Arc<SettlementBlock>>,
     /// The node, account and `request_id` of each acked attempt, in order.
     pub acked_requests: Vec<(usize, AccountId, u64)>,
+    /// The node, account and `request_id` of each attempt that a node put in the log.
+    logged_requests: BTreeSet<(usize, AccountId, u64)>,
+    refused_request_ids: BTreeSet<u64>,
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
@@ -110,6 +119,8 @@ impl ClusterState {
             faults: vec![Fault::None; ALL_NODES.len()],
             blocks: Vec::new(),
             acked_requests: Vec::new(),
+            logged_requests: BTreeSet::new(),
+            refused_request_ids: BTreeSet::new(),
             block_source: None,
             unsubscribe_count: 0,
             balance_proof: None,
@@ -203,7 +214,10 @@ impl ClusterState {
             Query::GetStatus => Response::Status(self.get_status(node).into()),
             _ if self.faults[node] == Fault::IgnoresCalls => return None,
             Query::SubmitRequest(signed) => {
-                Response::Request(self.execute_request(node, &signed.request))
+                Response::Request(self.execute_request(node, &signed.request, &[]))
+            }
+            Query::SubmitRequestAfter { signed, predecessor_ids } => {
+                Response::Request(self.execute_request(node, &signed.request, &predecessor_ids))
             }
             Query::SubmitTransaction(transaction) => {
                 self.execute_transaction(node, *transaction)?
@@ -241,13 +255,31 @@ impl ClusterState {
         &mut self,
         node: usize,
         request: &Request,
+        predecessor_ids: &[u64],
     ) -> Result<RequestAck, RequestError> {
+        let (account, id) = (request.account, request.request_id);
         let log_height = match self.faults[node] {
             _ if !self.is_active_matcher(node) => return Err(RequestError::NotActiveMatcher),
             Fault::RefusesRequests(error) => return Err(error),
+            Fault::RefusesOrders(error) if !request.is_cancel_only() => return Err(error),
+            Fault::RefusesSomeOnce(error)
+                if id % 50 == 0 && self.refused_request_ids.insert(id) =>
+            {
+                return Err(error);
+            }
             Fault::ForgesAcks => BlockHeight(1),
             _ => ACK_LOG_HEIGHT,
         };
+        if !predecessor_ids.iter().all(|id| self.logged_requests.contains(&(node, account, *id))) {
+            return Err(RequestError::PredecessorMissing);
+        }
+        self.logged_requests.insert((node, account, id));
+        if let Fault::FailsFirstRequestInLog(error) = self.faults[node]
+            && id == 0
+            && self.refused_request_ids.insert(id)
+        {
+            return Err(error);
+        }
         self.acked_requests.push((node, request.account, request.request_id));
         let results = request.actions.iter().map(|action| match action {
             Action::Place(order) => Ok(ActionEffect::Order(OrderEffect {

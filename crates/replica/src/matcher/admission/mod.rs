@@ -103,6 +103,8 @@ impl PipelineWork {
 pub(super) struct WaitingRequest {
     pub caller: Caller,
     pub signed: SignedRequest,
+    /// The requests of its account that must enter a batch first.
+    pub predecessor_ids: Vec<u64>,
     pub received_at: MonotonicTime,
     pub released_at: MonotonicTime,
     /// Set by the release.
@@ -113,7 +115,15 @@ pub(super) struct WaitingRequest {
 impl WaitingRequest {
     pub fn new(now: MonotonicTime, caller: Caller, signed: SignedRequest) -> Self {
         let pipeline_work = PipelineWork::default();
-        Self { caller, signed, received_at: now, released_at: now, pipeline_work, inspection: None }
+        Self {
+            caller,
+            signed,
+            predecessor_ids: Vec::new(),
+            received_at: now,
+            released_at: now,
+            pipeline_work,
+            inspection: None,
+        }
     }
 
     pub fn count_actions(&self) -> usize {

@@ -135,7 +135,9 @@ impl FairQueue {
     pub fn find_last_predecessor(&self, cancel: &WaitingRequest) -> Option<u64> {
         let (key, request) = (cancel.get_flow_key(), &cancel.signed.request);
         let (_, flow) = self.flows.get(&key)?;
-        if iter_order_ids(request).count() < request.actions.len() {
+        if !cancel.predecessor_ids.is_empty()
+            || iter_order_ids(request).count() < request.actions.len()
+        {
             return flow.requests.back().map(|(sequence, _)| *sequence);
         }
         let find_sequence =

@@ -1,0 +1,162 @@
+//! Keeps each account's requests in order while many are in flight.
+//!
+//! Safety: each attempt names its predecessors, and a matcher puts it in a batch only after them.
+//! The requests form a chain, so every matcher's stream holds all earlier pending requests, and any
+//! interleaving of streams executes them in order. An account can therefore move to another matcher
+//! at any time, by resending its pending requests there. See `journal/account-order.md`.
+//!
+//! Liveness: a refusal makes the matcher refuse the successors too. The account is then put on
+//! hold, and once its attempts are answered, it resends from its oldest request (go-back-N).
+
+use std::collections::BTreeMap;
+
+use bexley_types::{AccountId, Action, client_protocol::MAX_PREDECESSOR_COUNT};
+use foldhash::HashMap;
+
+use super::{conflicts::ConflictIndex, pending::PendingRequest};
+use crate::RefusalReason;
+
+struct StartedRequest {
+    request_id: u64,
+    may_run_ahead: bool,
+}
+
+/// Why an account's requests wait for the next resend.
+enum Hold {
+    /// A matcher did not take a request, and the attempts behind it may be unanswered.
+    Draining { has_attempts: bool },
+    /// An earlier request is not on its way to the account's matcher.
+    Blocked,
+    /// The current resend has reached no such request yet.
+    Resuming,
+}
+
+#[derive(Default)]
+pub struct Sequencer {
+    /// The pending requests that have left the backlogs, by account and `call_id`.
+    started: BTreeMap<(AccountId, u64), StartedRequest>,
+    /// The started requests that may not run ahead.
+    ordered: ConflictIndex,
+    /// Each with the last refusal that caused it.
+    holds: HashMap<AccountId, (Hold, Option<RefusalReason>)>,
+}
+
+impl Sequencer {
+    /// Sets `pending.may_run_ahead`.
+    pub fn add_request(&mut self, call_id: u64, pending: &mut PendingRequest) {
+        let request = &pending.request.request;
+        // A schedule replaces the previous one, so schedules keep their order.
+        let is_schedule = |action: &Action| matches!(action, Action::ScheduleCancelAll { .. });
+        let may_run_ahead =
+            self.ordered.permits_overtaking(request) && !request.actions.iter().any(is_schedule);
+        if !may_run_ahead {
+            self.ordered.add_request(request);
+        }
+        let started = StartedRequest { request_id: request.request_id, may_run_ahead };
+        self.started.insert((request.account, call_id), started);
+        pending.may_run_ahead = may_run_ahead;
+    }
+
+    pub fn remove_request(&mut self, call_id: u64, pending: &PendingRequest) {
+        self.started.remove(&(pending.get_account(), call_id));
+        if !pending.may_run_ahead {
+            self.ordered.remove_request(&pending.request.request);
+        }
+    }
+
+    /// Yields the `call_id` of the account's started requests before `call_id`.
+    pub fn iter_earlier(&self, account: AccountId, call_id: u64) -> impl Iterator<Item = u64> {
+        self.started.range((account, 0)..(account, call_id)).map(|((_, call_id), _)| *call_id)
+    }
+
+    pub fn has_successor(&self, account: AccountId, call_id: u64) -> bool {
+        self.started.range((account, call_id + 1)..=(account, u64::MAX)).next().is_some()
+    }
+
+    /// Returns the ID of the previous request that may not run ahead, and those of the cancels
+    /// after it. Returns `None` while they exceed `MAX_PREDECESSOR_COUNT`.
+    pub fn list_predecessor_ids(&self, call_id: u64, pending: &PendingRequest) -> Option<Vec<u64>> {
+        let (account, mut request_ids) = (pending.get_account(), Vec::new());
+        if pending.may_run_ahead {
+            return Some(request_ids);
+        }
+        for (_, earlier) in self.started.range((account, 0)..(account, call_id)).rev() {
+            if request_ids.len() == MAX_PREDECESSOR_COUNT {
+                return None;
+            }
+            request_ids.push(earlier.request_id);
+            if !earlier.may_run_ahead {
+                break;
+            }
+        }
+        Some(request_ids)
+    }
+
+    /// Returns whether `pending` may have a new attempt now.
+    ///
+    /// A rejected request may be in the log ahead of its successors, so it is not retried until
+    /// their results are known. It then needs only further rejections, so nothing else blocks it.
+    pub fn permits_attempt(&self, pending: &PendingRequest) -> bool {
+        match self.holds.get(&pending.get_account()) {
+            Some((Hold::Draining { .. }, _)) => pending.may_run_ahead && !pending.has_rejection(),
+            Some((Hold::Blocked, _)) => pending.may_run_ahead || pending.has_rejection(),
+            Some((Hold::Resuming, _)) | None => true,
+        }
+    }
+
+    pub fn is_on_hold(&self, account: AccountId) -> bool {
+        self.holds.contains_key(&account)
+    }
+
+    pub fn get_refusal(&self, account: AccountId) -> Option<&RefusalReason> {
+        self.holds.get(&account)?.1.as_ref()
+    }
+
+    /// Holds the account until its attempts are answered.
+    pub fn start_draining(&mut self, account: AccountId, refusal: Option<RefusalReason>) {
+        let previous_refusal = self.holds.remove(&account).and_then(|(_, refusal)| refusal);
+        let hold = Hold::Draining { has_attempts: false };
+        self.holds.insert(account, (hold, refusal.or(previous_refusal)));
+    }
+
+    /// Holds the account's later requests until the next resend.
+    pub fn block_successors(&mut self, account: AccountId) {
+        let (hold, _) = self.holds.entry(account).or_insert((Hold::Blocked, None));
+        if matches!(hold, Hold::Resuming) {
+            *hold = Hold::Blocked;
+        }
+    }
+
+    /// Precedes a resend of `requests` in order. Returns the accounts that have finished draining.
+    pub fn start_resend<'a>(
+        &mut self,
+        requests: impl Iterator<Item = &'a PendingRequest>,
+    ) -> Vec<AccountId> {
+        let mut drained_accounts = Vec::new();
+        if self.holds.is_empty() {
+            return drained_accounts;
+        }
+        for pending in requests.filter(|p| !p.may_run_ahead && !p.attempts.is_empty()) {
+            if let Some((Hold::Draining { has_attempts }, _)) =
+                self.holds.get_mut(&pending.get_account())
+            {
+                *has_attempts = true;
+            }
+        }
+        for (account, (hold, _)) in &mut self.holds {
+            *hold = match hold {
+                Hold::Draining { has_attempts: true } => Hold::Draining { has_attempts: false },
+                Hold::Draining { has_attempts: false } => {
+                    drained_accounts.push(*account);
+                    Hold::Resuming
+                }
+                Hold::Blocked | Hold::Resuming => Hold::Resuming,
+            };
+        }
+        drained_accounts
+    }
+
+    pub fn finish_resend(&mut self) {
+        self.holds.retain(|_, (hold, _)| !matches!(hold, Hold::Resuming));
+    }
+}

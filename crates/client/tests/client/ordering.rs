@@ -1,0 +1,175 @@
+//! An account's requests execute in submission order, or are refused.
+
+use std::time::Duration;
+
+use bexley_client::{Client, ClientOptions, RefusalReason, SubmitError, Trader};
+use bexley_types::*;
+
+use crate::{
+    mock::*,
+    submission::{check_execution_order, create_long_timeout_options},
+};
+
+const MARKET: MarketId = MarketId(0);
+const CANCEL_ALL: Action = Action::CancelAll { market: None };
+
+fn create_order(id: u64) -> NewOrder {
+    NewOrder {
+        client_order_id: ClientOrderId(id),
+        market: MARKET,
+        side: Side::Buy,
+        time_in_force: TimeInForce::Gtc,
+        self_trade_mode: SelfTradeMode::default(),
+        price_ticks: 1,
+        quantity_lots: id + 1,
+    }
+}
+
+fn create_place(id: u64) -> Action {
+    Action::Place(create_order(id))
+}
+
+fn create_cancel(id: u64) -> Action {
+    Action::Cancel { client_order_id: ClientOrderId(id), market: MARKET }
+}
+
+/// Submits one request of account 0 per action, with its index as `request_id`.
+fn submit_actions(
+    client: &Client,
+    actions: impl IntoIterator<Item = Action>,
+) -> Vec<impl Future<Output = Result<RequestAck, SubmitError>>> {
+    let submit_action = |(action, request_id)| {
+        let mut signed = create_request(0, request_id);
+        signed.request.actions = vec![action];
+        limit_time(client.submit_request(signed))
+    };
+    actions.into_iter().zip(0..).map(submit_action).collect()
+}
+
+async fn connect_without_refusals(cluster: &MockCluster) -> Client {
+    let max_burst_duration = Duration::MAX;
+    cluster
+        .connect_with(ClientOptions { max_burst_duration, ..create_long_timeout_options() })
+        .await
+}
+
+fn list_executed_ids(cluster: &MockCluster) -> Vec<u64> {
+    cluster.read(|state| state.acked_requests.iter().map(|(.., id)| *id).collect())
+}
+
+#[tokio::test]
+async fn cancel_in_a_burst_passes_only_orders_that_it_cannot_remove() {
+    const ORDER_COUNT: u64 = 20_000;
+    for (cancel, runs_ahead) in [
+        (create_cancel(ORDER_COUNT), true),
+        (create_cancel(ORDER_COUNT - 1), false),
+        (CANCEL_ALL, false),
+        (Action::ScheduleCancelAll { trigger_at: None }, false),
+    ] {
+        let cluster = MockCluster::start().await;
+        let client = connect_without_refusals(&cluster).await;
+        cluster.set_fault(MATCHERS, Fault::Paused);
+        let outcomes = submit_actions(&client, (0..ORDER_COUNT).map(create_place).chain([cancel]));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.set_fault(MATCHERS, Fault::None);
+        for outcome in outcomes {
+            outcome.await.unwrap();
+        }
+        let mut ids = list_executed_ids(&cluster);
+        assert_eq!(ids.last() != Some(&ORDER_COUNT), runs_ahead, "{cancel:?}");
+        ids.retain(|id| *id != ORDER_COUNT);
+        assert!(ids.is_sorted(), "{cancel:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_request_overtakes_one_that_is_retried() {
+    use RequestError::{InvalidSignature, Overloaded, SettlementBacklog, Syncing};
+    for error in [Overloaded, SettlementBacklog, Syncing, InvalidSignature] {
+        let cluster = MockCluster::start().await;
+        let client = connect_without_refusals(&cluster).await;
+        cluster.set_fault(MATCHERS, Fault::RefusesSomeOnce(error));
+        // Every hundredth request is a cancel that could run ahead, but must not fall behind.
+        let actions = (0..500)
+            .map(|id| if id % 100 == 0 { create_cancel(1 << 40) } else { create_place(id) });
+        for outcome in submit_actions(&client, actions) {
+            outcome.await.unwrap();
+        }
+        let ids = list_executed_ids(&cluster);
+        let find_index = |id: u64| ids.iter().position(|other| *other == id).unwrap();
+        for id in (1..500).filter(|id| id % 100 != 0) {
+            assert!((0..id).all(|earlier| find_index(earlier) < find_index(id)), "{error}: {id}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn keeps_order_across_a_failover_to_matchers_that_refuse() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions { max_burst_duration: Duration::MAX, ..ClientOptions::default() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesSomeOnce(RequestError::Overloaded));
+    cluster.set_fault([0], Fault::Paused);
+    let outcomes = submit_actions(&client, (0..1_000).map(create_place));
+    for (index, outcome) in outcomes.into_iter().enumerate() {
+        outcome.await.unwrap();
+        if index == 300 {
+            cluster.set_fault([0], Fault::None);
+        }
+    }
+    check_execution_order(&cluster);
+}
+
+#[tokio::test]
+async fn request_that_failed_in_the_log_is_not_retried_after_its_successor() {
+    let account = AccountId(0);
+    for error in [RequestError::SettlementBacklog, RequestError::UnauthorizedKey { account }] {
+        let cluster = MockCluster::start().await;
+        let client = connect_without_refusals(&cluster).await;
+        cluster.set_fault(MATCHERS, Fault::FailsFirstRequestInLog(error));
+        let mut outcomes = submit_actions(&client, [0, 1].map(create_place));
+        outcomes.pop().unwrap().await.unwrap();
+        let refusal = SubmitError::Refused(RefusalReason::Request(error));
+        assert_eq!(outcomes.pop().unwrap().await, Err(refusal));
+        assert_eq!(list_executed_ids(&cluster), [1]);
+    }
+}
+
+#[tokio::test]
+async fn cancel_ends_the_refused_orders_that_it_may_not_pass() {
+    for (cancel, error) in [
+        (CANCEL_ALL, RequestError::SettlementBacklog),
+        (create_cancel(0), RequestError::Overloaded),
+    ] {
+        let cluster = MockCluster::start().await;
+        let client = connect_without_refusals(&cluster).await;
+        cluster.set_fault(MATCHERS, Fault::RefusesOrders(error));
+        let mut outcomes = submit_actions(&client, [create_place(0), cancel]);
+        outcomes.pop().unwrap().await.unwrap();
+        cluster.set_fault(MATCHERS, Fault::None);
+        let refusal = SubmitError::Refused(RefusalReason::Request(error));
+        assert_eq!(outcomes.pop().unwrap().await, Err(refusal));
+    }
+}
+
+#[tokio::test]
+async fn request_of_a_future_generation_does_not_block_its_account() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    let error = RequestError::FutureGeneration { book_generation: BookGeneration(0) };
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
+    let mut signed = create_request(0, 0);
+    signed.request.book_generation = BookGeneration(9);
+    assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Rejected(error)));
+}
+
+#[tokio::test]
+async fn trader_submits_in_call_order_whatever_the_order_of_awaiting() {
+    let cluster = MockCluster::start().await;
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    let trader = Trader::new(cluster.connect().await, AccountId(1), signer);
+    let place = trader.place_order(create_order(0));
+    trader.cancel_all_orders(None).await.unwrap();
+    assert_eq!(list_executed_ids(&cluster).len(), 2);
+    assert_eq!(place.await.unwrap().resting_lots, 1);
+}
