@@ -181,6 +181,11 @@ impl<A: Application> Chain<A> {
         last_height.0 - self.get_height().0 + self.count_queued_blocks().saturating_sub(1)
     }
 
+    /// Returns how far the highest block that is known to be final is above the committed one.
+    pub fn count_missing_blocks(&self) -> u64 {
+        self.backlog.get_final_height().0.saturating_sub(self.get_height().0)
+    }
+
     fn is_executor_full(&self) -> bool {
         self.count_queued_blocks() >= MAX_QUEUED_BLOCK_COUNT
     }

@@ -13,6 +13,9 @@ use crate::{
     Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
 };
 
+/// Further behind, a node checks request signatures only if a vote needs them.
+const MAX_CHECKING_LAG_BLOCK_COUNT: u64 = 16;
+
 impl Matcher {
     /// Admit: queues a client's request, or refuses it at once.
     pub(super) fn receive_request(
@@ -89,7 +92,9 @@ impl Matcher {
             (None, None) => {}
         }
         // A final block executes without a check, so a node that cannot vote saves its CPU.
-        if !self.chains.order_log.is_voting_paused() {
+        let order_log = &self.chains.order_log;
+        let is_behind = order_log.count_missing_blocks() > MAX_CHECKING_LAG_BLOCK_COUNT;
+        if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));
         }
     }

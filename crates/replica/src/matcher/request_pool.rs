@@ -1,4 +1,6 @@
 //! The request batches that wait for an order log block, and the checks of their signatures.
+//!
+//! The pool fills while this node is behind, so the cost of a commit must not depend on its size.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,7 +15,7 @@ use crate::{JobPriority, budget::Budget, completion::MatcherCompletion, context:
 
 /// About three times what an honest matcher has in flight.
 const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
-/// Limits an origin to 8,192 entries, because each commit and each proposal visits them all.
+/// Limits an origin to 8,192 entries, because each proposal visits them all.
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
 const COMMITTED_DIGEST_COUNT: usize = 16_384;
@@ -39,6 +41,8 @@ pub(super) enum CheckState {
 }
 
 struct Entry {
+    /// Counts arrivals.
+    sequence: u64,
     batch: RequestBatch,
     byte_count: usize,
     state: CheckState,
@@ -62,12 +66,13 @@ pub(crate) struct BatchesChecked(Vec<(Digest, bool)>);
 
 pub(super) struct RequestPool {
     entries: BTreeMap<Digest, Entry>,
-    /// May hold digests that have left `entries`.
-    arrival_order: VecDeque<Digest>,
+    /// By `Entry::sequence`, like `check_queue`.
+    arrival_order: BTreeMap<u64, Digest>,
+    next_sequence: u64,
     bytes_by_origin: BTreeMap<Option<NodeKey>, usize>,
     committed: BTreeSet<Digest>,
     commit_order: VecDeque<Digest>,
-    check_queue: VecDeque<Digest>,
+    check_queue: BTreeMap<u64, Digest>,
     queued_signature_count: usize,
     is_check_urgent: bool,
     job_count: usize,
@@ -101,11 +106,12 @@ impl RequestPool {
     pub fn new() -> Self {
         Self {
             entries: BTreeMap::new(),
-            arrival_order: VecDeque::new(),
+            arrival_order: BTreeMap::new(),
+            next_sequence: 0,
             bytes_by_origin: BTreeMap::new(),
             committed: BTreeSet::new(),
             commit_order: VecDeque::new(),
-            check_queue: VecDeque::new(),
+            check_queue: BTreeMap::new(),
             queued_signature_count: 0,
             is_check_urgent: false,
             job_count: 0,
@@ -156,20 +162,23 @@ impl RequestPool {
         state: CheckState,
     ) {
         let digest = batch.get_digest();
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
         let byte_count = count_decoded_bytes(&batch).max(MIN_ENTRY_BYTES);
         *self.bytes_by_origin.entry(origin).or_default() += byte_count;
         if state == CheckState::Queued {
             if self.check_queue.is_empty() {
                 self.queued_at = received_at;
             }
-            self.check_queue.push_back(digest);
+            self.check_queue.insert(sequence, digest);
             self.queued_signature_count += batch.get_requests().len();
         }
-        self.arrival_order.push_back(digest);
+        self.arrival_order.insert(sequence, digest);
         let (action_count, contenders) = (batch.count_actions(), BTreeSet::new());
         self.entries.insert(
             digest,
             Entry {
+                sequence,
                 batch,
                 byte_count,
                 state,
@@ -185,7 +194,8 @@ impl RequestPool {
     fn remove_entry(&mut self, digest: &Digest) {
         if let Some(entry) = self.entries.remove(digest) {
             *self.bytes_by_origin.entry(entry.origin).or_default() -= entry.byte_count;
-            if entry.state == CheckState::Queued {
+            self.arrival_order.remove(&entry.sequence);
+            if self.check_queue.remove(&entry.sequence).is_some() {
                 self.queued_signature_count -= entry.batch.get_requests().len();
             }
         }
@@ -221,7 +231,7 @@ impl RequestPool {
         for entry in included.iter().filter_map(|digest| self.entries.get(digest)) {
             shares.try_charge(entry.iter_origins(), entry.action_count);
         }
-        self.arrival_order.iter().filter_map(move |digest| {
+        self.arrival_order.values().filter_map(move |digest| {
             let entry = self.entries.get(digest)?;
             let is_next = !entry.contenders.is_empty()
                 || (entry.previous).is_none_or(|previous| {
@@ -246,15 +256,17 @@ impl RequestPool {
         for digest in self.commit_order.drain(..excess_count) {
             self.committed.remove(&digest);
         }
-        self.arrival_order.retain(|digest| self.entries.contains_key(digest));
-        while let Some(digest) = self.arrival_order.pop_front_if(|digest| {
-            let entry = self.entries.get(digest);
-            entry.is_none_or(|entry| now.get_us_since(entry.received_at) > MAX_REQUEST_LIFETIME_US)
-        }) {
+        while let Some((_, &digest)) = self.arrival_order.first_key_value()
+            && now.get_us_since(self.entries[&digest].received_at) > MAX_REQUEST_LIFETIME_US
+        {
             self.remove_entry(&digest);
         }
         let is_charged = self.bytes_by_origin.values().any(|byte_count| *byte_count > 0);
         assert_eq!(is_charged, !self.entries.is_empty(), "bytes_by_origin is wrong");
+    }
+
+    pub fn is_check_urgent(&self) -> bool {
+        self.is_check_urgent
     }
 
     pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
@@ -285,15 +297,12 @@ impl RequestPool {
     fn take_queued_batches(&mut self) -> Vec<RequestBatch> {
         let (mut batches, mut signature_count) = (Vec::new(), 0);
         while signature_count < JOB_SIGNATURE_TARGET
-            && let Some(digest) = self.check_queue.pop_front()
+            && let Some((_, digest)) = self.check_queue.pop_first()
         {
-            if let Some(entry) =
-                self.entries.get_mut(&digest).filter(|e| e.state == CheckState::Queued)
-            {
-                entry.state = CheckState::Running;
-                signature_count += entry.batch.get_requests().len();
-                batches.push(entry.batch.clone());
-            }
+            let entry = self.entries.get_mut(&digest).expect("a queued batch has an entry");
+            entry.state = CheckState::Running;
+            signature_count += entry.batch.get_requests().len();
+            batches.push(entry.batch.clone());
         }
         self.queued_signature_count -= signature_count;
         batches

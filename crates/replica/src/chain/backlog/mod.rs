@@ -99,7 +99,9 @@ impl<A: Application> Backlog<A> {
         let height = block.get_header().height;
         let is_kept = self.record_proof(state, height, block.get_digest(), proof.clone());
         if is_kept {
-            self.add_block(state, application, block.clone());
+            if payloads.len() < block.get_header().payload_digests.len() {
+                self.add_block(state, application, block.clone());
+            }
             let pooled = self.pool.insert_block(block.clone(), payloads);
             (pooled.is_final, pooled.holder) = (true, Some(sender));
         }

@@ -1,7 +1,7 @@
 //! The blocks that are not committed yet, and the most recent ones that are.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -55,12 +55,28 @@ pub(in crate::chain) enum BranchError {
 
 pub(in crate::chain) struct BlockPool<P> {
     blocks: BTreeMap<Digest, PooledBlock<P>>,
+    /// The payload digest and the block digest of each slot in `blocks`. A node that is behind holds
+    /// hundreds of blocks, so no operation on a payload visits them all.
+    slots: BTreeSet<(Digest, Digest)>,
     recent: VecDeque<(Arc<FinalizedBlock<P>>, usize)>,
+}
+
+fn iter_slots(block: &Block) -> impl Iterator<Item = (Digest, Digest)> {
+    block.get_header().payload_digests.iter().map(|payload| (*payload, block.get_digest()))
+}
+
+/// Yields the blocks that have a slot for `payload_digest`.
+fn iter_block_digests(
+    slots: &BTreeSet<(Digest, Digest)>,
+    payload_digest: Digest,
+) -> impl Iterator<Item = &Digest> {
+    let later_slots = slots.range((payload_digest, Digest::ZERO)..);
+    later_slots.map_while(move |(payload, block)| (*payload == payload_digest).then_some(block))
 }
 
 impl<P: Payload> BlockPool<P> {
     pub fn new() -> Self {
-        Self { blocks: BTreeMap::new(), recent: VecDeque::new() }
+        Self { blocks: BTreeMap::new(), slots: BTreeSet::new(), recent: VecDeque::new() }
     }
 
     pub fn get_block(&self, digest: &Digest) -> Option<&PooledBlock<P>> {
@@ -78,6 +94,7 @@ impl<P: Payload> BlockPool<P> {
     /// Adds `block` unless it is present, and fills its slots from `payloads`.
     pub fn insert_block(&mut self, block: Block, payloads: &[P]) -> &mut PooledBlock<P> {
         self.evict_oldest_proposal();
+        self.slots.extend(iter_slots(&block));
         let pooled = self.blocks.entry(block.get_digest()).or_insert_with(|| PooledBlock {
             payloads: vec![None; block.get_header().payload_digests.len()],
             block,
@@ -98,15 +115,17 @@ impl<P: Payload> BlockPool<P> {
             let oldest = evictable
                 .map(|pooled| &pooled.block)
                 .min_by_key(|block| (block.get_header().epoch, block.get_header().view));
-            if let Some(digest) = oldest.map(Block::get_digest) {
-                self.blocks.remove(&digest);
+            let digest = oldest.map(Block::get_digest);
+            if let Some(evicted) = digest.and_then(|digest| self.blocks.remove(&digest)) {
+                iter_slots(&evicted.block).for_each(|slot| _ = self.slots.remove(&slot));
             }
         }
     }
 
     pub fn offer_payload(&mut self, payload: &P) {
         let offered_digest = payload.get_digest();
-        for pooled in self.blocks.values_mut() {
+        for block_digest in iter_block_digests(&self.slots, offered_digest) {
+            let pooled = self.blocks.get_mut(block_digest).expect("a slot's block is pooled");
             pooled.fill_payloads(|digest| (*digest == offered_digest).then(|| payload.clone()));
         }
     }
@@ -131,7 +150,10 @@ impl<P: Payload> BlockPool<P> {
     }
 
     pub fn find_payload(&self, digest: &Digest) -> Option<P> {
-        self.iter_payloads().find(|payload| payload.get_digest() == *digest).cloned()
+        let blocks = iter_block_digests(&self.slots, *digest).map(|block| &self.blocks[block]);
+        let pooled = blocks.flat_map(|pooled| pooled.payloads.iter().flatten());
+        let recent = self.recent.iter().rev().flat_map(|(finalized, _)| &finalized.payloads);
+        pooled.chain(recent).find(|payload| payload.get_digest() == *digest).cloned()
     }
 
     /// Returns the blocks after `committed`, up to `parent_digest`.
@@ -166,8 +188,12 @@ impl<P: Payload> BlockPool<P> {
     pub fn discard_stale_blocks(&mut self, committed: &BlockHeader) {
         self.blocks.retain(|_, pooled| {
             let header = pooled.block.get_header();
-            header.height > committed.height
-                && (header.epoch, header.view) > (committed.epoch, committed.view)
+            let is_kept = header.height > committed.height
+                && (header.epoch, header.view) > (committed.epoch, committed.view);
+            if !is_kept {
+                iter_slots(&pooled.block).for_each(|slot| _ = self.slots.remove(&slot));
+            }
+            is_kept
         });
     }
 

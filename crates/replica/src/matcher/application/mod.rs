@@ -144,9 +144,10 @@ impl OrderLogApplication {
     /// Returns the first settlement height that the log needs soon and that is not held.
     pub fn find_missing_settlement_height(&self) -> Option<BlockHeight> {
         let first_height = self.get_view().position.settlement_height.0 + 1;
+        let mut held_heights = self.settlement_blocks.range(BlockHeight(first_height)..);
         (first_height..first_height + MAX_QUEUED_SETTLEMENT_BLOCKS / 2)
             .map(BlockHeight)
-            .find(|height| !self.settlement_blocks.contains_key(height))
+            .find(|height| held_heights.next().is_none_or(|(held, _)| held != height))
     }
 
     fn discard_applied_settlement(&mut self) {
