@@ -43,5 +43,5 @@ so rules version 2 records a request that meets a settlement backlog in the log.
 
 - A Byzantine matcher can reorder requests that it takes or proposes. The signed sequence would close that.
 - A request that is signed with a key which is not valid yet, and that is left unanswered in a failover, ends as
-  `Timeout`. If the key becomes valid before the request expires, it can execute after a later one. Holding the
+  `Timeout` after at most 10 s. If the key becomes valid before it expires, it can execute after a later request. Holding the
   account until then would let anyone stall an account on a shared gateway.

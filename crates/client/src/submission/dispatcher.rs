@@ -321,7 +321,7 @@ impl<'a> Dispatcher<'a> {
         } else if self.sequencer.has_successor(account, call_id) {
             self.sequencer.start_draining(account, None);
         }
-        match pending.record_result(index, result, self.router.thresholds) {
+        match pending.record_result(index, result, self.router.thresholds, now) {
             Some(outcome) => {
                 if outcome.is_ok() && !may_run_ahead && self.sequencer.is_on_hold(account) {
                     self.end_overtaken_requests(account, call_id);

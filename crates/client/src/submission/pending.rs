@@ -18,6 +18,9 @@ const MAX_LIFETIME: Duration = Duration::from_secs(120);
 /// Under sustained overload the oldest waiting request is about to expire. Sending it would leave
 /// no capacity for requests that can still execute.
 const MIN_LIFETIME_AFTER_WAITING: Duration = Duration::from_millis(500);
+/// How long a rejected request waits for the answer to an earlier attempt, which may still execute.
+/// It blocks its account meanwhile, so its signer must not choose this time.
+const MAX_OPEN_ATTEMPT_WAIT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -62,6 +65,12 @@ fn are_results_equal(left: &RequestResult, right: &RequestResult) -> bool {
         (Err(left), Err(right)) => discriminant(left) == discriminant(right),
         _ => left == right,
     }
+}
+
+/// An open attempt may reach the log after the account, the key or the time is right.
+fn can_become_valid(error: &RequestError) -> bool {
+    use RequestError::{ExpiryTooFar, UnauthorizedKey, UnknownAccount};
+    matches!(error, UnknownAccount { .. } | UnauthorizedKey { .. } | ExpiryTooFar { .. })
 }
 
 impl PendingRequest {
@@ -161,9 +170,16 @@ impl PendingRequest {
         link_index: usize,
         result: RequestResult,
         thresholds: Thresholds,
+        now: Instant,
     ) -> Option<RequestOutcome> {
         self.results.retain(|(index, _)| *index != link_index);
-        if self.count_missing_results(&result, thresholds) > 1 {
+        let is_agreed = self.count_missing_results(&result, thresholds) <= 1;
+        let awaits_attempt =
+            is_agreed && self.awaited_links != 0 && result.as_ref().is_err_and(can_become_valid);
+        if awaits_attempt {
+            self.deadline = self.deadline.min(now + MAX_OPEN_ATTEMPT_WAIT);
+        }
+        if !is_agreed || awaits_attempt {
             self.results.push((link_index, result));
             return None;
         }
@@ -176,14 +192,7 @@ impl PendingRequest {
             {
                 self.create_expiry_error()
             }
-            // The open attempt may reach the log after the account, the key or the time is right.
-            RequestError::UnknownAccount { .. }
-            | RequestError::UnauthorizedKey { .. }
-            | RequestError::ExpiryTooFar { .. }
-                if self.may_have_executed() =>
-            {
-                SubmitError::Timeout
-            }
+            _ if can_become_valid(&error) && self.may_have_executed() => SubmitError::Timeout,
             RequestError::AllowanceExceeded { .. } => {
                 SubmitError::Refused(RefusalReason::Request(error))
             }

@@ -284,3 +284,27 @@ async fn trader_returns_effects_and_action_errors() {
     let expected = SubmitError::Rejected(RequestError::InvalidActionCount { action_count: 0 });
     assert_eq!(trader.submit_actions(Vec::new()).await, Err(expected));
 }
+
+#[tokio::test]
+async fn rejection_waits_for_the_late_answer_of_a_slow_matcher() {
+    let cluster = MockCluster::start().await;
+    let error = RequestError::UnauthorizedKey { account: AccountId(0) };
+    let (answer_sender, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    let options = ClientOptions {
+        attempt_observer: Some(Arc::new(move |event| {
+            if matches!(event.kind, AttemptKind::Answered(_)) {
+                answer_sender.send(()).ok();
+            }
+        })),
+        ..ClientOptions::default()
+    };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
+    cluster.set_fault([0], Fault::Paused);
+    let outcome = client.submit_request(create_request(0, 0));
+    for _ in 0..2 {
+        limit_time(answers.recv()).await;
+    }
+    cluster.set_fault([0], Fault::RefusesRequests(error));
+    assert_eq!(limit_time(outcome).await, Err(SubmitError::Rejected(error)));
+}
