@@ -318,3 +318,24 @@ fn a_rejected_retry_does_not_hide_the_executed_order() {
     let update = socket.read_typed("orders_update");
     assert_eq!(list_fields(&update["data"]["orders"], "status"), ["resting"]);
 }
+
+#[test]
+fn streamed_orders_equal_the_rest_list_while_a_mass_cancel_spans_blocks() {
+    let gateway = TestGateway::start();
+    for _ in 0..25 {
+        let create_ask = |_| Action::Place(gateway.create_order(Side::Sell, 100, 1));
+        gateway.execute_actions(SELLER, (0..200).map(create_ask));
+    }
+    let book = gateway.get_json("/v1/markets/0/book");
+    let log_time = Timestamp(book["time_us"].as_str().unwrap().parse().unwrap());
+    let mut socket = gateway.subscribe("orders:1", None);
+    let mut order_count = socket.read_unchecked()["data"]["orders"].as_array().unwrap().len();
+    let trigger_at = Some(log_time.add_us(15 * MILLISECOND_US));
+    gateway.execute_actions(SELLER, [Action::ScheduleCancelAll { trigger_at }]);
+    gateway.place_order(BUYER, Side::Buy, 1, 1);
+    let update = socket.read_unchecked()["data"].take();
+    order_count -= update["orders"].as_array().unwrap().len();
+    let list = gateway.send_call("/v1/accounts/1/orders", None).1;
+    assert_eq!(list["sequence"], update["sequence"]);
+    assert_eq!((list["orders"].as_array().unwrap().len(), order_count), (2_952, 2_952));
+}

@@ -12,7 +12,7 @@ use bexley_types::{
 };
 
 use super::MatchingEngine;
-use crate::book::{BookListener, OrderSlot};
+use crate::book::OrderSlot;
 
 impl MatchingEngine {
     pub fn get_position(&self) -> LogPosition {
@@ -54,7 +54,7 @@ impl MatchingEngine {
             self.books.iter_account_slots(account, None).map(|slot| self.create_order_view(slot));
         Some(TradingAccountView {
             funds: view.balances.iter().map(create_funds_view).collect(),
-            open_orders: orders.filter(|order| order.status == OrderStatus::Resting).collect(),
+            open_orders: orders.collect(),
             cancel_all_trigger_at: self.clearing.timers.get_account(account).cancel_all_trigger_at,
         })
     }
@@ -108,8 +108,9 @@ impl MatchingEngine {
         })
     }
 
+    /// An order that is due to close rests until its removal, as it does in its price level and in
+    /// the events.
     fn create_order_view(&self, slot: OrderSlot) -> OrderView {
-        let order = self.books.get_order(slot);
-        order.to_view(self.clearing.find_closing_status(order).unwrap_or(OrderStatus::Resting))
+        self.books.get_order(slot).to_view(OrderStatus::Resting)
     }
 }

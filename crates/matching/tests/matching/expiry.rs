@@ -45,7 +45,10 @@ fn due_orders_never_match_while_they_await_removal() {
         exchange.enter_order(CAROL, create_ask(1, 200, 1));
         expire_orders(&mut exchange);
         assert!(exchange.list_levels(Side::Sell).len() > 5, "removal takes several blocks");
-        assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders, []);
+        let book = exchange.engine.get_order_book(MarketId(0), usize::MAX).unwrap();
+        let book_lots: u64 = book.asks.iter().map(|level| level.quantity_lots).sum();
+        let open_orders = exchange.engine.get_trading_account(ALICE).unwrap().open_orders;
+        assert_eq!(open_orders.len() as u64, book_lots - 1, "each has one lot, like Carol's");
         let results = exchange.submit_actions(
             BOB,
             [

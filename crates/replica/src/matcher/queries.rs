@@ -9,8 +9,6 @@ use bexley_types::{
 use super::chains::Chains;
 use crate::{Caller, chain::Application, context::Context, settlement::answer_ledger_query};
 
-const MAX_BOOK_LEVEL_COUNT: u32 = 5_000;
-
 /// Answers `caller` from the engine, once it has executed the committed blocks.
 fn read_engine(
     context: &mut Context<'_>,
@@ -45,7 +43,7 @@ pub(super) fn answer_matcher_query(
             })
         }
         Query::GetOrderBook { market, max_level_count, min_log_height } => {
-            let level_count = max_level_count.min(MAX_BOOK_LEVEL_COUNT) as usize;
+            let level_count = max_level_count as usize;
             read_engine(context, chains, caller, min_log_height, move |engine| {
                 let book = engine.get_order_book(market, level_count).map(Box::new);
                 Response::OrderBook { position: engine.get_position(), book }

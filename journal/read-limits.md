@@ -1,0 +1,46 @@
+# Keeping reads from delaying trading
+
+## Problem
+
+On 0.1.0, with 4 matchers beside 1,000 actions a second, reads alone stopped the exchange for others:
+
+- 256 concurrent views of an account with 10,000 orders raised ack p99 to 412 ms, and 400 history subscribers to 268 ms.
+- The same account's order list, 240 times a second from a gateway, raised other clients' order p99 from 40 ms to 3.5 s.
+- Never reading those answers grew the gateway from 2.4 to 12.2 GB.
+
+The causes were the same on both kinds of port. A read had a fixed weight whatever its size, and shared a queue and its threads
+with submissions.
+
+## Options
+
+| Option | Why it was or was not chosen |
+|---|---|
+| A rate limit per address on client ports | Many addresses add up, and a quiet node would refuse reads that it could serve. Not built. |
+| A lower thread priority on client ports | A connection's reads and acks share one TLS session, and views run on the thread that executes blocks. Not built. |
+| A node-wide share of processor time, with fair queueing | Chosen for client ports. The bound holds for any number of addresses. |
+| Measured time as a read's cost | A preempted thread would overcharge honest subscribers exactly when the machine is busy. Costs are estimated from bytes. |
+| One queue for history and new blocks | Clients learn of finality from new blocks, so those have their own. |
+| Separate threads at a lower priority, and weights by size | Chosen for gateways, whose job is to read. The `governor` crate cannot charge after the work, so a small bucket with debt replaced it. |
+
+Pacing is off after a second without trading, so an audit of a quiet cluster runs at full speed.
+
+A WebSocket's write buffer keeps the size of its largest message, which would be 2 MB for each connection that once took a large
+snapshot. Messages are therefore sent in fragments of 32 KiB.
+
+## Measurements
+
+`scripts/scenario flood --floods unread-order-lists,order-lists,account-views,history-subscribers` at the small size: 4 matchers,
+500 honest actions a second, and 2 s per flood. "After" is `eba9815`, and "before" is that commit with `4aaeb05` reverted. They ran
+alternately, in the development profile, on a 32-core machine with a load average near 90 from other work. Calm ack p99 was 43 to
+157 ms, so only large differences mean something. Each cell is p99 in ms, for three runs.
+
+| Flood | Path of the ack | Before | After |
+|---|---|---|---|
+| 256 account views on each matcher | Matcher | 278, 127, 521 | 53, 66, 53 |
+| 40 history subscribers | Matcher | 87, 103, 145 | 46, 46, 50 |
+| 240 order lists a second | Gateway | 1,242, 348, 992 | 47, 99, 76 |
+| 80 unread order lists a second | Gateway | 162, 46, 65 | 52, 82, 80 |
+
+Under the unread lists the gateway grew by 896, 1,036 and 980 MiB before, and by 510, 910 and 580 MiB after. The second set looked
+like a failure of the 64 MiB budget. It is a single step, probably the heap prefaulting that starts once a process passes 128 MiB: in
+a run with that flood twice, the first grew the gateway by 466 MiB and the second by 44.
