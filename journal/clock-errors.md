@@ -20,6 +20,7 @@ each new request would be refused for the hour.
 | Never follow a step while running | A suspended machine, or a corrected committee, would need restarts, and would lack a quorum midway. Not built. |
 | **Follow a step only once it is confirmed** | Keeps the error out of the chain. Chosen. |
 | **Continue at half speed after an error got in** | Complete for settlement. Chosen too. |
+| **Hold a jump of the order log while the settlement chain contradicts it** | Covers matchers that start with a wrong clock. Chosen too. |
 
 Freezing timestamps instead would stop the ledger clock, and with it refunds and checkpoints, for the hour. A
 fixed allowance over the parent's timestamp would let a Byzantine leader add it with each block. Voters therefore
@@ -35,6 +36,8 @@ In the simulator, every trade settles within 4 s, which is the test's limit:
 | Validators, matchers or both: +30 s, +1 h or -1 h, for 4 s | 27.8 s in the first case | No stall |
 | Matchers: +1 h for 90 s | Over 60 s | No stall |
 | Validators restart at +1 h, and again when corrected | Over 60 s | No stall |
-| Matchers restart at +1 h, or both tiers keep +1 h for over 60 s | Not measured | **Still stalls** until a forced closure |
+| Matchers restart at +30 s or +1 h, and are corrected after 20 s | Stalled with the first two changes alone | Resumes with the correction |
+| Matchers start at +1 h while the validators are down | Not measured | **Still stalls** until a forced closure |
+| Both tiers start at +1 h, or keep it for over 60 s | Not measured | **Still stalls** for the hour. Not simulated. |
 
 The cost is that a committee that was behind, and is corrected as a whole, follows up to 60 s later.

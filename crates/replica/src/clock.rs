@@ -15,6 +15,9 @@ const MAX_STEP_WAIT_US: u64 = 60 * SECOND_US;
 /// A proposer stays this far below its trend, because others commit the same blocks a little later.
 const PROPOSAL_MARGIN_US: u64 = 250 * MILLISECOND_US;
 
+/// The order log's time may jump by more only if the settlement chain agrees, or is silent this long.
+const MAX_JUMP_US: u64 = 5 * SECOND_US;
+
 struct Step {
     /// The system clock minus the monotonic clock.
     offset_us: i128,
@@ -90,6 +93,7 @@ impl WallClock {
 #[derive(Default)]
 pub(crate) struct TimestampTrend {
     last_timestamp: Timestamp,
+    last_recorded_at: MonotonicTime,
     /// The values of the two lines at monotonic time 0.
     proposal_origin_us: u64,
     limit_origin_us: u64,
@@ -101,7 +105,7 @@ impl TimestampTrend {
         if timestamp < self.last_timestamp {
             *self = Self::default();
         }
-        self.last_timestamp = timestamp;
+        (self.last_timestamp, self.last_recorded_at) = (timestamp, now);
         let compute_origin_us = |elapsed_us| timestamp.0.saturating_sub(elapsed_us);
         self.proposal_origin_us = self.proposal_origin_us.max(compute_origin_us(now.0 / 2));
         self.limit_origin_us = self.limit_origin_us.max(compute_origin_us(now.0 / 4 * 3));
@@ -116,6 +120,21 @@ impl TimestampTrend {
     /// Returns the latest timestamp to accept after `parent` whatever this node's clock says.
     pub fn get_limit(&self, now: MonotonicTime, parent: Timestamp) -> Timestamp {
         self.extend_parent(parent, Timestamp(self.limit_origin_us).add_us(now.0 / 4 * 3))
+    }
+
+    /// Returns until when this chain waits to jump from `parent` to a `timestamp` that the `other`
+    /// chain contradicts. A node that has just started has no other reason to doubt its clock. The
+    /// other chain may be the wrong one, so the wait is no longer than their difference.
+    pub fn find_hold_end(
+        &self,
+        other: &Self,
+        parent: Timestamp,
+        timestamp: Timestamp,
+    ) -> Option<MonotonicTime> {
+        let difference_us = timestamp.get_us_since(other.last_timestamp);
+        let silent_at = other.last_recorded_at.add_us(MAX_JUMP_US);
+        (timestamp.get_us_since(parent).min(difference_us) > MAX_JUMP_US)
+            .then(|| silent_at.min(self.last_recorded_at.add_us(difference_us)))
     }
 
     fn extend_parent(&self, parent: Timestamp, extrapolated: Timestamp) -> Timestamp {

@@ -150,6 +150,19 @@ impl<'a> Context<'a> {
         timestamp_trends[tier as usize].record_final_timestamp(self.now, timestamp);
     }
 
+    /// Returns whether a block of `tier` must wait, because its `timestamp` is far ahead of both its
+    /// `parent` and a settlement chain that still advances.
+    pub fn is_jump_contradicted(
+        &mut self,
+        tier: Tier,
+        parent: Timestamp,
+        timestamp: Timestamp,
+    ) -> bool {
+        let settlement = self.get_timestamp_trend(Tier::Settlement);
+        let hold_end = self.get_timestamp_trend(tier).find_hold_end(settlement, parent, timestamp);
+        tier == Tier::OrderLog && hold_end.is_some_and(|end| !self.is_due(end))
+    }
+
     pub fn get_timestamp_trend(&self, tier: Tier) -> &TimestampTrend {
         &self.environment.timestamp_trends[tier as usize]
     }

@@ -147,6 +147,9 @@ impl<A: Application> ProposalInputs<'_, A> {
         let trend = context.get_timestamp_trend(A::TIER);
         let timestamp =
             context.wall_time.max(trend.get_min_proposal(context.now, parent.timestamp));
+        if context.is_jump_contradicted(A::TIER, parent.timestamp, timestamp) {
+            return None;
+        }
         let height = parent.height.next();
         let root = self.checkpoints.get_root(parent.checkpoints.started_height);
         let parameters = &context.environment.genesis.parameters;
@@ -197,6 +200,9 @@ impl<A: Application> ProposalInputs<'_, A> {
             context.get_timestamp_trend(A::TIER).get_limit(context.now, parent_timestamp);
         if header.timestamp > request.received_at.add_us(tolerance_us).max(trend_limit) {
             return Verdict::Invalid("timestamp is ahead of this node's clock".into());
+        }
+        if context.is_jump_contradicted(A::TIER, parent_timestamp, header.timestamp) {
+            return Verdict::Pending;
         }
         let verdict = self.verify_header(context, branch.parent.get_header(), header);
         if !matches!(verdict, Verdict::Valid) {

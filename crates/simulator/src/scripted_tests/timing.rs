@@ -90,14 +90,51 @@ fn settlement_continues_after_its_timestamps_were_an_hour_ahead() {
 }
 
 #[test]
+fn trading_resumes_once_matchers_that_started_with_a_wrong_clock_are_corrected() {
+    for step_us in [30 * SECOND_US, HOUR_US] {
+        run_script(false, |simulation| {
+            simulation.measure_trade_us();
+            let until_us = simulation.get_now_us() + 20 * SECOND_US;
+            let matchers = simulation.list_role(&[Role::Matcher]);
+            simulation.step_node_clocks(&matchers, step_us as i64, until_us);
+            simulation.restart_nodes(&matchers);
+            simulation.advance_time(20 * SECOND_US);
+            simulation.assert_trades_settle(5 * SECOND_US);
+        });
+    }
+}
+
+#[test]
+fn matchers_resume_after_an_outage_although_the_validators_clocks_stay_behind() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let lag_us = 10 * SECOND_US;
+        let matchers = simulation.list_role(&[Role::Matcher]);
+        let validators = simulation.list_role(&[Role::Validator]);
+        simulation.step_node_clocks(&validators, -(lag_us as i64), 100 * SECOND_US);
+        simulation.restart_nodes(&validators);
+        simulation.advance_time(3 * lag_us);
+        simulation.pause_nodes(&matchers, simulation.get_now_us() + 6 * SECOND_US);
+        simulation.advance_time(6 * SECOND_US);
+        let height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.advance_time(lag_us);
+        assert!(simulation.checkers.chains.get_tip(Tier::OrderLog).height.0 > height.0 + 5);
+        simulation.advance_time(60 * SECOND_US);
+    });
+}
+
+/// The matchers start with a wrong clock while no validator runs to contradict it.
+#[test]
 fn forced_closure_resets_a_log_time_that_is_an_hour_ahead() {
     run_script(false, |simulation| {
         simulation.measure_trade_us();
-        let until_us = simulation.get_now_us() + 6 * SECOND_US;
+        let until_us = simulation.get_now_us() + 18 * SECOND_US;
         let matchers = simulation.list_role(&[Role::Matcher]);
+        simulation.pause_nodes(&simulation.list_role(&[Role::Validator]), until_us);
+        simulation.advance_time(3 * SECOND_US);
         simulation.step_node_clocks(&matchers, HOUR_US as i64, until_us);
         simulation.restart_nodes(&matchers);
-        simulation.advance_time(6 * SECOND_US);
+        simulation.advance_time(15 * SECOND_US);
         assert!(simulation.get_timestamp_lead_us(Tier::OrderLog) > HOUR_US - 60 * SECOND_US);
         simulation.restart_nodes(&matchers);
         simulation.close_active_epoch();
