@@ -86,16 +86,9 @@ async def record_new_cluster(
     session = Session(recorder, size.request_rate, binary, output)
     session.reads_from_genesis = True
     testbed = Testbed(recorder, binary)
-    background_processes: list[subprocess.Popen[bytes]] = []
 
     async def inject_faults() -> None:
-        if size.background_rate:
-            options = "--directory", cluster.directory, "--trace", output / "trace.csv"
-            with (output / "bench.log").open("w") as log_file:
-                command = list(map(str, (binary, "bench", *options)))
-                background_processes.append(
-                    subprocess.Popen(command, stdout=log_file, stderr=log_file)
-                )
+        await session.start_background_load(output / "trace.csv", output / "bench.log")
         if arguments.no_faults:
             await wait_without_faults(arguments, session)
         else:
@@ -104,8 +97,8 @@ async def record_new_cluster(
 
     await testbed.start_nodes(cluster.nodes)
     await session.record_history(inject_faults)
-    for process in background_processes:
-        process.kill()
+    if session.background_load:
+        session.background_load.kill()
     await testbed.kill_remaining_nodes()
     print(f"state syncs: {testbed.count_state_syncs()}")
 

@@ -14,6 +14,8 @@ from .recorder import log_progress
 from .session import Session
 from .testbed import STORAGE_ERROR_STATUS, Testbed
 
+OUTAGE_S = 25
+
 
 class NodeInjector:
     """A fault is a method whose name is in a schedule."""
@@ -271,6 +273,18 @@ class NodeInjector:
             await self.testbed.stop_nodes(nodes)
             await self.testbed.start_nodes(nodes)
             await self.session.wait_for_recovery("recovery after a restart")
+
+    async def restart_after_outage(self) -> None:
+        """Restart f + 1 matchers in turn, so that trading stops unless the first votes again."""
+        matchers = self.session.active_matchers
+        for matcher in self.random.sample(matchers, get_fault_limit(len(matchers)) + 1):
+            nodes = self.record_fault(
+                "kill", [matcher, self.random.choice(self.cluster.validators)]
+            )
+            await self.testbed.kill_nodes(nodes)
+            await asyncio.sleep(OUTAGE_S)
+            await self.testbed.start_nodes(nodes)
+            await self.session.wait_for_recovery("recovery after an outage")
 
     async def mix_faults(self) -> None:
         """Overlap short kills, pauses and partitions of any size, with no recovery in between."""

@@ -1,6 +1,7 @@
 """The phases of a recording, and the liveness conditions between them."""
 
 import asyncio
+import subprocess
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -32,6 +33,7 @@ class Session:
         self.gateway_client: GatewayClient | None = None
         self.adapter_client = AdapterClient(self.workload, self.http, binary, output / "adapter")
         self.reads_from_genesis = False
+        self.background_load: subprocess.Popen[bytes] | None = None
 
     async def record_history(self, inject_faults: Callable[[], Awaitable[None]]) -> None:
         recorder = self.recorder
@@ -58,6 +60,19 @@ class Session:
             self.gateway_client = GatewayClient(self.workload, self.http)
             self.gateway_client.start_clients()
             await self.adapter_client.start_clients()
+
+    async def start_background_load(self, trace: Path, log_path: Path) -> None:
+        """Start `bexley bench`, and wait until account 0, which only it uses, has traded."""
+        options = "--directory", self.cluster.directory, "--trace", trace
+        with log_path.open("w") as log_file:
+            self.background_load = subprocess.Popen(
+                [self.binary, "bench", *options], stdout=log_file, stderr=log_file
+            )
+        await self.wait_for_task("background load", self.wait_for_background_orders)
+
+    async def wait_for_background_orders(self) -> None:
+        while not any(funds["reserved"] or funds["pending"] for funds in await self.read_funds(0)):
+            await asyncio.sleep(0.02)
 
     async def wait_for_task(self, name: str, run_task: Callable[[], Awaitable[None]]) -> None:
         async def await_task() -> None:
@@ -86,13 +101,18 @@ class Session:
         return None
 
     async def wait_for_recovery(self, name: str) -> None:
-        """Wait until every node is past the current heights, and every member votes."""
+        """Wait until every node is past the current heights, and every member votes.
+
+        A node that catches up only once the background load has ended fails this wait.
+        """
         heights = {chain: self.recorder.get_height(chain) for chain in ("settlement", "order_log")}
         ledger_task = self.recorder.start_task(self.read_active_matchers())
 
         def list_gaps() -> list[str]:
             gaps = {node.name: self.find_recovery_gap(node, heights) for node in self.cluster.nodes}
             pending = [f"{name}: {gap}" for name, gap in gaps.items() if gap]
+            if self.background_load and self.background_load.poll() is not None:
+                pending.append("the background load has ended")
             return pending if ledger_task.done() else [*pending, "no ledger view"]
 
         await self.recorder.wait_until(name, list_gaps)

@@ -6,7 +6,6 @@ from pathlib import Path
 from .cluster import Cluster
 from .testbed import GATEWAY_COUNT, run_command, write_hosts_file
 
-TRACE_SECONDS = 600
 SMALL_FAULTS = (
     "kill_leaders",
     "kill_all",
@@ -35,6 +34,7 @@ FULL_FAULTS = (
     "corrupt_minority",
     "fill_disks",
     "restart_in_turn",
+    "restart_after_outage",
     "mix_faults",
     "rotate_and_kill_all",
     "schedule_and_kill_all",
@@ -50,16 +50,20 @@ class Size:
     standby_count: int
     validator_count: int
     settlement_interval_ms: int
+    order_log_interval_ms: int
     request_rate: int
     background_rate: int
+    background_duration_s: int
     max_hold_s: float
     faults: tuple[str, ...]
 
 
 SIZES = {
-    "small": Size(4, 2, 4, 80, 100, 0, 4, SMALL_FAULTS),
+    "small": Size(4, 2, 4, 80, 30, 100, 200, 1800, 4, SMALL_FAULTS),
     # 25 validators vote through the grid, and 4 through the mesh.
-    "full": Size(12, 4, 25, 100, 300, 1000, 12, FULL_FAULTS),
+    "full": Size(12, 4, 25, 100, 30, 300, 1000, 3600, 12, FULL_FAULTS),
+    # Short blocks and a high rate give a restarted node a large and growing backlog.
+    "loaded": Size(12, 0, 4, 20, 3, 50, 10_000, 600, 4, ("restart_after_outage",)),
 }
 
 
@@ -69,19 +73,19 @@ def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
         output / "hosts", size.matcher_count + size.standby_count, size.validator_count
     )
     options: list[object] = ["--accounts", 1000, "--markets", 4]
-    if size.background_rate:
-        run_command(
-            *(binary, "workload", "generate", "--profile", "fill-heavy", "--seed", seed, *options),
-            *("--rate", size.background_rate, "--seconds", TRACE_SECONDS),
-            *("--output", output / "trace.csv"),
-        )
-        options += ["--trace", output / "trace.csv"]
+    run_command(
+        *(binary, "workload", "generate", "--profile", "fill-heavy", "--seed", seed, *options),
+        *("--rate", size.background_rate, "--seconds", size.background_duration_s),
+        *("--output", output / "trace.csv"),
+    )
     run_command(
         *(binary, "cluster", "init", "--directory", output / "cluster", *options),
+        *("--trace", output / "trace.csv"),
         *("--hosts", output / "hosts", "--base-port", 7000, "--gateways", GATEWAY_COUNT),
         *("--matchers", size.matcher_count, "--standby-matchers", size.standby_count),
         *("--validators", size.validator_count, "--archive-validators", 3),
-        *("--settlement-interval-ms", size.settlement_interval_ms, "--order-log-interval-ms", 30),
+        *("--settlement-interval-ms", size.settlement_interval_ms),
+        *("--order-log-interval-ms", size.order_log_interval_ms),
         *("--checkpoint-interval-ms", 3000, "--receipt-ttl-ms", 20_000),
         *("--prepared-epochs", 32),
     )
