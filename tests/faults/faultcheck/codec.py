@@ -68,6 +68,8 @@ def get_codec(type_name: str) -> Codec:
     if match := re.fullmatch(r"Result<(\w+), (\w+)>", type_name):
         return create_enum_codec(f"0 Err({match[2]}) 1 Ok({match[1]})")
     definition = load_definitions()[type_name]
+    if type_name == "GovernanceProposal":
+        return create_proposal_codec(definition)
     if definition.startswith("struct "):
         return create_struct_codec(definition)
     if definition.startswith("enum "):
@@ -134,6 +136,17 @@ def create_struct_codec(body: str) -> Codec:
         return value, offset
 
     return Codec(lambda value: b"".join(codec.encode(value[key]) for key, codec in fields), decode)
+
+
+def create_proposal_codec(body: str) -> Codec:
+    """`expires_at` is present only after the byte ff, which follows the 8 bytes of `nonce`."""
+    field = "expires_at: Timestamp"
+    plain = create_struct_codec(body.replace(field, ""))
+    expiring = create_struct_codec(body.replace(field, f"marker: u8 {field}"))
+    return Codec(
+        lambda value: (expiring if "marker" in value else plain).encode(value),
+        lambda data, at: (expiring if data[at + 8] == 0xFF else plain).decode(data, at),
+    )
 
 
 def create_enum_codec(body: str) -> Codec:

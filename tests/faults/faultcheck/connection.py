@@ -10,6 +10,7 @@ from .cluster import Node
 from .codec import Variant, decode_value, encode_value
 
 CONNECT_TIMEOUT_S = 5
+WIRE_VERSION = 2
 CERTIFICATE_PREFIX = bytes.fromhex(
     "3081d0308183a003020102020101300506032b65703011310f300d06035504030c066265786c65793020170d3730"
     "303130313030303030305a180f39393939313233313233353935395a3011310f300d06035504030c066265786c65"
@@ -63,11 +64,13 @@ async def open_connection(node: Node, chain_id: bytes) -> AsyncIterator[Connecti
         if not ssl_object.getpeercert(True).startswith(CERTIFICATE_PREFIX + node.node_key):
             raise ValueError(f"the certificate of {node.name} does not hold its node_key")
         connection = Connection(reader, writer)
-        hello = {"version": 1, "chain_id": chain_id, "instance_id": 0, "sequence": 0}
+        hello = {"chain_id": chain_id, "instance_id": 0, "sequence": 0}
+        hello |= {"max_version": WIRE_VERSION, "min_version": WIRE_VERSION}
         connection.write_frame(encode_value("Hello", hello | {"refusal": None}))
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             answer = decode_value("Hello", await connection.read_frame())
-        if (answer["version"], answer["chain_id"], answer["refusal"]) != (1, chain_id, None):
+        is_compatible = answer["min_version"] <= WIRE_VERSION <= answer["max_version"]
+        if not is_compatible or (answer["chain_id"], answer["refusal"]) != (chain_id, None):
             raise ConnectionRefusedError(f"{node.name} answered {answer}")
         yield connection
     finally:

@@ -87,6 +87,6 @@ def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
         *("--settlement-interval-ms", size.settlement_interval_ms),
         *("--order-log-interval-ms", size.order_log_interval_ms),
         *("--checkpoint-interval-ms", 3000, "--receipt-ttl-ms", 20_000),
-        *("--prepared-epochs", 32),
+        *("--prepared-epochs", 32, "--allowance-multiplier", 1000),
     )
     return Cluster(output / "cluster")

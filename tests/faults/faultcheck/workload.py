@@ -26,7 +26,7 @@ TASKS_PER_TRADER = 3
 BASE_ATOMS_PER_LOT = 1000
 QUOTE_ATOMS_PER_TICK_LOT = 7
 LOCKED_ATOMS = 10**14
-LONG_LOCK_US = 10**15
+LONG_LOCK_US = 10**14
 TIMES_IN_FORCE = ("Gtc", "Gtc", "Gtc", "Ioc", "Fok", "PostOnly")
 SELF_TRADE_MODES = ("CancelMaker", "CancelMaker", "CancelTaker", "CancelBoth")
 
