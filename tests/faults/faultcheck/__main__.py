@@ -17,7 +17,7 @@ from .recorder import Recorder
 from .report import check_history
 from .rotation_injector import Injector
 from .session import Session
-from .sizes import SIZES, init_cluster
+from .sizes import SIZES, SMALL_FAULTS, init_cluster
 from .testbed import Testbed, create_network
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -118,8 +118,10 @@ def main() -> int:
             asyncio.run(record_existing_cluster(arguments, writer, output))
         else:
             asyncio.run(record_new_cluster(arguments, writer, output))
+    # The mutations need a history with every kind of event.
+    has_every_fault = not arguments.fault and {*SMALL_FAULTS} <= {*SIZES[arguments.size].faults}
     has_passed = check_history(
-        output / "history", runs_mutations=not arguments.no_faults and not arguments.fault
+        output / "history", runs_mutations=has_every_fault and not arguments.no_faults
     )
     if has_passed and not arguments.output_directory:
         shutil.rmtree(output)

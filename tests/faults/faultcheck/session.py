@@ -1,8 +1,11 @@
 """The phases of a recording, and the liveness conditions between them."""
 
 import asyncio
+import csv
 import subprocess
 from collections.abc import Awaitable, Callable
+from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
 
 from .adapter_client import AdapterClient
@@ -62,16 +65,20 @@ class Session:
             await self.adapter_client.start_clients()
 
     async def start_background_load(self, trace: Path, log_path: Path) -> None:
-        """Start `bexley bench`, and wait until account 0, which only it uses, has traded."""
+        """Start `bexley bench`, and wait until one of the first accounts in trace has traded."""
+        with trace.open() as trace_file:
+            account_ids = [int(row["account"]) for row in islice(csv.DictReader(trace_file), 50)]
         options = "--directory", self.cluster.directory, "--trace", trace
         with log_path.open("w") as log_file:
             self.background_load = subprocess.Popen(
                 [self.binary, "bench", *options], stdout=log_file, stderr=log_file
             )
-        await self.wait_for_task("background load", self.wait_for_background_orders)
+        await self.wait_for_task("background load", partial(self.wait_for_orders, account_ids))
 
-    async def wait_for_background_orders(self) -> None:
-        while not any(funds["reserved"] or funds["pending"] for funds in await self.read_funds(0)):
+    async def wait_for_orders(self, account_ids: list[int]) -> None:
+        for account_id in cycle(account_ids):
+            if any(funds["reserved"] for funds in await self.read_funds(account_id)):
+                return
             await asyncio.sleep(0.02)
 
     async def wait_for_task(self, name: str, run_task: Callable[[], Awaitable[None]]) -> None:
