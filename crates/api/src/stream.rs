@@ -7,7 +7,9 @@ use serde::Deserialize;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
-use crate::{ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, json_types};
+use crate::{
+    ApiError, BlockSummary, BookSnapshot, BookUpdate, Fill, OrderList, RequestAck, json_types,
+};
 
 /// `book:MARKET`, `trades:MARKET`, `orders:ACCOUNT`, `fills:ACCOUNT` or `blocks`.
 #[derive(
@@ -75,6 +77,13 @@ pub enum ClientMessage {
     Unsubscribe {
         topic: TopicName,
     },
+    /// Relays a `SignedRequest`, like `POST /v1/requests`. One connection's requests are relayed in
+    /// order. Each gets one `ack` or `error` with its `id`.
+    Submit {
+        id: u32,
+        /// The Borsh encoding in hexadecimal.
+        borsh: String,
+    },
 }
 
 json_types! {
@@ -83,6 +92,9 @@ json_types! {
         pub topic: Option<TopicName>,
         /// If not null, a subscription with this `after` continues with the next message.
         pub cursor: Option<String>,
+        /// Present in the answer to a `submit`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub id: Option<u32>,
         #[serde(flatten)]
         pub body: MessageBody,
     }
@@ -91,7 +103,7 @@ json_types! {
     pub enum MessageBody {
         Subscribed,
         Unsubscribed,
-        /// It ends the subscription to `topic`.
+        /// It ends the subscription to `topic`, or answers the request `id`.
         Error(ApiError),
         /// Replaces the client's book.
         BookSnapshot(BookSnapshot),
@@ -104,5 +116,6 @@ json_types! {
         /// Each certified fill of an earlier generation that has not come as final is void.
         GenerationStarted { book_generation: u32 },
         Block(BlockSummary),
+        Ack(RequestAck),
     }
 }

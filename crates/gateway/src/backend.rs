@@ -12,7 +12,7 @@ use bexley_types::{
 };
 use futures_util::{
     FutureExt, StreamExt,
-    future::BoxFuture,
+    future::{BoxFuture, ready},
     stream::{self, BoxStream},
 };
 use tokio::sync::SetOnce;
@@ -42,6 +42,12 @@ pub trait Backend: Send + Sync {
         from_height: BlockHeight,
     ) -> BoxStream<'_, Arc<SettlementBlock>>;
 
+    /// Waits, for a limited time, until the two calls below can reach the cluster.
+    fn wait_for_connection(&self) -> BoxFuture<'_, Result<(), CallError>> {
+        ready(Ok(())).boxed()
+    }
+
+    /// The call itself queues `request`, so requests are relayed in the order of the calls.
     fn submit_request(
         &self,
         request: SignedRequest,
@@ -75,9 +81,9 @@ impl NodeBackend {
         }
     }
 
-    async fn get_client(&self) -> Result<&Client, CallError> {
-        tokio::time::timeout(CONNECT_TIMEOUT, self.client.wait()).await.map_err(|_| {
-            CallError::Unavailable { reason: "the gateway cannot reach the cluster".into() }
+    fn get_client(&self) -> Result<&Client, CallError> {
+        self.client.get().ok_or_else(|| CallError::Unavailable {
+            reason: "the gateway cannot reach the cluster".into(),
         })
     }
 }
@@ -114,15 +120,18 @@ impl Backend for NodeBackend {
         open_stream.flatten_stream().boxed()
     }
 
+    fn wait_for_connection(&self) -> BoxFuture<'_, Result<(), CallError>> {
+        let wait = tokio::time::timeout(CONNECT_TIMEOUT, self.client.wait());
+        wait.map(|_| self.get_client().map(drop)).boxed()
+    }
+
     fn submit_request(
         &self,
         request: SignedRequest,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
-        let submit = async {
-            verify_request(&self.chain_id, &request)?;
-            Ok(self.get_client().await?.submit_request(request).await?)
-        };
-        submit.boxed()
+        let outcome = verify_request(&self.chain_id, &request)
+            .and_then(|()| Ok(self.get_client()?.submit_request(request)));
+        async { Ok(outcome?.await?) }.boxed()
     }
 
     fn submit_transaction(
@@ -131,7 +140,7 @@ impl Backend for NodeBackend {
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
         let submit = async {
             verify_transaction(&self.chain_id, &transaction)?;
-            self.get_client().await?.submit_transaction(transaction).await
+            self.get_client()?.submit_transaction(transaction).await
         };
         submit.boxed()
     }

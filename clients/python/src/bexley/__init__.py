@@ -27,6 +27,7 @@ from .errors import (
     TransactionOutcomeUnknownError,
 )
 from .genesis import GenesisHeader
+from .order_stream import OrderStream
 from .receipts import Fill, FillId
 from .signing import SigningKey
 from .stream import Message, Subscription
@@ -67,6 +68,7 @@ __all__ = [
     "LedgerTime",
     "Lock",
     "Message",
+    "OrderStream",
     "Place",
     "PlacedOrder",
     "PostOnly",

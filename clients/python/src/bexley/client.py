@@ -14,6 +14,7 @@ from .actions import SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import BexleyError, GatewayError, ProofError, TransactionOutcomeUnknownError
 from .genesis import GenesisHeader
+from .order_stream import OrderStream
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription, decode_error
@@ -41,6 +42,7 @@ class Client:
         if not gateway_url.startswith(("http://", "https://")):
             raise ValueError(f"gateway_url {gateway_url!r} must start with http:// or https://")
         self._url = gateway_url.rstrip("/") + "/v1"
+        self._stream_url = "ws" + self._url.removeprefix("http") + "/stream"
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._genesis, self._verifier = genesis, Verifier(genesis)
@@ -82,8 +84,12 @@ class Client:
 
     def subscribe(self, topic: str, after: str | None = None) -> Subscription:
         """Subscribes to a topic such as `book:0`, after the cursor `after`."""
-        url = "ws" + self._url.removeprefix("http") + "/stream"
-        return Subscription(url, topic, after or self._get_newest_cursor(topic), self._timeout_s)
+        cursor = after or self._get_newest_cursor(topic)
+        return Subscription(self._stream_url, topic, cursor, self._timeout_s)
+
+    def open_order_stream(self) -> OrderStream:
+        """Opens a connection that submits requests without waiting for each ack."""
+        return OrderStream(self._stream_url, self._timeout_s, self._record_ack)
 
     def wait_for_matchers(self) -> None:
         """Waits until the order log includes this client's transactions, such as a lock."""
@@ -122,7 +128,7 @@ class Client:
                     raise
                 time.sleep(max(RETRY_INTERVAL_S, error.retry_after_s))
             else:
-                self._min_log_height = max(self._min_log_height, ack.log_height)
+                self._record_ack(ack)
                 return ack
 
     def submit_transaction(self, transaction: Transaction) -> VerifiedTransaction:
@@ -157,6 +163,9 @@ class Client:
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
         signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
         return self.submit_transaction(SignedDeposit(deposit, issuer_key.public_key, signature))
+
+    def _record_ack(self, ack: views.RequestAck) -> None:
+        self._min_log_height = max(self._min_log_height, ack.log_height)
 
     def _get_verified_transaction(
         self, digest: bytes, extra_codes: Collection[str], timeout_s: float

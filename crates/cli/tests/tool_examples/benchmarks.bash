@@ -1,5 +1,5 @@
 cd "$CHECKOUT"
-export BENCH_RATE=500 BENCH_SECONDS=3 BENCH_ACCOUNTS=1000 BENCH_MARKETS=4 BENCH_CLIENTS=50
+export BENCH_RATE=500 BENCH_SECONDS=3 BENCH_ACCOUNTS=1000 BENCH_MARKETS=4 BENCH_CLIENTS=50 BENCH_ROUNDS=2
 run_example 's/--example query_load/& -- --fills 5000000 --seconds 1 --rounds 1/' <<'EXAMPLE'
 # include gateway.md: gateway-benchmark
 EXAMPLE

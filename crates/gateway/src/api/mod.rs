@@ -24,6 +24,8 @@ use axum::{
 use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint64};
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
+pub use guard::get_submission_weight;
+pub use relay::SignedBytes;
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};

@@ -14,7 +14,7 @@ use crate::state::SharedState;
 #[serde(deny_unknown_fields)]
 pub struct SignedBytes {
     /// The Borsh encoding in hexadecimal.
-    borsh: String,
+    pub borsh: String,
 }
 
 impl SignedBytes {
@@ -35,5 +35,7 @@ pub async fn submit_request(
     State(state): State<SharedState>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
-    Ok(Json(state.backend.submit_request(body.decode_value()?).await?.into()))
+    let request = body.decode_value()?;
+    state.backend.wait_for_connection().await?;
+    Ok(Json(state.backend.submit_request(request).await?.into()))
 }

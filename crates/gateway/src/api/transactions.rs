@@ -135,7 +135,10 @@ pub async fn submit_transaction(
             client.limits.submissions.add_weight(STORAGE_READ_WEIGHT);
             result
         }
-        None => state.backend.submit_transaction(transaction).await,
+        None => {
+            state.backend.wait_for_connection().await?;
+            state.backend.submit_transaction(transaction).await
+        }
     };
     Ok(Json(result?.into()))
 }

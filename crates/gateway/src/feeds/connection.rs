@@ -1,4 +1,4 @@
-//! One WebSocket client: its subscriptions, their replay, and its writes.
+//! One WebSocket client: its requests, its subscriptions, their replay, and its writes.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -7,7 +7,7 @@ use std::{
 };
 
 use bexley_api::{ApiError, ApiResult, ClientMessage, ErrorCode, MessageBody, Topic};
-use futures_util::future::OptionFuture;
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::{Instant, interval_at, sleep_until},
@@ -19,8 +19,10 @@ use super::{
     item::Item,
     replay::{ReplayPage, read_replay_page},
     socket::{Closure, Socket},
+    submissions::Submissions,
 };
 use crate::{
+    api::SignedBytes,
     limits::{AddressLimits, ByteReservation},
     listener::ClientConnection,
     state::SharedState,
@@ -32,14 +34,19 @@ const REPLAY_PAGE_WEIGHT: u32 = 4;
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(10);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 
-struct Connection {
-    state: SharedState,
-    limits: Arc<AddressLimits>,
+type LimitedPage = (ReplayPage, Option<ByteReservation>);
+
+struct Connection<'a> {
+    state: &'a SharedState,
+    limits: &'a Arc<AddressLimits>,
     socket: Socket,
+    submissions: Submissions<'a>,
     queue: UnboundedSender<Delivery>,
     /// Each subscription's last sent position, or `None` while it is in `replays`.
     positions: HashMap<Topic, Option<u64>>,
     replays: VecDeque<Replay>,
+    /// Reads a page of the first replay. Deliveries wait meanwhile, because the page may lack them.
+    page_read: Option<BoxFuture<'a, ApiResult<LimitedPage>>>,
     /// Set while the address is over a limit.
     next_replay_at: Option<Instant>,
 }
@@ -52,9 +59,17 @@ struct Replay {
 
 pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>, socket: Socket) {
     let (queue, deliveries) = unbounded_channel();
-    let (limits, (positions, replays)) = (client.limits.clone(), Default::default());
-    let mut connection =
-        Connection { state, limits, socket, queue, positions, replays, next_replay_at: None };
+    let mut connection = Connection {
+        state: &state,
+        limits: &client.limits,
+        socket,
+        submissions: Submissions::new(&*state.backend, &client.limits),
+        queue,
+        positions: HashMap::new(),
+        replays: VecDeque::new(),
+        page_read: None,
+        next_replay_at: None,
+    };
     let Err(closure) = connection.run_loop(deliveries).await;
     for &topic in connection.positions.keys() {
         connection.state.feeds.hub.remove_subscriber(topic, &connection.queue);
@@ -65,7 +80,7 @@ pub async fn serve_connection(state: SharedState, client: Arc<ClientConnection>,
     }
 }
 
-impl Connection {
+impl Connection<'_> {
     async fn run_loop(
         &mut self,
         mut queue: UnboundedReceiver<Delivery>,
@@ -73,18 +88,17 @@ impl Connection {
         let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
         let mut deliveries = Vec::new();
         loop {
+            let is_reading = self.page_read.is_some();
+            let replay_delay = OptionFuture::from(self.next_replay_at.map(sleep_until));
             tokio::select! {
-                _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE) => {
+                Some(answers) = self.submissions.receive_answers() => self.write_messages(answers).await?,
+                _ = queue.recv_many(&mut deliveries, MAX_DELIVERIES_PER_WRITE), if !is_reading => {
                     self.send_deliveries(&mut deliveries).await?;
                 }
                 message = self.socket.read_message() => self.handle_message(message?).await?,
-                _ = OptionFuture::from(self.next_replay_at.map(sleep_until)), if !self.replays.is_empty() => {
-                    self.replay_page().await?;
-                }
-                _ = ping_timer.tick() => {
-                    let ping = Message::Ping(Default::default());
-                    self.socket.write_messages([ping], Instant::now() + MAX_LAG).await?;
-                }
+                _ = replay_delay, if !is_reading && !self.replays.is_empty() => self.start_page_read(),
+                Some(result) = OptionFuture::from(self.page_read.as_mut()) => self.send_page(result).await?,
+                _ = ping_timer.tick() => self.write_messages([Message::Ping(Default::default())]).await?,
             }
         }
     }
@@ -104,6 +118,12 @@ impl Connection {
                 Err(error) => (Some(topic.0), Err(error)),
             },
             Ok(ClientMessage::Unsubscribe { topic }) => (Some(topic.0), Ok(())),
+            Ok(ClientMessage::Submit { id, borsh }) => {
+                return match self.submissions.submit_request(id, SignedBytes { borsh }).await {
+                    Some(refusal) => self.write_messages([refusal]).await,
+                    None => Ok(()),
+                };
+            }
             Err(error) => (None, Err(ApiError::for_argument(error))),
         };
         self.end_subscription(topic, result).await
@@ -125,6 +145,9 @@ impl Connection {
     fn remove_subscription(&mut self, topic: Topic) {
         if self.positions.remove(&topic).is_some() {
             self.state.feeds.hub.remove_subscriber(topic, &self.queue);
+            if self.replays.front().is_some_and(|replay| replay.topic == topic) {
+                self.page_read = None;
+            }
             self.replays.retain(|replay| replay.topic != topic);
         }
     }
@@ -139,13 +162,16 @@ impl Connection {
         self.write_items([Item::for_notice(topic, body)]).await
     }
 
-    /// Sends one page, so that a long replay does not hold up the other subscriptions.
-    async fn replay_page(&mut self) -> Result<(), Closure> {
-        self.next_replay_at = None;
-        let Replay { topic, after, .. } = &self.replays[0];
-        let read =
-            read_limited_page(self.state.clone(), self.limits.clone(), *topic, after.clone());
-        let result = self.limits.run_read(REPLAY_PAGE_WEIGHT, read).await.flatten();
+    /// Reads one page, so that a long replay does not hold up the other subscriptions.
+    fn start_page_read(&mut self) {
+        let (Replay { topic, after, .. }, limits) = (&self.replays[0], self.limits);
+        let read = read_limited_page(self.state.clone(), limits.clone(), *topic, after.clone());
+        self.page_read =
+            Some(limits.run_read(REPLAY_PAGE_WEIGHT, read).map(Result::flatten).boxed());
+    }
+
+    async fn send_page(&mut self, result: ApiResult<LimitedPage>) -> Result<(), Closure> {
+        (self.page_read, self.next_replay_at) = (None, None);
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::RateLimited) {
             let delay = self.limits.reads.get_delay() + REPLAY_RETRY_DELAY;
             self.next_replay_at = Some(Instant::now() + delay);
@@ -202,6 +228,13 @@ impl Connection {
 
     async fn write_items(&mut self, items: impl IntoIterator<Item = Item>) -> Result<(), Closure> {
         let messages: Vec<_> = items.into_iter().map(|item| Message::Text(item.text)).collect();
+        self.write_messages(messages).await
+    }
+
+    async fn write_messages(
+        &mut self,
+        messages: impl IntoIterator<Item = Message>,
+    ) -> Result<(), Closure> {
         self.socket.write_messages(messages, Instant::now() + MAX_LAG).await
     }
 }
@@ -211,7 +244,7 @@ async fn read_limited_page(
     limits: Arc<AddressLimits>,
     topic: Topic,
     after: Option<String>,
-) -> ApiResult<(ReplayPage, Option<ByteReservation>)> {
+) -> ApiResult<LimitedPage> {
     let page = read_replay_page(&state, topic, after.as_deref()).await?;
     let byte_count = page.items.iter().map(|item| item.text.len()).sum();
     limits.charge_read_bytes(byte_count);

@@ -30,7 +30,7 @@ impl Item {
         body: MessageBody,
     ) -> Self {
         let has_cursor = cursor.is_some();
-        let message = ServerMessage { topic: topic.map(TopicName), cursor, body };
+        let message = ServerMessage { topic: topic.map(TopicName), cursor, id: None, body };
         let text = serde_json::to_string(&message).expect("a message has a JSON form");
         Self { text: text.into(), position, has_cursor }
     }

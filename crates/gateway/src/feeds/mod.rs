@@ -17,6 +17,7 @@ mod replay;
 mod settlement;
 mod socket;
 mod staleness;
+mod submissions;
 mod threads;
 mod throughput;
 

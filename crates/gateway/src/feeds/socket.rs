@@ -21,7 +21,9 @@ use tokio_tungstenite::{
     },
 };
 
-const MAX_CLIENT_MESSAGE_BYTES: usize = 1 << 10;
+/// Fits a request of 256 orders in hexadecimal.
+const MAX_CLIENT_MESSAGE_BYTES: usize = 32 << 10;
+const READ_BUFFER_BYTES: usize = 4 << 10;
 /// The write buffer never shrinks, so a longer message is sent in fragments of this size.
 const FRAGMENT_BYTES: usize = 32 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,7 +38,7 @@ pub struct Socket(WebSocketStream<TokioIo<Upgraded>>);
 impl Socket {
     pub async fn new(stream: Upgraded) -> Self {
         let config = WebSocketConfig::default()
-            .read_buffer_size(MAX_CLIENT_MESSAGE_BYTES)
+            .read_buffer_size(READ_BUFFER_BYTES)
             .max_frame_size(Some(MAX_CLIENT_MESSAGE_BYTES))
             .max_message_size(Some(MAX_CLIENT_MESSAGE_BYTES))
             .write_buffer_size(FRAGMENT_BYTES);

@@ -78,7 +78,7 @@ fn a_bad_message_gets_an_error_and_an_oversized_one_closes_the_socket() {
         socket.send_message(&message);
         assert_eq!(socket.read_typed("error")["data"]["code"], code, "{message}");
     }
-    socket.send_message(&json!("x".repeat(2_000)));
+    socket.send_message(&json!("x".repeat(33_000)));
     assert!(!matches!(socket.0.read(), Ok(Message::Text(_))));
 }
 

@@ -9,4 +9,5 @@ mod history;
 mod index;
 mod limits;
 mod schema;
+mod submissions;
 mod transactions;

@@ -1,0 +1,64 @@
+//! Order entry over the WebSocket.
+
+use std::collections::BTreeMap;
+
+use bexley_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn create_submission(gateway: &TestGateway, id: u32, actions: Vec<Action>) -> Value {
+    let mut signed = gateway.cluster.lock().create_request(SELLER, actions);
+    signed.request.request_id = 1_000 + u64::from(id);
+    json!({ "op": "submit", "id": id, "borsh": hex::encode(encode_value(&signed)) })
+}
+
+#[test]
+fn pipelined_requests_execute_in_order_and_each_gets_its_ack() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.try_connect().unwrap();
+    for id in (0..200).step_by(2) {
+        let order = gateway.create_order(Side::Sell, 100, 1);
+        let cancel =
+            Action::Cancel { client_order_id: order.client_order_id, market: order.market };
+        socket.send_message(&create_submission(&gateway, id, vec![Action::Place(order)]));
+        socket.send_message(&create_submission(&gateway, id + 1, vec![cancel]));
+    }
+    let answers = (0..200).map(|_| socket.read_unchecked());
+    let types: BTreeMap<_, _> = answers
+        .map(|mut answer| (answer["id"].as_u64(), answer["data"]["results"][0]["type"].take()))
+        .collect();
+    assert_eq!(Vec::from_iter(types.into_values()), ["order", "cancelled"].repeat(100));
+}
+
+#[test]
+fn the_largest_request_fits_and_a_bad_one_gets_an_error_with_its_id() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.try_connect().unwrap();
+    socket.send_message(&json!({ "op": "submit", "id": 7, "borsh": "00" }));
+    let error = socket.read_typed("error");
+    assert_eq!(json!([error["id"], error["data"]["code"]]), json!([7, "invalid_argument"]));
+    let time_in_force = TimeInForce::GoodTillTime { expires_at: Timestamp(u64::MAX) };
+    let create_ask =
+        |_| Action::Place(NewOrder { time_in_force, ..gateway.create_order(Side::Sell, 100, 1) });
+    let actions = (0..MAX_ACTIONS_PER_REQUEST).map(create_ask).collect();
+    socket.send_message(&create_submission(&gateway, 8, actions));
+    let ack = socket.read_typed("ack");
+    assert_eq!(ack["data"]["results"].as_array().unwrap().len(), MAX_ACTIONS_PER_REQUEST);
+}
+
+#[test]
+fn an_ack_does_not_wait_for_a_snapshot_on_its_connection() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.try_connect().unwrap();
+    // The snapshot waits for a height that the log does not reach.
+    socket.send_message(&json!({ "op": "subscribe", "topic": "book:0", "after": "1000" }));
+    for id in 0..3 {
+        socket.send_message(&create_submission(
+            &gateway,
+            id,
+            vec![Action::CancelAll { market: None }],
+        ));
+        assert_eq!(socket.read_unchecked()["type"], "ack");
+    }
+}
