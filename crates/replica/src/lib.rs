@@ -16,6 +16,7 @@ mod matcher;
 mod message;
 mod record;
 mod role;
+mod round_robin;
 mod settlement;
 #[cfg(test)]
 mod tests;

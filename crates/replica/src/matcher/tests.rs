@@ -194,6 +194,19 @@ fn a_request_that_needs_the_engine_delays_only_its_own_flow() {
 }
 
 #[test]
+fn one_connections_inspections_do_not_delay_those_of_another() {
+    let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
+    for (connection_id, action_count) in [(0, 256); 64].into_iter().chain([(1, 1)]) {
+        let signed = sign_request(&fixture, vec![CANCEL; action_count]);
+        ingress
+            .add_request(START, Caller { connection_id, call_id: 0 }, signed, Vec::new())
+            .unwrap();
+    }
+    let task = ingress.validate_requests(&mut fixture.create_context(), |_| false).unwrap();
+    assert!(task.len() < 16 && task[1].1.actions.len() == 1);
+}
+
+#[test]
 fn answers_retries_without_the_log_once_they_flood_it() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
     let (mut engine, signed) = (create_engine(&fixture), sign_request(&fixture, vec![CANCEL; 256]));

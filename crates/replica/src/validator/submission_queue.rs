@@ -1,20 +1,18 @@
 //! The transactions that await their check. Their submitters take turns.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use bexley_types::MAX_TRANSACTIONS_PER_BLOCK;
 
-use crate::settlement::{Submission, Submitter};
+use crate::{
+    round_robin::RoundRobinQueue,
+    settlement::{Submission, Submitter},
+};
 
 /// The node limits the pending calls of clients.
 const MAX_PEER_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
 #[derive(Default)]
 pub(super) struct SubmissionQueue {
-    /// No queue is empty.
-    queues: BTreeMap<Submitter, VecDeque<Submission>>,
-    /// The keys of `queues`, next first.
-    turns: VecDeque<Submitter>,
+    submissions: RoundRobinQueue<Submitter, Submission>,
     peer_transaction_count: usize,
 }
 
@@ -25,39 +23,25 @@ impl SubmissionQueue {
         MAX_PEER_TRANSACTION_COUNT.saturating_sub(self.peer_transaction_count).div_ceil(4)
     }
 
-    fn insert_with(
-        &mut self,
-        submission: Submission,
-        insert: fn(&mut VecDeque<Submission>, Submission),
-    ) {
-        let submitter = submission.submitter;
-        self.peer_transaction_count += usize::from(matches!(submitter, Submitter::Peer(_)));
-        let queue = self.queues.entry(submitter).or_insert_with(|| {
-            self.turns.push_back(submitter);
-            VecDeque::new()
-        });
-        insert(queue, submission);
-    }
-
     pub fn push_back(&mut self, submission: Submission) {
-        self.insert_with(submission, VecDeque::push_back);
+        self.peer_transaction_count += usize::from(is_from_peer(&submission));
+        self.submissions.push_back(submission.submitter, submission);
     }
 
     pub fn push_front(&mut self, submission: Submission) {
-        self.insert_with(submission, VecDeque::push_front);
+        self.peer_transaction_count += usize::from(is_from_peer(&submission));
+        self.submissions.push_front(submission.submitter, submission);
     }
 
     pub fn pop_front(&mut self) -> Option<Submission> {
-        let submitter = self.turns.pop_front()?;
-        self.peer_transaction_count -= usize::from(matches!(submitter, Submitter::Peer(_)));
-        let queue = self.queues.get_mut(&submitter)?;
-        let submission = queue.pop_front();
-        match queue.is_empty() {
-            true => _ = self.queues.remove(&submitter),
-            false => self.turns.push_back(submitter),
-        }
-        submission
+        let submission = self.submissions.pop_front()?;
+        self.peer_transaction_count -= usize::from(is_from_peer(&submission));
+        Some(submission)
     }
+}
+
+fn is_from_peer(submission: &Submission) -> bool {
+    matches!(submission.submitter, Submitter::Peer(_))
 }
 
 #[cfg(test)]

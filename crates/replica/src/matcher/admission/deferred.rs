@@ -1,13 +1,14 @@
 //! The requests that wait for an inspection, or for a large `cancel_all` of another account.
 //!
 //! Only their own flows wait behind them. One task of inspections runs at a time, and it is short,
-//! because a final block waits for it.
+//! because a final block waits for it. Connections take turns in it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bexley_types::{Action, Request};
 
 use super::{FlowKey, Inspection, WaitingRequest};
+use crate::round_robin::RoundRobinQueue;
 
 /// About 25 MiB with the copies to inspect. The node also limits the count of pending requests.
 const MAX_ACTION_COUNT: usize = 262_144;
@@ -29,7 +30,8 @@ pub(in crate::matcher) struct DeferredRequests {
 
 #[derive(Default)]
 struct Inspections {
-    unstarted: VecDeque<(u64, Request)>,
+    /// By connection.
+    unstarted: RoundRobinQueue<u64, (u64, Request)>,
     is_task_running: bool,
     finished: BTreeMap<u64, Inspection>,
     next_id: u64,
@@ -39,7 +41,8 @@ struct Inspections {
 
 impl Inspections {
     fn add_request(&mut self, waiting: &WaitingRequest) -> u64 {
-        self.unstarted.push_back((self.next_id, waiting.signed.request.clone()));
+        let request = waiting.signed.request.clone();
+        self.unstarted.push_back(waiting.caller.connection_id, (self.next_id, request));
         self.next_id += 1;
         self.next_id - 1
     }
@@ -72,14 +75,14 @@ impl DeferredRequests {
         if unstarted.is_empty() || std::mem::replace(is_task_running, true) {
             return None;
         }
-        let mut lookup_count = 0;
-        let does_fit = |(_, request): &&(u64, Request)| {
-            let previous_count = lookup_count;
-            lookup_count += count_lookups(request);
-            previous_count < MAX_TASK_LOOKUP_COUNT
-        };
-        let request_count = unstarted.iter().take_while(does_fit).count();
-        Some(unstarted.drain(..request_count).collect())
+        let (mut requests, mut lookup_count) = (Vec::new(), 0);
+        while lookup_count < MAX_TASK_LOOKUP_COUNT
+            && let Some((id, request)) = unstarted.pop_front()
+        {
+            lookup_count += count_lookups(&request);
+            requests.push((id, request));
+        }
+        Some(requests)
     }
 
     pub fn finish_task(&mut self, results: Vec<(u64, Inspection)>) {

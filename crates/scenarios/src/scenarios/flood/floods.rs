@@ -200,6 +200,21 @@ impl<'a> Flood<'a> {
         });
     }
 
+    pub fn send_through_gateway(
+        &self,
+        gateway: GatewayClient,
+        trader: Trader,
+        actions: Vec<Action>,
+        rate: u32,
+    ) {
+        let counts = self.counts.clone();
+        self.spawn_at_rate(rate, move |_| {
+            counts.call_count.fetch_add(1, Relaxed);
+            let signed = trader.sign_actions(actions.clone());
+            async move { _ = gateway.submit_request(&signed).await }
+        });
+    }
+
     pub fn read_from_gateway(&self, gateway: GatewayClient, target: String, rate: u32) {
         let counts = self.counts.clone();
         self.spawn_at_rate(rate, move |_| {

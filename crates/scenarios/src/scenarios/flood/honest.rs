@@ -16,7 +16,6 @@ use anyhow::Result;
 use bexley_client::{AttemptEvent, AttemptKind, Client, ClientOptions, Trader};
 use bexley_types::{
     AccountId, Action, ClientOrderId, MarketId, RequestError, Side, client_protocol::Response,
-    encode_value,
 };
 use tokio::{
     task::JoinSet,
@@ -161,11 +160,8 @@ impl HonestLoad {
             (create_quoters(ACCOUNT_COUNT - 100..ACCOUNT_COUNT), log.clone());
         tasks.spawn(run_schedule(GATEWAY_ACTIONS_PER_SECOND, move |index, scheduled_at| {
             let signed = quoters[index as usize % 100].sign_next_action();
-            let body = format!(r#"{{"borsh":"{}"}}"#, hex::encode(encode_value(&signed)));
             let record = samples.start_sample(Path::Gateway, scheduled_at);
-            tokio::spawn(
-                async move { record(gateway.complete_call("POST /v1/requests", &body).await) },
-            );
+            tokio::spawn(async move { record(gateway.submit_request(&signed).await) });
         }));
 
         let (accounts, samples) = (accounts.clone(), log.clone());

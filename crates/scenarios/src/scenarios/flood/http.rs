@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_node::NodeRole;
+use bexley_types::{SignedRequest, encode_value};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -43,6 +44,11 @@ impl GatewayClient {
         );
         stream.write_all(call.as_bytes()).await?;
         Ok(stream)
+    }
+
+    pub async fn submit_request(self, signed: &SignedRequest) -> Result<()> {
+        let body = format!(r#"{{"borsh":"{}"}}"#, hex::encode(encode_value(signed)));
+        self.complete_call("POST /v1/requests", &body).await
     }
 
     /// Fails unless the status is 200.

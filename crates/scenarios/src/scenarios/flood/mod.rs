@@ -47,6 +47,7 @@ pub enum FloodKind {
     Unlocks,
     IdleIocs,
     Retries,
+    GatewayOrders,
     UnreadOrderLists,
     OrderLists,
     AccountViews,
@@ -192,6 +193,9 @@ impl FloodScenario<'_> {
             FloodKind::IdleIocs => flood.send_full_requests(trader, ioc),
             FloodKind::Retries => {
                 flood.repeat_query(&Query::SubmitRequest(trader.sign_actions(vec![ioc; 256])), 64);
+            }
+            FloodKind::GatewayOrders => {
+                flood.send_through_gateway(gateway, trader, vec![ioc; 256], 1_000)
             }
             FloodKind::UnreadOrderLists => flood.leave_responses_unread(gateway, order_list, 80),
             FloodKind::OrderLists => flood.read_from_gateway(gateway, order_list, 240),
