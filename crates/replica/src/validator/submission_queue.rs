@@ -1,6 +1,6 @@
-//! The transactions that await their check. Their submitters take turns.
+//! The transactions that await their check. Clients, and the accounts of each peer, take turns.
 
-use bexley_types::MAX_TRANSACTIONS_PER_BLOCK;
+use bexley_types::{AccountId, MAX_TRANSACTIONS_PER_BLOCK, Transaction};
 
 use crate::{
     round_robin::RoundRobinQueue,
@@ -10,9 +10,11 @@ use crate::{
 /// The node limits the pending calls of clients.
 const MAX_PEER_TRANSACTION_COUNT: usize = 4 * MAX_TRANSACTIONS_PER_BLOCK;
 
+type Source = (Submitter, Option<AccountId>);
+
 #[derive(Default)]
 pub(super) struct SubmissionQueue {
-    submissions: RoundRobinQueue<Submitter, Submission>,
+    submissions: RoundRobinQueue<Source, Submission>,
     peer_transaction_count: usize,
 }
 
@@ -25,12 +27,12 @@ impl SubmissionQueue {
 
     pub fn push_back(&mut self, submission: Submission) {
         self.peer_transaction_count += usize::from(is_from_peer(&submission));
-        self.submissions.push_back(submission.submitter, submission);
+        self.submissions.push_back(get_source(&submission), submission);
     }
 
     pub fn push_front(&mut self, submission: Submission) {
         self.peer_transaction_count += usize::from(is_from_peer(&submission));
-        self.submissions.push_front(submission.submitter, submission);
+        self.submissions.push_front(get_source(&submission), submission);
     }
 
     pub fn pop_front(&mut self) -> Option<Submission> {
@@ -40,25 +42,35 @@ impl SubmissionQueue {
     }
 }
 
+/// A peer forwards for many clients, and has checked the accounts. A client can name any account.
+fn get_source(submission: &Submission) -> Source {
+    let account = match &submission.transaction {
+        Transaction::Owner { command, .. } if is_from_peer(submission) => Some(command.account),
+        _ => None,
+    };
+    (submission.submitter, account)
+}
+
 fn is_from_peer(submission: &Submission) -> bool {
     matches!(submission.submitter, Submitter::Peer(_))
 }
 
 #[cfg(test)]
 mod tests {
-    use bexley_types::{AccountId, Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation};
+    use bexley_types::{Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation};
 
     use super::*;
     use crate::tests::Fixture;
 
     #[test]
-    fn a_peers_long_messages_neither_exclude_nor_delay_another_submitter() {
-        let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
-        let command = OwnerCommand { account: AccountId(1), nonce: 0, operation };
-        let (transaction, mut queue) =
-            (Fixture::new().genesis.sign_command(command), SubmissionQueue::default());
-        let [busy, quiet] = [1, 2].map(|byte| Submitter::Peer(Ed25519PublicKey([byte; 32])));
-        for (submitter, message_length) in [(busy, 1_024); 16].into_iter().chain([(quiet, 1)]) {
+    fn one_accounts_long_messages_neither_exclude_nor_delay_another_account() {
+        let (fixture, mut queue) = (Fixture::new(), SubmissionQueue::default());
+        let [busy, quiet] = [1, 2].map(AccountId).map(|account| {
+            let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+            fixture.genesis.sign_command(OwnerCommand { account, nonce: 0, operation })
+        });
+        let submitter = Submitter::Peer(Ed25519PublicKey([1; 32]));
+        for (transaction, message_length) in [(&busy, 1_024); 16].into_iter().chain([(&quiet, 1)]) {
             for _ in 0..queue.get_peer_capacity().min(message_length) {
                 let transaction = transaction.clone();
                 queue.push_back(Submission {
@@ -69,12 +81,9 @@ mod tests {
                 });
             }
         }
-        let submitters: Vec<_> =
-            std::iter::from_fn(|| queue.pop_front()).map(|it| it.submitter).collect();
-        assert!(
-            submitters.len() <= MAX_PEER_TRANSACTION_COUNT
-                && submitters[..3] == [busy, quiet, busy]
-        );
+        let checked: Vec<_> =
+            std::iter::from_fn(|| queue.pop_front()).map(|it| it.transaction).collect();
+        assert!(checked.len() <= MAX_PEER_TRANSACTION_COUNT && checked[1] == quiet);
         assert_eq!(queue.get_peer_capacity(), MAX_TRANSACTIONS_PER_BLOCK);
     }
 }
