@@ -45,7 +45,7 @@ impl Term {
     }
 }
 
-pub(crate) struct LeaderSchedule {
+pub struct LeaderSchedule {
     order: Vec<MemberIndex>,
     max_term_blocks: u16,
     max_credit_count: u8,
@@ -62,8 +62,15 @@ impl LeaderSchedule {
         Self { order, max_term_blocks, max_credit_count }
     }
 
+    /// Returns the leader of the view after `parent`, and the member that leads if that view fails
+    /// or ends the term. `parent` is `None` at the epoch's anchor.
+    pub fn predict_leaders(&self, parent: Option<&BlockHeader>) -> [MemberIndex; 2] {
+        let view = parent.map_or(View(0), |parent| parent.view).next();
+        [view, view.next()].map(|view| self.get_leader(&self.compute_term(parent, view)))
+    }
+
     /// Returns the term of a block in `view`. `parent` is `None` at the epoch's anchor.
-    pub fn compute_term(&self, parent: Option<&BlockHeader>, view: View) -> Term {
+    pub(crate) fn compute_term(&self, parent: Option<&BlockHeader>, view: View) -> Term {
         let mut term = Term::default();
         let mut change_count = view.0.saturating_sub(1);
         if let Some(parent) = parent {
@@ -107,18 +114,18 @@ impl LeaderSchedule {
         self.order[usize::from(self.add_to_index(term.order_index, step_count.into()))]
     }
 
-    pub fn get_leader(&self, term: &Term) -> MemberIndex {
+    pub(crate) fn get_leader(&self, term: &Term) -> MemberIndex {
         self.get_member_after(term, 0)
     }
 
     /// Returns the index of `member` in a rotation of the order that depends on `view` alone, so
     /// that nodes with different tips agree on it.
-    pub fn compute_rank(&self, member: MemberIndex, view: View) -> u64 {
+    pub(crate) fn compute_rank(&self, member: MemberIndex, view: View) -> u64 {
         let order_index = self.order.iter().take_while(|other| **other != member).count();
         self.add_to_index(order_index as u16, view.0.wrapping_mul(RANK_STRIDE)).into()
     }
 
-    pub fn create_consensus_data(
+    pub(crate) fn create_consensus_data(
         &self,
         term: Term,
         is_last_block: bool,
@@ -131,7 +138,7 @@ impl LeaderSchedule {
     }
 
     /// Returns whether `header` has the proposer and the `consensus_data` of `term`.
-    pub fn is_block_of_term(&self, header: &BlockHeader, term: &Term) -> bool {
+    pub(crate) fn is_block_of_term(&self, header: &BlockHeader, term: &Term) -> bool {
         header.proposer == self.get_leader(term)
             && decode_value(&header.consensus_data).is_ok_and(|actual: Term| {
                 Term { is_last_block: false, absent_mask: term.absent_mask, ..actual } == *term

@@ -18,13 +18,11 @@ use bexley_types::{
     Block, BlockHeader, BlockReference, MemberIndex, MonotonicTime, View, Vote, VoteCertificate,
 };
 
-pub use self::rules::{MemberState, VoteKind, VotingRules};
 pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
-use self::{
-    chain::get_block_reference,
-    leaders::{LeaderSchedule, Term},
-    view_state::ViewState,
-    voter::Voter,
+use self::{chain::get_block_reference, leaders::Term, view_state::ViewState, voter::Voter};
+pub use self::{
+    leaders::LeaderSchedule,
+    rules::{MemberState, VoteKind, VotingRules},
 };
 use crate::{Output, Proposal, SignedVote, VoteRecord, context::Context, create_proposal_message};
 

@@ -5,6 +5,7 @@
 mod admission;
 mod application;
 mod availability;
+mod batch_routes;
 mod certifier;
 mod chains;
 mod disk_pressure;

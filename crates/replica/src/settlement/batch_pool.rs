@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_ledger::{LedgerHead, SignatureVerifier};
 use bexley_types::{
-    AggregateCertificate, BatchRun, Digest, MAX_BLOCK_BATCH_BYTES, MAX_PAYLOADS_PER_BLOCK,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch,
+    AggregateCertificate, BatchHeader, BatchRun, Digest, MAX_BLOCK_BATCH_BYTES,
+    MAX_PAYLOADS_PER_BLOCK, MonotonicTime, NodeKey, Payload, ReceiptBatch,
 };
 
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 const MAX_POOL_BYTES: usize = 32 << 20;
 const CANDIDATE_OVERHEAD_BYTES: usize = 512;
 const INVALID_CERTIFICATES_PER_SECOND: u64 = 4;
+/// The most consecutive missing batches that a leader pulls.
+const MAX_PULLED_GAP_LENGTH: u64 = 16;
 
 /// Who is accountable for a batch. `origin` differs from `sender` for a relayed one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -200,20 +202,35 @@ impl BatchPool {
         (ends, reachable)
     }
 
-    /// Returns the sequences that keep a later candidate out of the next run. The first follows the
-    /// last verified batch, and may have forged candidates.
+    /// Returns the sequences that may keep a later candidate out of the next run: those without a
+    /// candidate, and those whose candidates are unverified and not the parent of each successor.
+    /// It stops at a long gap, which the other validators probably have too. The matchers resend
+    /// that to all of them.
     pub fn list_missing_sequences(&self, ledger: &LedgerHead) -> Vec<u64> {
-        let last_key = self.candidates.keys().next_back().filter(|_| !self.is_checking);
-        let Some(&(last_sequence, _)) = last_key else { return Vec::new() };
-        let (ends, _) = self.find_reachable(ledger);
-        let verified = ends.iter().rfind(|(_, end)| end.is_verified);
-        let first_sequence =
-            verified.map_or(ledger.get_replay_position().next_batch_sequence, |(key, _)| key.0 + 1);
-        let is_missing = |sequence: &u64| {
-            let next_key = self.candidates.range((*sequence, FIRST_SOURCE)..).next();
-            *sequence == first_sequence || next_key.is_none_or(|(key, _)| key.0 > *sequence)
-        };
-        (first_sequence..last_sequence).take(MAX_PULLED_BATCH_COUNT).filter(is_missing).collect()
+        let first_sequence = ledger.get_replay_position().next_batch_sequence;
+        let (mut missing, mut gap_start) = (BTreeSet::new(), first_sequence);
+        for (&(sequence, _), candidate) in self.candidates.range((first_sequence, FIRST_SOURCE)..) {
+            if sequence.saturating_sub(gap_start) > MAX_PULLED_GAP_LENGTH
+                || sequence - first_sequence >= MAX_PAYLOADS_PER_BLOCK as u64
+                || missing.len() >= MAX_PULLED_BATCH_COUNT
+            {
+                break;
+            }
+            missing.extend(gap_start..sequence);
+            if sequence > first_sequence && !self.has_parent(&candidate.batch) {
+                missing.insert(sequence - 1);
+            }
+            gap_start = sequence + 1;
+        }
+        missing.into_iter().take(MAX_PULLED_BATCH_COUNT).collect()
+    }
+
+    /// Returns whether the pool holds the parent of `batch`, or a verified batch with that sequence.
+    fn has_parent(&self, batch: &ReceiptBatch) -> bool {
+        let BatchHeader { batch_sequence, parent_digest, .. } = *batch.get_header();
+        let keys = (batch_sequence - 1, FIRST_SOURCE)..(batch_sequence, FIRST_SOURCE);
+        self.find_batch(&parent_digest).is_some()
+            || self.candidates.range(keys).any(|(_, candidate)| candidate.is_verified)
     }
 
     /// Returns the longest run that ends in a verified certificate.

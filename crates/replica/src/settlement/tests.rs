@@ -334,3 +334,15 @@ fn lists_the_withheld_and_forged_batches_before_a_later_one() {
     assert_eq!(pools.select_run().1, chain);
     assert!(pools.batches.list_missing_sequences(&pools.ledger.create_head()).is_empty());
 }
+
+#[test]
+fn lists_neither_a_waiting_batch_nor_a_long_gap_as_missing() {
+    let mut pools = Pools::new();
+    let create_child = |parent: &ReceiptBatch| Some(pools.create_batch(Some(parent), 1));
+    let chain: Vec<_> =
+        std::iter::successors(Some(pools.create_batch(None, 1)), create_child).take(40).collect();
+    for (sequences, expected) in [(0..3, &[][..]), (5..6, &[3, 4]), (39..40, &[3, 4])] {
+        chain[sequences].iter().for_each(|batch| pools.add_batch(1, batch, batch));
+        assert_eq!(pools.batches.list_missing_sequences(&pools.ledger.create_head()), expected);
+    }
+}
