@@ -121,6 +121,11 @@ impl Consensus {
         self.simplex.get_leader()
     }
 
+    /// Returns the median time from a proposal to its notarization.
+    pub fn get_round_us(&self) -> u64 {
+        self.simplex.get_timeouts().get_median_round_us()
+    }
+
     /// Returns whether recovery is complete.
     pub fn is_voting(&self) -> bool {
         self.simplex.get_rules().is_voting()

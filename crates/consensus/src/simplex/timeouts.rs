@@ -125,6 +125,10 @@ impl Timeouts {
         apply_backoff(delay_us, self.backoff_level, 5).min(MAX_WIDENING_DELAY_US)
     }
 
+    pub fn get_median_round_us(&self) -> u64 {
+        self.median_round_us
+    }
+
     /// The longest time that a relay holds a share.
     pub fn get_relay_delay_us(&self) -> u64 {
         (self.median_round_us / 3).max(MILLISECOND_US)

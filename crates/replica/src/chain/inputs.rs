@@ -29,7 +29,7 @@ impl<A: Application> Chain<A> {
             ChainMessage::Block(block) => {
                 backlog.handle_fetched_block(state, application, sender, block);
             }
-            ChainMessage::Payloads(payloads) => backlog.handle_fetched_payloads(&payloads),
+            ChainMessage::Payloads(payloads) => backlog.handle_fetched_payloads(sender, &payloads),
             ChainMessage::Announcement { block, payloads, sent_at } => {
                 let announced = Announcement { block, payloads, sent_at };
                 synchronizer.handle_announcement(
@@ -99,7 +99,12 @@ impl<A: Application> Chain<A> {
     ) {
         match completion {
             ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context, application),
-            ChainCompletion::CertificateVerified { certificate, is_valid } => {
+            ChainCompletion::CertificateVerified { certificate, is_valid, urgent_since } => {
+                if let Some(started_at) = urgent_since {
+                    let interval_us = self.pacer.record_check(context.now.get_us_since(started_at));
+                    self.state.block_interval_us =
+                        interval_us.max(self.state.config.min_block_interval_us);
+                }
                 let events = self.voter.handle_certificate_verdict(context, certificate, is_valid);
                 self.handle_voter_events(context, application, events);
             }

@@ -14,6 +14,7 @@ mod checkpoints;
 mod commit;
 mod history;
 mod inputs;
+mod pacer;
 mod proposer;
 mod server;
 mod state;
@@ -39,6 +40,7 @@ use self::{
     backlog::Backlog,
     checkpoints::{Checkpoints, SliceResult, SnapshotStride},
     history::{BlocksInserted, BlocksRead, History},
+    pacer::Pacer,
     proposer::Proposer,
     server::Server,
     state::{ChainState, Lifecycle},
@@ -69,6 +71,8 @@ pub(crate) enum ChainCompletion<A: Application> {
     CertificateVerified {
         certificate: VoteCertificate,
         is_valid: bool,
+        /// When the check was requested, if a vote waits for it.
+        urgent_since: Option<MonotonicTime>,
     },
     /// The executor may have new events.
     ExecutorAdvanced,
@@ -82,6 +86,7 @@ pub(crate) struct Chain<A: Application> {
     backlog: Backlog<A>,
     voter: Voter<A>,
     proposer: Proposer,
+    pacer: Pacer,
     synchronizer: Synchronizer<A>,
     checkpoints: Checkpoints,
     history: History<A>,
@@ -109,6 +114,7 @@ impl<A: Application> Chain<A> {
             backlog: Backlog::new(),
             voter: Voter::new(),
             proposer: Proposer::default(),
+            pacer: Pacer::default(),
             synchronizer: Synchronizer::new(),
             checkpoints: Checkpoints::load(context, A::TIER, &config),
             history: History::load(context),
@@ -116,6 +122,7 @@ impl<A: Application> Chain<A> {
             executed_height: snapshot_height,
             resumes_replay: false,
             state: ChainState {
+                block_interval_us: config.min_block_interval_us,
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,

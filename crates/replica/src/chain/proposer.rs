@@ -72,7 +72,10 @@ impl Proposer {
                 || (committed.ends_epoch() && committed.epoch == request.epoch)
         });
         let request = self.build_request.as_ref()?;
-        if !context.is_due(self.proposed_at.add_us(inputs.state.config.min_block_interval_us)) {
+        let ChainState { config, block_interval_us, .. } = inputs.state;
+        let paced_at = (self.proposed_at.add_us(*block_interval_us))
+            .min(request.requested_at.add_us(config.idle_block_interval_us / 2));
+        if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }
         match inputs.build_block(context, request)? {

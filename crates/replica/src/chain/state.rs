@@ -18,6 +18,8 @@ pub(super) enum Lifecycle {
 /// Only `Chain` changes it.
 pub(super) struct ChainState {
     pub config: ChainConfig,
+    /// From the `Pacer`, and at least `config.min_block_interval_us`.
+    pub block_interval_us: u64,
     /// Without its transactions after a snapshot is loaded; only `tip` is served.
     pub committed: Block,
     pub committed_at: MonotonicTime,

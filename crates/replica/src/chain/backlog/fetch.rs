@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{Digest, MILLISECOND_US, MonotonicTime, Payload};
+use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, NodeKey, Payload};
+use rand::seq::SliceRandom;
 
 use super::BlockPool;
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
 /// Two hops of the grid, unless a long block interval shows that the machines are slow.
 const TRANSIT_DELAY_US: u64 = 25 * MILLISECOND_US;
 const MAX_RETRY_DELAY_US: u64 = 400 * MILLISECOND_US;
+/// In a grid, this many attempts follow each other without backoff. With a third of the members
+/// silent, a quorum needs nearly all others, and two peers both fail to answer one time in nine.
+const PROMPT_ATTEMPT_COUNT: u32 = 5;
 /// A payload's digest does not cover an embedded finality proof, so its size has its own limit.
 const MAX_PAYLOAD_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -22,6 +26,8 @@ struct Fetch {
     is_required: bool,
     attempt_count: u32,
     next_attempt_at: Option<MonotonicTime>,
+    /// The only recipient of the last request for payloads.
+    awaited_peer: Option<NodeKey>,
 }
 
 /// The incomplete blocks that the current poll found. A block that a poll does not require again
@@ -42,68 +48,117 @@ impl Fetcher {
 
     /// Returns whether `digest` is being pulled, and if so makes the pull of its payloads due.
     pub fn restart_fetch(&mut self, digest: &Digest) -> bool {
-        let restarted =
-            Fetch { is_required: true, attempt_count: 0, next_attempt_at: Some(MonotonicTime(0)) };
+        let restarted = Fetch {
+            is_required: true,
+            next_attempt_at: Some(MonotonicTime(0)),
+            ..Fetch::default()
+        };
         self.fetches.get_mut(digest).map(|fetch| *fetch = restarted).is_some()
     }
 
-    /// `interval_us` is the chain's least block interval.
-    pub fn list_due_fetches(
-        &mut self,
-        context: &mut Context<'_>,
-        interval_us: u64,
-    ) -> Vec<DueFetch> {
-        // Data normally arrives by itself, so the first pull waits.
-        let base_delay_us =
-            interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US).max(interval_us / 3);
-        let mut due_fetches = Vec::new();
-        for (digest, fetch) in self.fetches.iter_mut().filter(|(_, f)| f.is_required) {
-            let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
-            let delay_us = (base_delay_us << fetch.attempt_count.min(8))
-                .min(MAX_RETRY_DELAY_US.max(base_delay_us));
-            if context.take_interval(deadline, delay_us) {
-                due_fetches.push(DueFetch { digest: *digest, attempt_count: fetch.attempt_count });
-                fetch.attempt_count += 1;
+    /// Makes the pull of whatever `sender` lacked due.
+    pub fn record_response(&mut self, sender: NodeKey) {
+        for fetch in self.fetches.values_mut().filter(|fetch| fetch.attempt_count == 1) {
+            if fetch.awaited_peer.take_if(|peer| *peer == sender).is_some() {
+                fetch.next_attempt_at = Some(MonotonicTime(0));
             }
         }
-        due_fetches
     }
-}
 
-pub(super) struct DueFetch {
-    digest: Digest,
-    attempt_count: u32,
-}
-
-impl DueFetch {
-    pub fn send_request<A: Application>(
-        self,
+    pub fn send_due_requests<A: Application>(
+        &mut self,
         context: &mut Context<'_>,
         state: &ChainState,
         application: &A,
         voter: &Voter<A>,
         pool: &mut BlockPool<A::Payload>,
     ) {
-        let Some(pooled) = pool.get_block_mut(&self.digest) else {
-            let peers = [(); 2].map(|()| context.environment.choose_peer(&state.sync_peers));
-            let request = ChainMessage::GetBlock { digest: self.digest };
-            return A::send_message(context, peers.into_iter().flatten(), request);
-        };
-        pooled.fill_payloads(|digest| application.find_payload(digest));
-        let digests = pooled.list_missing_payloads();
-        if digests.is_empty() {
-            return context.schedule_poll(context.now);
+        let grid_round_us = voter.find_grid_round_us();
+        let prompt_count = grid_round_us.map_or(0, |_| PROMPT_ATTEMPT_COUNT);
+        // Data normally arrives by itself, so the first pull waits.
+        let base_delay_us = (state.block_interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US))
+            .max(state.block_interval_us / 3)
+            .max(grid_round_us.unwrap_or(0) / 4);
+        for (&digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.is_required) {
+            let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
+            let attempt_index = fetch.attempt_count;
+            let delay_us = (base_delay_us << attempt_index.saturating_sub(prompt_count).min(8))
+                .min(MAX_RETRY_DELAY_US.max(base_delay_us));
+            if !context.take_interval(deadline, delay_us) {
+                continue;
+            }
+            fetch.attempt_count += 1;
+            let Some(pooled) = pool.get_block_mut(&digest) else {
+                let peers = [(); 2].map(|()| context.environment.choose_peer(&state.sync_peers));
+                let request = ChainMessage::GetBlock { digest };
+                A::send_message(context, peers.into_iter().flatten(), request);
+                continue;
+            };
+            pooled.fill_payloads(|digest| application.find_payload(digest));
+            let digests = pooled.list_missing_payloads();
+            if digests.is_empty() {
+                context.schedule_poll(context.now);
+                continue;
+            }
+            let proposer = pooled.block.get_header().proposer;
+            let likely_holder = (pooled.holder.or_else(|| voter.find_neighbor_toward(proposer)))
+                .filter(|peer| !context.environment.is_link_down(peer));
+            let peers = if attempt_index < prompt_count && pooled.holder.is_none() {
+                select_grid_peers(context, state, voter, likely_holder, attempt_index)
+            } else {
+                select_any_peer(context, state, voter, (likely_holder, proposer), attempt_index)
+            };
+            fetch.awaited_peer = peers.first().copied().filter(|_| peers.len() == 1);
+            A::send_message(context, peers, ChainMessage::GetPayloads { digests });
         }
-        let proposer = pooled.block.get_header().proposer;
-        let likely_holder = pooled.holder.or_else(|| voter.find_neighbor_toward(proposer));
-        let random_peer = context.environment.choose_peer(&state.sync_peers);
-        let peer = match self.attempt_count % 4 {
-            0 | 2 => likely_holder.filter(|peer| !context.environment.is_link_down(peer)),
-            3 => voter.get_committee().and_then(|committee| committee.find_node_key(proposer)),
-            _ => None,
-        };
-        A::send_message(context, peer.or(random_peer), ChainMessage::GetPayloads { digests });
     }
+}
+
+/// A row receives each batch from one relay, so the first request goes to another row. A payload
+/// that every row lacks spreads from the proposer's row along the columns, and then along the rows
+/// to the columns whose holder is down. The signers of the last finality certificate go first.
+fn select_grid_peers<A: Application>(
+    context: &mut Context<'_>,
+    state: &ChainState,
+    voter: &Voter<A>,
+    likely_holder: Option<NodeKey>,
+    attempt_index: u32,
+) -> Vec<NodeKey> {
+    let signers = state.tip.as_ref().map(|tip| tip.proof.certificate.signature.get_signers());
+    let is_signer = |peer: &NodeKey| {
+        let member = voter.get_committee().and_then(|committee| committee.find_member(peer));
+        signers.zip(member).is_some_and(|(signers, member)| signers.contains(member))
+    };
+    let [row_peer, column_peer] = voter.list_row_and_column().map(|mut peers| {
+        peers.shuffle(&mut context.environment.rng);
+        let get_rank = |peer: &NodeKey| {
+            (context.environment.is_link_down(peer), !is_signer(peer), Some(*peer) == likely_holder)
+        };
+        peers.into_iter().min_by_key(get_rank)
+    });
+    let peers = match attempt_index {
+        0 => [likely_holder.filter(is_signer).or(column_peer), None],
+        1 => [column_peer, likely_holder.filter(|holder| Some(*holder) != column_peer)],
+        _ => [column_peer, row_peer],
+    };
+    peers.into_iter().flatten().collect()
+}
+
+/// Alternates between the likely holder, a random peer and the proposer.
+fn select_any_peer<A: Application>(
+    context: &mut Context<'_>,
+    state: &ChainState,
+    voter: &Voter<A>,
+    (likely_holder, proposer): (Option<NodeKey>, MemberIndex),
+    attempt_index: u32,
+) -> Vec<NodeKey> {
+    let random_peer = context.environment.choose_peer(&state.sync_peers);
+    let peer = match attempt_index % 4 {
+        0 | 2 => likely_holder,
+        3 => voter.get_committee().and_then(|committee| committee.find_node_key(proposer)),
+        _ => None,
+    };
+    Vec::from_iter(peer.or(random_peer))
 }
 
 pub(in crate::chain) fn has_bounded_overhead(payload: &impl Payload) -> bool {

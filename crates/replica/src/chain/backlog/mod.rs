@@ -268,9 +268,7 @@ impl<A: Application> Backlog<A> {
         application: &A,
         voter: &Voter<A>,
     ) {
-        for fetch in self.fetcher.list_due_fetches(context, state.config.min_block_interval_us) {
-            fetch.send_request(context, state, application, voter, &mut self.pool);
-        }
+        self.fetcher.send_due_requests(context, state, application, voter, &mut self.pool);
     }
 
     pub fn handle_fetched_block(
@@ -289,7 +287,8 @@ impl<A: Application> Backlog<A> {
         }
     }
 
-    pub fn handle_fetched_payloads(&mut self, payloads: &[A::Payload]) {
+    pub fn handle_fetched_payloads(&mut self, sender: NodeKey, payloads: &[A::Payload]) {
+        self.fetcher.record_response(sender);
         for payload in payloads.iter().filter(|payload| has_bounded_overhead(*payload)) {
             self.pool.offer_payload(payload);
         }

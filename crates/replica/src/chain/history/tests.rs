@@ -18,6 +18,7 @@ fn count_confirmations_until_pruning(
         |byte| PeerAddress { node_key: Ed25519PublicKey([byte; 32]), address: "archive:1".into() };
     let archives = (1..=listed_count).map(create_archive).collect();
     let state = ChainState {
+        block_interval_us: 0,
         config: ChainConfig { archives, required_archive_count, ..ChainConfig::for_settlement() },
         committed: Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header)),
         committed_at: START,

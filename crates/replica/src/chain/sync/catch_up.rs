@@ -68,7 +68,7 @@ impl CatchUp {
         let stall_us = if self.is_urgent {
             0
         } else if final_height > state.get_height() {
-            (4 * config.min_block_interval_us).max(MIN_RETRY_DELAY_US)
+            (4 * state.block_interval_us).max(MIN_RETRY_DELAY_US)
         } else {
             2 * config.idle_block_interval_us + config.min_view_timeout_us
         };
@@ -97,11 +97,8 @@ impl CatchUp {
         // Alternating reaches the archives even if every sync peer is gone.
         self.prefers_archive = !self.prefers_archive && state.lifecycle != Lifecycle::Ready;
         let config = &state.config;
-        let interval_us = if expects_blocks {
-            config.min_block_interval_us
-        } else {
-            config.idle_block_interval_us
-        };
+        let interval_us =
+            if expects_blocks { state.block_interval_us } else { config.idle_block_interval_us };
         self.is_urgent = false;
         self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
         context.schedule_poll(self.next_request_at);

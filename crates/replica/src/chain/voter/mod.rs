@@ -75,6 +75,14 @@ impl<A: Application> Voter<A> {
         self.session.as_ref()?.find_neighbor_toward(proposer)
     }
 
+    pub fn list_row_and_column(&self) -> [Vec<NodeKey>; 2] {
+        self.session.as_ref().map(Session::list_row_and_column).unwrap_or_default()
+    }
+
+    pub fn find_grid_round_us(&self) -> Option<u64> {
+        self.session.as_ref()?.find_grid_round_us()
+    }
+
     pub fn get_view(&self) -> Option<View> {
         self.session.as_ref().map(|session| session.consensus.get_view())
     }

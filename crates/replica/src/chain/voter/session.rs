@@ -75,6 +75,20 @@ impl Session {
         self.committee.find_node_key(column.into_iter().find(|it| proposer_row.contains(it))?)
     }
 
+    /// Omits this node from both.
+    pub fn list_row_and_column(&self) -> [Vec<NodeKey>; 2] {
+        let own_index = self.member_index;
+        [self.grid.get_row(own_index), &self.grid.list_column(own_index)].map(|members| {
+            let others = members.iter().filter(|member| **member != own_index);
+            others.map(|member| self.committee.get_node_key(*member)).collect()
+        })
+    }
+
+    /// Returns the median time from a proposal to its notarization, or `None` in a mesh.
+    pub fn find_grid_round_us(&self) -> Option<u64> {
+        (!self.grid.is_mesh()).then(|| self.consensus.get_round_us())
+    }
+
     /// Returns the input that reports the records among the vote log's first `synced_end`.
     pub fn record_sync(&mut self, synced_end: u64) -> Option<Input> {
         let synced_count = self.unsynced_records.partition_point(|it| it.end <= synced_end);
@@ -146,9 +160,14 @@ impl Session {
                 let committee = self.committee.clone();
                 let priority =
                     if is_urgent { JobPriority::Critical } else { JobPriority::Deferred };
+                let urgent_since = is_urgent.then_some(context.now);
                 context.run_job(priority, move |_| {
                     let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
-                    ChainCompletion::<A>::CertificateVerified { certificate, is_valid }
+                    ChainCompletion::<A>::CertificateVerified {
+                        certificate,
+                        is_valid,
+                        urgent_since,
+                    }
                 });
                 None
             }
