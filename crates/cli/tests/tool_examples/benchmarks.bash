@@ -6,8 +6,8 @@ EXAMPLE
 
 lower_priority
 run_example 's/--example replay_record/& -- 100000000/' <<'EXAMPLE'
-# include ledger.md: cargo run
+# include performance.md: --example settlement
 EXAMPLE
 run_example "s#DIRECTORY#$TMPDIR#" <<'EXAMPLE'
-# include storage.md: cargo run
+# include performance.md: --example sync_benchmark
 EXAMPLE

@@ -1,5 +1,5 @@
 cd "$CHECKOUT"
 lower_priority
 run_example "s/--(rate|accounts) [0-9]+/--\1 2000/g; s/--prefault-mib [0-9]+//; s#/tmp/#$TMPDIR/#" <<'EXAMPLE'
-# include trading-rules.md: cargo run
+# include performance.md: --prefault-mib
 EXAMPLE
