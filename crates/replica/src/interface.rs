@@ -4,7 +4,8 @@ use std::{net::IpAddr, ops::Range, sync::Arc};
 
 use bexley_matching::BookEvent;
 use bexley_types::{
-    BlockHeight, CertifiedBatch, MonotonicTime, NodeKey, SettlementBlock, Store, Tier, Timestamp,
+    BlockHeight, CertifiedBatch, Checkpoint, MonotonicTime, NodeKey, SettlementBlock, Store, Tier,
+    Timestamp,
     client_protocol::{LogPosition, NodeStatus, Query, Response},
 };
 use bytes::Bytes;
@@ -135,6 +136,8 @@ pub enum Event {
     BatchCertified(CertifiedBatch),
     /// Follows its `AppendBlock`. It skips the blocks of a retired epoch, which may be forged.
     OrderLogExecuted { height: BlockHeight, position: LogPosition, book_events: Arc<[BookEvent]> },
+    /// This node has the root of a checkpoint that it does not store.
+    CheckpointHashed { tier: Tier, checkpoint: Checkpoint },
 }
 
 /// Names are Prometheus names without the `bexley_` prefix.

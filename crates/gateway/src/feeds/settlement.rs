@@ -34,7 +34,9 @@ pub async fn follow_settlement(
     loop {
         match events.recv().await {
             Ok(Event::SettlementFinalized(block)) => indexer.handle_block(&block).await,
-            Ok(Event::OrderLogExecuted { .. }) => indexer.handle_progress().await,
+            Ok(Event::OrderLogExecuted { .. } | Event::CheckpointHashed { .. }) => {
+                indexer.handle_progress().await
+            }
             Ok(Event::BatchCertified(_)) | Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return,
         }

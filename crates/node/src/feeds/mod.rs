@@ -76,6 +76,7 @@ impl Feeds {
             Event::OrderLogExecuted { height, .. } => {
                 self.order_log.publish_block(&self.runtime, *height, None);
             }
+            Event::CheckpointHashed { .. } => return,
         }
         if let Some(sender) = self.local_events.get() {
             // It fails only if every receiver has been dropped.

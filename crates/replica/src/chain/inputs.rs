@@ -121,7 +121,7 @@ impl<A: Application> Chain<A> {
                 self.server.send_read_response(context, peer, response);
             }
             ChainCompletion::SliceScanned(result) => {
-                if self.checkpoints.handle_scanned_slice(result) {
+                if self.checkpoints.handle_scanned_slice(context, result) {
                     self.check_published_root();
                 }
                 self.checkpoints.poll::<A>(context);

@@ -220,12 +220,21 @@ impl ChainChecker {
         id: SnapshotId,
         manifest: Vec<Digest>,
     ) -> CheckResult {
-        let root = MerkleTree::new(manifest).get_root();
+        self.check_snapshot_root(node, id, MerkleTree::new(manifest).get_root())
+    }
+
+    /// Every node computes the same root, whether or not it stores the snapshot.
+    pub fn check_snapshot_root(
+        &mut self,
+        node: NodeId,
+        id: SnapshotId,
+        root: Digest,
+    ) -> CheckResult {
         let expected = *self.snapshot_roots.entry(id).or_insert(root);
         require!(
             root == expected,
             Agreement,
-            "node {node} writes {id:?} with root {root}, but another node's is {expected}"
+            "node {node} computes {id:?} with root {root}, but another node's is {expected}"
         );
         Ok(())
     }

@@ -19,8 +19,8 @@ use bexley_crypto::Committee;
 use bexley_ledger::{Ledger, fixtures::TestGenesis};
 use bexley_replica::{ChainMessage, Event, MatcherMessage, PeerMessage};
 use bexley_types::{
-    BlockHeader, BlockHeight, Epoch, OrderLogBlock, Payload, SettlementBlock, Tier, Timestamp,
-    Transaction,
+    BlockHeader, BlockHeight, Epoch, OrderLogBlock, Payload, SettlementBlock, SnapshotId, Tier,
+    Timestamp, Transaction,
     client_protocol::{EpochStart, EpochView},
 };
 use bytes::Bytes;
@@ -231,6 +231,10 @@ impl Checkers {
                 let (height, digest) =
                     (finalized.block.get_header().height, finalized.block.get_digest());
                 self.chains.check_claim(node, Tier::Settlement, height, digest)
+            }
+            Event::CheckpointHashed { tier, checkpoint } => {
+                let id = SnapshotId { tier: *tier, height: checkpoint.height };
+                self.chains.check_snapshot_root(node, id, checkpoint.root)
             }
             Event::BatchCertified(certified) => {
                 let digest = certified.batch.get_digest();

@@ -28,7 +28,7 @@ pub(crate) use self::{
     rules::apply_checkpoint_suspension,
 };
 use super::{Application, ChainCompletion};
-use crate::{ChainConfig, JobPriority, Output, context::Context, executor::CapturedState};
+use crate::{ChainConfig, Event, JobPriority, Output, context::Context, executor::CapturedState};
 
 struct ActiveScan {
     height: BlockHeight,
@@ -148,7 +148,7 @@ impl Checkpoints {
     }
 
     /// Returns whether the scan has found its root.
-    pub fn handle_scanned_slice(&mut self, result: SliceResult) -> bool {
+    pub fn handle_scanned_slice(&mut self, context: &mut Context<'_>, result: SliceResult) -> bool {
         let active = self.active.take().expect("a scan stays active during its job");
         match result {
             SliceResult::Unfinished(scan) => {
@@ -163,7 +163,11 @@ impl Checkpoints {
                     self.roots.insert(height, root);
                 } else {
                     tracing::debug!(?tier, %height, "hashed a snapshot");
-                    self.unstored = Some(Checkpoint { height, root });
+                    let checkpoint = Checkpoint { height, root };
+                    self.unstored = Some(checkpoint);
+                    context
+                        .outputs
+                        .push(Output::Publish(Event::CheckpointHashed { tier, checkpoint }));
                 }
                 true
             }
