@@ -2,6 +2,7 @@
 
 mod byzantine;
 mod checker;
+mod failover;
 mod harness;
 mod liveness;
 mod model;

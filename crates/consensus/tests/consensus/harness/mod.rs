@@ -6,7 +6,7 @@ mod crypto;
 mod node;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::Range,
 };
 
@@ -39,6 +39,8 @@ pub struct Cluster {
     pub now_us: u64,
     /// One way. Messages overtake each other.
     pub latency_us: Range<u64>,
+    /// The time that a link between members that are not neighbors takes to open.
+    pub dial_delay_us: u64,
     pub loss_probability: f64,
     pub sync_delay_us: u64,
     /// Tells each node that a record is durable as soon as it is appended.
@@ -50,8 +52,9 @@ pub struct Cluster {
     pub forced_absent_mask: Option<u32>,
     pub filter: Filter,
     pub message_count: u64,
-    /// The pairs of members that exchanged a message without a persistent link.
-    pub dialed_links: BTreeSet<(MemberIndex, MemberIndex)>,
+    /// The pairs of members that exchanged a message without a persistent link, and when their link
+    /// opened.
+    pub dialed_links: BTreeMap<(MemberIndex, MemberIndex), u64>,
     neighbors: Vec<Vec<MemberIndex>>,
     seed: u64,
     /// By time and sequence number: the node's index, its start count, and the event.
@@ -74,6 +77,7 @@ impl Cluster {
             random: ChaCha8Rng::seed_from_u64(seed),
             now_us: 0,
             latency_us: 800..1_200,
+            dial_delay_us: 0,
             loss_probability: 0.0,
             sync_delay_us: 500,
             reports_sync_early: false,
@@ -82,7 +86,7 @@ impl Cluster {
             forced_absent_mask: None,
             filter: Box::new(|_, _, _| true),
             message_count: 0,
-            dialed_links: BTreeSet::new(),
+            dialed_links: BTreeMap::new(),
             seed,
             events: BTreeMap::new(),
             event_count: 0,
@@ -252,7 +256,7 @@ impl Cluster {
 
     fn report_link(&mut self, index: usize, is_connected: bool) {
         let member = self.nodes[index].member;
-        let dialed = self.dialed_links.iter().filter_map(|(low, high)| {
+        let dialed = self.dialed_links.keys().filter_map(|(low, high)| {
             (*low == member).then_some(*high).or((*high == member).then_some(*low))
         });
         for peer in dialed.chain(self.neighbors[usize::from(member.0)].clone()).collect::<Vec<_>>()
@@ -270,8 +274,10 @@ impl Cluster {
         let sender = self.nodes[index].member;
         assert_ne!(sender, recipient, "a node sent {message:?} to itself");
         self.message_count += 1;
+        let mut sent_at_us = self.nodes[index].busy_until_us;
         if self.neighbors[usize::from(sender.0)].binary_search(&recipient).is_err() {
-            self.dialed_links.insert((sender.min(recipient), sender.max(recipient)));
+            let link = self.dialed_links.entry((sender.min(recipient), sender.max(recipient)));
+            sent_at_us = sent_at_us.max(*link.or_insert(sent_at_us + self.dial_delay_us));
         }
         if !(self.filter)(sender, recipient, &mut message)
             || self.random.random_bool(self.loss_probability)
@@ -279,7 +285,7 @@ impl Cluster {
             return;
         }
         let time_us =
-            self.nodes[index].busy_until_us + self.random.random_range(self.latency_us.clone());
+            sent_at_us + self.random.random_range(self.latency_us.clone());
         let twins = self.neighbors.len()..self.nodes.len();
         for target in twins.chain([recipient.0.into()]) {
             let node = &self.nodes[target];
