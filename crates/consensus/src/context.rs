@@ -21,7 +21,10 @@ impl Context {
         let grid = Grid::new(&config.committee);
         Self {
             neighbors: grid.list_neighbors(config.member_index),
-            peers: Peers::new(config.committee.get_members().len()),
+            peers: Peers::new(
+                config.committee.get_members().len(),
+                config.committee.get_quorum_size(),
+            ),
             grid,
             config,
             now,

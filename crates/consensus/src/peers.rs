@@ -5,7 +5,7 @@ use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, View};
 use crate::SignedVote;
 
 /// A certificate is cut at the quorum, so a healthy member is missing from many in a row.
-const PRESENCE_WINDOW_VIEWS: u64 = 64;
+const PRESENCE_WINDOW_VIEWS: u64 = 16;
 const ACTIVE_WINDOW_VIEWS: u64 = 2;
 /// After a start, every member counts as present for this many views.
 const INITIAL_PRESENCE_VIEWS: u64 = 6;
@@ -16,6 +16,7 @@ const REQUEST_WINDOW_US: u64 = 100 * MILLISECOND_US;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Liveness {
     Unreachable,
+    /// Also any member that is not `Active`, while `has_few_voters`.
     Absent,
     /// Voted within `PRESENCE_WINDOW_VIEWS`.
     Present,
@@ -39,14 +40,24 @@ struct Peer {
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     entered_view_count: u64,
+    quorum_size: usize,
+    /// Whether the active members barely form a quorum. Nearly every live member is then in each
+    /// certificate, so the others are taken to have failed.
+    has_few_voters: bool,
     /// The member with the highest unverified claim of a current view, and that view.
     highest_claim: Option<(MemberIndex, View)>,
 }
 
 impl Peers {
-    pub fn new(member_count: usize) -> Self {
+    pub fn new(member_count: usize, quorum_size: usize) -> Self {
         let peer = Peer { absent_from: INITIAL_PRESENCE_VIEWS, ..Peer::default() };
-        Self { peers: vec![peer; member_count], entered_view_count: 0, highest_claim: None }
+        Self {
+            peers: vec![peer; member_count],
+            entered_view_count: 0,
+            quorum_size,
+            has_few_voters: false,
+            highest_claim: None,
+        }
     }
 
     fn get_peer(&self, member: MemberIndex) -> &Peer {
@@ -59,6 +70,13 @@ impl Peers {
 
     pub fn record_view_entry(&mut self) {
         self.entered_view_count += 1;
+        let active_count = self.peers.iter().filter(|peer| self.is_active(peer)).count();
+        let max_count = self.quorum_size + (self.peers.len() - self.quorum_size) / 4;
+        self.has_few_voters = (self.quorum_size..=max_count).contains(&active_count);
+    }
+
+    fn is_active(&self, peer: &Peer) -> bool {
+        peer.absent_from + ACTIVE_WINDOW_VIEWS >= self.entered_view_count + PRESENCE_WINDOW_VIEWS
     }
 
     pub fn record_link(&mut self, member: MemberIndex, is_connected: bool) {
@@ -110,13 +128,13 @@ impl Peers {
     }
 
     pub fn get_liveness(&self, member: MemberIndex) -> Liveness {
-        match self.get_peer(member).absent_from.saturating_sub(self.entered_view_count) {
+        match self.get_peer(member) {
             _ if !self.is_reachable(member) => Liveness::Unreachable,
-            0 => Liveness::Absent,
-            remaining if remaining + ACTIVE_WINDOW_VIEWS < PRESENCE_WINDOW_VIEWS => {
-                Liveness::Present
+            peer if self.is_active(peer) => Liveness::Active,
+            peer if self.has_few_voters || peer.absent_from <= self.entered_view_count => {
+                Liveness::Absent
             }
-            _ => Liveness::Active,
+            _ => Liveness::Present,
         }
     }
 

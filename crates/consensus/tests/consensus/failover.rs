@@ -52,11 +52,17 @@ fn silent_loss_of_three_in_ten_members_is_routed_around() {
                 let (gap_us, height) = (cluster.find_longest_gap_us(height), cluster.get_height());
                 cluster.run_for_us(4 * SECOND_US);
                 cluster.wait_for_blocks(1);
-                later_gaps_ms.borrow_mut().push((cluster.find_longest_gap_us(height) / 1000, cluster.find_median_latency_us(height)/1000));
+                later_gaps_ms.borrow_mut().push((
+                    cluster.find_longest_gap_us(height) / 1000,
+                    cluster.find_median_latency_us(height) / 1000,
+                ));
                 gap_us
             });
             later_gaps_ms.borrow_mut().sort();
-            println!("{tier:?} {member_count}, loses_leader {loses_leader}: gaps {gaps_ms:?} ms, later {:?}", later_gaps_ms.borrow());
+            println!(
+                "{tier:?} {member_count}, loses_leader {loses_leader}: gaps {gaps_ms:?} ms, later {:?}",
+                later_gaps_ms.borrow()
+            );
         }
     }
 }
@@ -69,13 +75,20 @@ fn sudden_slowdown_loses_few_views() {
             let gaps_ms = measure_seeds_ms(|seed| {
                 let mut cluster = create_busy_cluster(tier, member_count, seed);
                 let (height, message_count) = (cluster.get_height(), cluster.message_count);
-                (cluster.latency_us, cluster.sync_delay_us) = (1_000..10_000 * factor, 5_000 * factor);
+                (cluster.latency_us, cluster.sync_delay_us) =
+                    (1_000..10_000 * factor, 5_000 * factor);
                 cluster.build_delay_us *= factor;
                 cluster.wait_for_blocks(10);
-                counts.set((counts.get().0 + cluster.count_lost_views(height), counts.get().1 + (cluster.message_count - message_count) / member_count as u64));
+                counts.set((
+                    counts.get().0 + cluster.count_lost_views(height),
+                    counts.get().1 + (cluster.message_count - message_count) / member_count as u64,
+                ));
                 cluster.find_longest_gap_us(height)
             });
-            println!("{tier:?} {member_count}, slowdown {factor}: gaps {gaps_ms:?} ms; lost, messages {:?}", counts.get());
+            println!(
+                "{tier:?} {member_count}, slowdown {factor}: gaps {gaps_ms:?} ms; lost, messages {:?}",
+                counts.get()
+            );
         }
     }
 }

@@ -5,10 +5,7 @@ mod checker;
 mod crypto;
 mod node;
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use bexley_consensus::{Consensus, Grid, Input, Message};
 use bexley_crypto::{FakeCrypto, SharedCrypto};
@@ -284,8 +281,7 @@ impl Cluster {
         {
             return;
         }
-        let time_us =
-            sent_at_us + self.random.random_range(self.latency_us.clone());
+        let time_us = sent_at_us + self.random.random_range(self.latency_us.clone());
         let twins = self.neighbors.len()..self.nodes.len();
         for target in twins.chain([recipient.0.into()]) {
             let node = &self.nodes[target];
