@@ -2,21 +2,26 @@
 //!
 //! The root alone chooses routes, and each vote returns along the path of its request. Without a
 //! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
-//! and after 8 it asks every missing member directly.
+//! and after 8 it asks every missing member directly. Once half of the rows have answered, a silent
+//! relay is more likely dead than slow, so the first step comes early and asks more members.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{BlsShare, MemberIndex, MonotonicTime, SignerBitmap, Vote};
+use bexley_types::{BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote};
 
 use super::relay_table::RelayTable;
 use crate::{
-    Broadcast, Hop, Message,
+    Broadcast, Grid, Hop, Message,
     context::Context,
     routing::vote_pools::{Contribution, PoolKey, VotePools, get_pool_key},
     simplex::Simplex,
 };
 
 const RELAY_WIDENING_COUNT: u32 = 3;
+/// The least time by which a relay may trail half of the others before it is replaced.
+const MIN_SILENCE_US: u64 = 15 * MILLISECOND_US;
+/// With three in ten members dead, this many substitutes leave one row in 37 without a relay.
+const SUBSTITUTES_PER_SILENT_ROW: usize = 3;
 /// Allows for sums that were in flight when the relay learned of the first rejection.
 const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
@@ -30,11 +35,26 @@ struct Collection {
     /// The members that were asked to relay, with the number of their sums that were invalid.
     relays: BTreeMap<MemberIndex, u8>,
     sums: BTreeMap<MemberIndex, Contribution>,
+    started_at: MonotonicTime,
+    answered_rows: BTreeSet<usize>,
     widening_count: u32,
     widen_at: MonotonicTime,
 }
 
 impl Collection {
+    fn has_most_rows(&self, grid: &Grid) -> bool {
+        2 * self.answered_rows.len() >= grid.list_rows().len()
+    }
+
+    fn record_answer(&mut self, context: &Context, relay: MemberIndex) {
+        self.answered_rows.insert(context.grid.get_row_index(relay));
+        if self.widening_count == 0 && self.has_most_rows(&context.grid) {
+            let elapsed_us = context.now.get_us_since(self.started_at);
+            let wait_us = (elapsed_us / 2).max(MIN_SILENCE_US);
+            self.widen_at = self.widen_at.min(context.now.add_us(wait_us));
+        }
+    }
+
     fn add_relays(&mut self, context: &mut Context, relays: Vec<MemberIndex>) {
         for relay in &relays {
             self.relays.entry(*relay).or_default();
@@ -62,10 +82,18 @@ impl Collection {
                 || step > 0 && missing.any(|member| peers.is_present(member))
         };
         let is_untried = |member: &MemberIndex| !self.relays.contains_key(member);
+        let count_substitutes = |row_index| match self.has_most_rows(grid)
+            && !self.answered_rows.contains(&row_index)
+        {
+            true => SUBSTITUTES_PER_SILENT_ROW,
+            false => step as usize + 1,
+        };
         let relays = (grid.list_rows().iter().enumerate())
             .filter(|(_, row)| is_incomplete(row))
-            .map(|(row_index, _)| table.list_substitutes(grid, peers, row_index))
-            .flat_map(|members| members.into_iter().filter(is_untried).take(step as usize + 1))
+            .flat_map(|(row_index, _)| {
+                let members = table.list_substitutes(grid, peers, row_index).into_iter();
+                members.filter(is_untried).take(count_substitutes(row_index))
+            })
             .collect();
         self.add_relays(context, relays);
     }
@@ -102,7 +130,8 @@ impl Collector {
         extra_routes: Vec<Route>,
     ) {
         let (now, timeouts) = (context.now, simplex.get_timeouts());
-        let silence_limit = MonotonicTime(now.0.saturating_sub(timeouts.get_view_duration_us()));
+        let silence_limit =
+            MonotonicTime(now.0.saturating_sub(2 * timeouts.get_widening_delay_us()));
         let relays = self.relay_table.select_relays(&context.grid, &context.peers, silence_limit);
         let (mut relays, mut members) = (BTreeSet::from_iter(relays), BTreeSet::new());
         for (member, hop) in extra_routes {
@@ -121,6 +150,8 @@ impl Collector {
                 content,
                 relays: relays.into_iter().map(|relay| (relay, 0)).collect(),
                 sums: BTreeMap::new(),
+                started_at: now,
+                answered_rows: BTreeSet::new(),
                 widening_count: 0,
                 widen_at: now.add_us(timeouts.get_widening_delay_us()),
             };
@@ -171,6 +202,7 @@ impl Collector {
             && (collection.sums.get(&sender))
                 .is_none_or(|held| held.signers.count_signers() < signer_count);
         if is_accepted {
+            collection.record_answer(context, sender);
             collection.sums.insert(sender, Contribution { sender, signers, share, is_sum: true });
         }
         is_accepted
