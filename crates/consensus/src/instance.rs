@@ -292,8 +292,7 @@ impl Consensus {
         simplex.cast_finalize_vote(context);
         simplex.review_proposals(context);
         if context.now >= simplex.get_proposal_deadline(context) {
-            let is_last_block = router.prepare_proposal(context, simplex);
-            simplex.request_block(context, is_last_block);
+            simplex.request_block(context, router.should_end_term(context));
         }
         if router.has_leader_failed(context, simplex) {
             simplex.abandon_view_without_proposal();

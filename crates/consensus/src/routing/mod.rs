@@ -118,8 +118,8 @@ pub(crate) trait Router: Send {
     /// The link to `member` has closed.
     fn route_around(&mut self, _context: &mut Context, _member: MemberIndex) {}
 
-    /// Called before this node asks for a block. Returns whether that block should end its term.
-    fn prepare_proposal(&mut self, _context: &Context, _simplex: &Simplex) -> bool {
+    /// Returns whether this node's next block should be the last of its term.
+    fn should_end_term(&self, _context: &Context) -> bool {
         false
     }
 

@@ -143,20 +143,16 @@ impl Simplex {
         self.schedule.get_leader(&self.term)
     }
 
-    pub fn is_first_block_of_term(&self) -> bool {
-        self.term.is_first_block()
+    /// Returns the leader `view_count` views from now, if all until then are nullified.
+    pub fn find_successor(&self, view_count: u64) -> Option<MemberIndex> {
+        let view = View(self.get_view().0 + view_count);
+        let term = self.schedule.compute_term(self.chain.get_tip_header(), view);
+        self.chain.get_missing_tip().is_none().then(|| self.schedule.get_leader(&term))
     }
 
-    /// Returns the index of `member` among those that take over a failed view: the next leader
-    /// first, and then every member in an order that depends on the view alone.
-    pub fn compute_successor_rank(&self, member: MemberIndex) -> u64 {
-        let view = self.get_view();
-        let next_term = (self.chain.get_missing_tip().is_none())
-            .then(|| self.schedule.compute_term(self.chain.get_tip_header(), view.next()));
-        match next_term.is_some_and(|term| self.schedule.get_leader(&term) == member) {
-            true => 0,
-            false => 1 + self.schedule.compute_rank(member, view),
-        }
+    /// Returns the index of `member` in an order that depends on the current view alone.
+    pub fn compute_rank(&self, member: MemberIndex) -> u64 {
+        self.schedule.compute_rank(member, self.get_view())
     }
 
     /// Returns whether votes and proposals of `view` are kept.

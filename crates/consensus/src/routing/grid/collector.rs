@@ -101,23 +101,19 @@ impl Collection {
 
 pub(super) struct Collector {
     relay_table: RelayTable,
+    last_sent_at: MonotonicTime,
     collections: BTreeMap<PoolKey, Collection>,
 }
 
 impl Collector {
     pub fn new(context: &Context) -> Self {
         let relay_table = RelayTable::new(&context.grid, context.get_own_index());
-        Self { relay_table, collections: BTreeMap::new() }
+        Self { relay_table, last_sent_at: context.now, collections: BTreeMap::new() }
     }
 
     pub fn get_deadline(&self) -> MonotonicTime {
         let widen_times = self.collections.values().map(|collection| collection.widen_at);
         widen_times.min().unwrap_or(MonotonicTime::MAX)
-    }
-
-    /// Returns to the persistent links.
-    pub fn reset_routes(&mut self) {
-        self.relay_table.reset_routes();
     }
 
     /// Sends `content` down this node's tree and along `extra_routes`, and collects the vote that
@@ -130,6 +126,12 @@ impl Collector {
         extra_routes: Vec<Route>,
     ) {
         let (now, timeouts) = (context.now, simplex.get_timeouts());
+        // Routes carry over from collecting nullify votes to leading, but not to a later term.
+        if now.get_us_since(std::mem::replace(&mut self.last_sent_at, now))
+            > timeouts.get_view_duration_us()
+        {
+            self.relay_table.reset_routes();
+        }
         let silence_limit =
             MonotonicTime(now.0.saturating_sub(2 * timeouts.get_widening_delay_us()));
         let relays = self.relay_table.select_relays(&context.grid, &context.peers, silence_limit);

@@ -1,7 +1,7 @@
 //! Routing for a large committee, along two-hop trees in the grid.
 //!
 //! The `Collector` is this node as the root of a tree, and the `Relay` is this node in the trees of
-//! others. When a view fails, one root at a time asks for the nullify votes: first the next leader,
+//! others. When a view fails, one root at a time asks for the nullify votes: first the next leaders,
 //! then the other members in an order that depends on the view alone.
 
 mod collector;
@@ -17,8 +17,10 @@ use self::{collector::Collector, relay::Relay, view_durations::ViewDurations};
 use super::{Formation, Router, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
-/// This many roots follow the next leader quickly. The later ones serve a long outage.
-const EARLY_ROOT_COUNT: u64 = 4;
+/// This many upcoming leaders ask half a widening delay apart. The first live one leads next.
+const SUCCESSOR_ROOT_COUNT: u64 = 5;
+/// This many other roots follow quickly. The later ones serve a long outage.
+const EARLY_ROOT_COUNT: u64 = 2;
 /// The time between two early roots, in widening delays.
 const EARLY_ROOT_SPACING: u64 = 2;
 /// A root may dial hundreds of members, so an outage has few roots.
@@ -49,7 +51,6 @@ impl GridRouter {
         self.nullify_request_at = context.now.add_us(cycle_us);
         let view = simplex.get_view();
         let certificate = simplex.get_chain().get_highest_certificate().cloned();
-        self.collector.reset_routes();
         let content = Broadcast::NullifyRequest { view, certificate };
         self.collector.send_content(context, simplex, content, Vec::new());
     }
@@ -213,10 +214,7 @@ impl Router for GridRouter {
         self.collector.route_around(context, member);
     }
 
-    fn prepare_proposal(&mut self, context: &Context, simplex: &Simplex) -> bool {
-        if simplex.is_first_block_of_term() {
-            self.collector.reset_routes();
-        }
+    fn should_end_term(&self, context: &Context) -> bool {
         // Below this, the block interval sets most of the latency.
         self.view_durations.is_slow_leader(context.config.min_block_interval_us * 3 / 4)
     }
@@ -230,10 +228,20 @@ impl Router for GridRouter {
         if !simplex.get_rules().is_voting() {
             return;
         }
-        let rank = simplex.compute_successor_rank(context.get_own_index());
-        let early_count = rank.min(EARLY_ROOT_COUNT);
-        let spacing_us = EARLY_ROOT_SPACING * simplex.get_timeouts().get_widening_delay_us();
-        let delay_us = early_count * spacing_us + (rank - early_count) * LATE_ROOT_SPACING_US;
-        self.nullify_request_at = context.now.add_us(delay_us);
+        self.nullify_request_at = context.now.add_us(compute_root_delay_us(context, simplex));
     }
+}
+
+/// Returns the time from abandoning a view until this node asks for its nullify votes.
+fn compute_root_delay_us(context: &Context, simplex: &Simplex) -> u64 {
+    let (own_index, delay_us) =
+        (context.get_own_index(), simplex.get_timeouts().get_widening_delay_us());
+    let is_own_turn = |index: &u64| simplex.find_successor(index + 1) == Some(own_index);
+    if let Some(index) = (0..SUCCESSOR_ROOT_COUNT).find(is_own_turn) {
+        return index * delay_us / 2;
+    }
+    let rank = simplex.compute_rank(own_index);
+    let early_count = (rank + 1).min(EARLY_ROOT_COUNT);
+    (SUCCESSOR_ROOT_COUNT / 2 + early_count * EARLY_ROOT_SPACING) * delay_us
+        + (rank + 1 - early_count) * LATE_ROOT_SPACING_US
 }
