@@ -269,7 +269,8 @@ impl Consensus {
             recovery.check_own_signature(context, simplex, &certificate.vote);
         }
         if simplex.get_chain().needs_certificate(&certificate.vote) {
-            signers.iter().for_each(|member| context.peers.record_presence(member));
+            let view = certificate.vote.get_view();
+            signers.iter().for_each(|member| context.peers.record_presence(member, view));
             router.observe_certificate(context, simplex, &certificate);
             simplex.accept_certificate(context, certificate);
         }

@@ -31,6 +31,8 @@ struct Peer {
     is_banned: bool,
     /// The value of `entered_view_count` from which the member counts as absent.
     absent_from: u64,
+    /// The highest view in which the member is known to have voted. Unverified.
+    voted_view: View,
     request_window: u64,
     request_count: u8,
     /// Unverified.
@@ -83,12 +85,18 @@ impl Peers {
         self.get_peer_mut(member).is_disconnected = !is_connected;
     }
 
-    pub fn record_presence(&mut self, member: MemberIndex) {
-        self.get_peer_mut(member).absent_from = self.entered_view_count + PRESENCE_WINDOW_VIEWS;
+    pub fn record_presence(&mut self, member: MemberIndex, view: View) {
+        let absent_from = self.entered_view_count + PRESENCE_WINDOW_VIEWS;
+        let peer = self.get_peer_mut(member);
+        (peer.absent_from, peer.voted_view) = (absent_from, view.max(peer.voted_view));
+    }
+
+    pub fn get_voted_view(&self, member: MemberIndex) -> View {
+        self.get_peer(member).voted_view
     }
 
     pub fn record_vote(&mut self, member: MemberIndex, signed: &SignedVote) {
-        self.record_presence(member);
+        self.record_presence(member, signed.vote.get_view());
         let newest_vote = &mut self.get_peer_mut(member).newest_vote;
         if newest_vote.is_none_or(|newest| newest.vote.get_view() <= signed.vote.get_view()) {
             *newest_vote = Some(*signed);

@@ -164,7 +164,11 @@ impl Simplex {
     pub fn get_deadline(&self, context: &Context) -> MonotonicTime {
         match self.voter.has_unsigned_vote() {
             true => MonotonicTime(0),
-            false => self.view_state.timeout_at.min(self.get_proposal_deadline(context)),
+            false => self
+                .view_state
+                .timeout_at
+                .min(self.view_state.leader_check_at)
+                .min(self.get_proposal_deadline(context)),
         }
     }
 
@@ -207,8 +211,10 @@ impl Simplex {
 
     /// `vote` is that of the certificate that ends the current view.
     fn adapt_timeouts(&mut self, context: &Context, vote: &Vote) {
-        let ViewState { entered_at, has_timed_out, is_shortened, .. } = self.view_state;
+        let ViewState { entered_at, has_timed_out, is_shortened, has_absent_leader, .. } =
+            self.view_state;
         match vote {
+            Vote::Nullify(_) if has_absent_leader => self.timeouts.record_absent_leader(),
             Vote::Nullify(_) if has_timed_out && !is_shortened => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
             Vote::Notarize(block) | Vote::Finalize(block) => {
@@ -237,6 +243,10 @@ impl Simplex {
     /// Starts the current view, or restarts its timer when this node begins to vote.
     fn enter_view(&mut self, context: &mut Context, follows_timeout: bool) {
         self.view_state = ViewState::new(context.now, self.timeouts.get_view_duration_us());
+        if self.follows_nullification() {
+            self.view_state.leader_check_at =
+                context.now.add_us(self.timeouts.get_absent_leader_timeout_us());
+        }
         context.peers.record_view_entry();
         self.update_term();
         if self.term.is_first_block() {
@@ -246,6 +256,10 @@ impl Simplex {
             && self.chain.get_missing_tip().is_none()
             && !self.term.is_first_block();
         self.events.push_back(Event::ViewEntered { has_late_leader });
+    }
+
+    fn follows_nullification(&self) -> bool {
+        self.get_view() > self.chain.get_tip_view().next()
     }
 
     fn update_term(&mut self) {
@@ -261,6 +275,16 @@ impl Simplex {
     }
 
     pub fn poll_view_timer(&mut self, context: &Context) {
+        if context.now >= self.view_state.leader_check_at {
+            self.view_state.leader_check_at = MonotonicTime::MAX;
+            let voted_view = context.peers.get_voted_view(self.get_leader());
+            if voted_view.0.saturating_add(1) < self.get_view().0
+                && self.get_leader() != context.get_own_index()
+            {
+                self.abandon_view_without_proposal();
+                self.view_state.has_absent_leader = self.view_state.is_abandoned;
+            }
+        }
         if context.now >= self.view_state.timeout_at {
             self.view_state.timeout_at = MonotonicTime::MAX;
             self.view_state.has_timed_out = true;

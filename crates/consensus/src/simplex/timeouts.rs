@@ -13,6 +13,8 @@ use crate::ConsensusConfig;
 const SAMPLE_COUNT: usize = 8;
 const MAX_TIMEOUT_US: u64 = 30 * SECOND_US;
 const MAX_WIDENING_DELAY_US: u64 = SECOND_US;
+/// An absent leader says little about timeouts, but a Byzantine root can make one look absent.
+const ABSENT_LEADERS_PER_LEVEL: u32 = 4;
 const MAX_BACKOFF_LEVEL: u32 = 12;
 /// No estimate exceeds twice the slowest of this many newest samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
@@ -33,6 +35,8 @@ pub(crate) struct Timeouts {
     max_sample_us: u64,
     samples_before_term_us: [u64; SAMPLE_COUNT],
     backoff_level: u32,
+    /// Since the last round.
+    absent_leader_count: u32,
 }
 
 impl Timeouts {
@@ -49,6 +53,7 @@ impl Timeouts {
             max_sample_us: MAX_TIMEOUT_US / 4,
             samples_before_term_us: [round_us; SAMPLE_COUNT],
             backoff_level: 0,
+            absent_leader_count: 0,
         }
     }
 
@@ -59,6 +64,7 @@ impl Timeouts {
 
     /// Records the time from a proposal to its notarization.
     pub fn record_round(&mut self, round_us: u64) {
+        self.absent_leader_count = 0;
         self.samples_us.rotate_left(1);
         self.samples_us[SAMPLE_COUNT - 1] = round_us.min(self.max_sample_us);
         self.update_round_estimates();
@@ -91,6 +97,18 @@ impl Timeouts {
         self.samples_us = self.samples_before_term_us;
         self.update_round_estimates();
         self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+    }
+
+    pub fn record_absent_leader(&mut self) {
+        self.absent_leader_count += 1;
+        if self.absent_leader_count.is_multiple_of(ABSENT_LEADERS_PER_LEVEL) {
+            self.record_timeout();
+        }
+    }
+
+    /// The wait for the proposal of a leader that did not help to nullify the previous view.
+    pub fn get_absent_leader_timeout_us(&self) -> u64 {
+        self.get_view_timeout_us() / 6
     }
 
     fn get_base_timeout_us(&self) -> u64 {

@@ -5,6 +5,10 @@ use bexley_types::{BlockReference, MonotonicTime};
 pub(crate) struct ViewState {
     pub entered_at: MonotonicTime,
     pub timeout_at: MonotonicTime,
+    /// After a nullified view: when to abandon this one if its leader has not voted in that.
+    pub leader_check_at: MonotonicTime,
+    /// Whether that check abandoned the view.
+    pub has_absent_leader: bool,
     pub has_timed_out: bool,
     /// The expiry of a shortened timer does not show that timeouts are too short.
     pub is_shortened: bool,
@@ -21,6 +25,8 @@ impl ViewState {
         Self {
             entered_at: now,
             timeout_at: now.add_us(timeout_us),
+            leader_check_at: MonotonicTime::MAX,
+            has_absent_leader: false,
             has_timed_out: false,
             is_shortened: false,
             is_abandoned: false,
