@@ -190,7 +190,7 @@ impl Driver {
                 self.record_count += 1;
                 records.extend(encode_value(&record));
             }
-            Output::BuildBlock { view, parent, consensus_data } => {
+            Output::BuildBlock { view, parent, consensus_data, .. } => {
                 let parent = cluster.get_header(parent);
                 let header = BlockHeader {
                     view,

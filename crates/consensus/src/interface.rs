@@ -58,8 +58,14 @@ pub enum Output {
     /// Append the record to the vote log and request a sync.
     Persist(VoteRecord),
     /// Build a block on `parent`, or with `parent_view` 0 on the epoch's anchor. A later request
-    /// replaces this one. The caller fetches any ancestor that it lacks.
-    BuildBlock { view: View, parent: Option<BlockReference>, consensus_data: Vec<u8> },
+    /// replaces this one. The caller fetches any ancestor that it lacks. After `max_wait_us`, it
+    /// waits no longer for content or for the parent's finality, because the voters' timers run.
+    BuildBlock {
+        view: View,
+        parent: Option<BlockReference>,
+        consensus_data: Vec<u8>,
+        max_wait_us: u64,
+    },
     /// A proposal that its leader signed. There are at most a few per view.
     BlockReceived(Block),
     /// The epoch, view, proposer, parent and `consensus_data` are checked. The caller checks the

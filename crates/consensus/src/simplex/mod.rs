@@ -19,7 +19,9 @@ use bexley_types::{
 };
 
 pub(crate) use self::{chain::Chain, proposals::ProposalStore, timeouts::Timeouts};
-use self::{chain::get_block_reference, leaders::Term, view_state::ViewState, voter::Voter};
+use self::{
+    chain::get_block_reference, leaders::Term, timeouts::Pace, view_state::ViewState, voter::Voter,
+};
 pub use self::{
     leaders::LeaderSchedule,
     rules::{MemberState, VoteKind, VotingRules},
@@ -242,8 +244,9 @@ impl Simplex {
 
     /// Starts the current view, or restarts its timer when this node begins to vote.
     fn enter_view(&mut self, context: &mut Context, follows_timeout: bool) {
-        self.view_state = ViewState::new(context.now, self.timeouts.get_view_duration_us());
-        if self.follows_nullification() {
+        self.view_state =
+            ViewState::new(context.now, self.timeouts.get_proposal_timeout_us(self.get_pace()));
+        if self.get_pace() == Pace::Immediate {
             self.view_state.leader_check_at =
                 context.now.add_us(self.timeouts.get_absent_leader_timeout_us());
         }
@@ -258,8 +261,12 @@ impl Simplex {
         self.events.push_back(Event::ViewEntered { has_late_leader });
     }
 
-    fn follows_nullification(&self) -> bool {
-        self.get_view() > self.chain.get_tip_view().next()
+    fn get_pace(&self) -> Pace {
+        match self.chain.get_tip_header() {
+            _ if self.get_view() > self.chain.get_tip_view().next() => Pace::Immediate,
+            Some(tip) if !tip.payload_digests.is_empty() => Pace::Busy,
+            _ => Pace::Idle,
+        }
     }
 
     fn update_term(&mut self) {
@@ -322,7 +329,8 @@ impl Simplex {
         let consensus_data =
             self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
         let (view, parent) = (self.get_view(), self.chain.get_tip());
-        context.outputs.push(Output::BuildBlock { view, parent, consensus_data });
+        let max_wait_us = self.timeouts.get_proposal_wait_us(self.get_pace());
+        context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
     }
 
     pub fn handle_built_block(&mut self, context: &mut Context, block: Block) {

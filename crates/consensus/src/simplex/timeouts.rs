@@ -22,7 +22,18 @@ const ROUNDS_PER_TIMEOUT: u64 = 4;
 /// Before any sample: 1,000 members that share a machine take about half a second per round.
 const INITIAL_ROUND_US_PER_MEMBER: u64 = 500;
 
+/// How soon the leader of a view must propose. It follows from the certified chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    /// The previous view was nullified.
+    Immediate,
+    /// The parent has a payload, so more is likely to be waiting.
+    Busy,
+    Idle,
+}
+
 pub(crate) struct Timeouts {
+    min_block_interval_us: u64,
     block_interval_us: u64,
     min_timeout_us: u64,
     /// Twice the first view timeout.
@@ -44,6 +55,7 @@ impl Timeouts {
         let round_us = config.committee.get_members().len() as u64 * INITIAL_ROUND_US_PER_MEMBER;
         let min_timeout_us = config.min_view_timeout_us.clamp(5 * MILLISECOND_US, MAX_TIMEOUT_US);
         Self {
+            min_block_interval_us: config.min_block_interval_us,
             block_interval_us: config.idle_block_interval_us.max(config.min_block_interval_us),
             min_timeout_us,
             max_stall_timeout_us: 2 * min_timeout_us.max(ROUNDS_PER_TIMEOUT * round_us),
@@ -123,6 +135,24 @@ impl Timeouts {
     /// The longest time that a correct leader takes to propose.
     pub fn get_block_interval_us(&self) -> u64 {
         self.block_interval_us
+    }
+
+    /// The longest time that a leader waits before it builds a block. Two rounds leave it room to
+    /// slow the chain when the machines are short of CPU.
+    pub fn get_proposal_wait_us(&self, pace: Pace) -> u64 {
+        let wait_us = match pace {
+            Pace::Immediate => return 0,
+            Pace::Busy => self.min_block_interval_us.max(self.block_interval_us / 2),
+            Pace::Idle => self.block_interval_us,
+        };
+        wait_us.max(2 * self.median_round_us)
+    }
+
+    /// The time from entering a view until this node abandons it for lack of a proposal.
+    pub fn get_proposal_timeout_us(&self, pace: Pace) -> u64 {
+        let timeout_us = self.get_view_timeout_us();
+        let delivery_us = if pace == Pace::Busy { timeout_us * 2 / 3 } else { timeout_us };
+        self.get_proposal_wait_us(pace).saturating_add(delivery_us)
     }
 
     /// The longest time that a view without a proposal lasts before this node abandons it.

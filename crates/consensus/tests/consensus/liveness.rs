@@ -187,9 +187,9 @@ fn timeouts_adapt_to_a_slow_network_and_return() {
 
 #[test]
 fn idle_chain_changes_leader_every_few_seconds() {
-    for (tier, member_count, idle_ms) in [(Tier::OrderLog, 12, 100), (Tier::Settlement, 23, 200)] {
+    for (tier, member_count) in [(Tier::OrderLog, 12), (Tier::Settlement, 23)] {
         let mut cluster = Cluster::create_running(tier, member_count, 8);
-        cluster.build_delay_us = idle_ms * MILLISECOND_US;
+        cluster.is_idle = true;
         cluster.run_for_us(30 * SECOND_US);
         let terms =
             cluster.checker.chain.chunk_by(|left, right| left.0.proposer == right.0.proposer);

@@ -209,7 +209,7 @@ impl<A: Application> Chain<A> {
         for event in events {
             context.schedule_poll(context.now);
             match event {
-                VoterEvent::BuildRequested { view, parent, consensus_data } => {
+                VoterEvent::BuildRequested { view, parent, consensus_data, max_wait_us } => {
                     let requested_at = context.now;
                     let request = BuildRequest {
                         epoch,
@@ -218,6 +218,7 @@ impl<A: Application> Chain<A> {
                         parent,
                         consensus_data,
                         requested_at,
+                        due_at: requested_at.add_us(max_wait_us),
                     };
                     self.proposer.request_build(request);
                 }

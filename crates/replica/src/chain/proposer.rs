@@ -19,6 +19,8 @@ pub(super) struct BuildRequest {
     pub parent: Option<BlockReference>,
     pub consensus_data: Vec<u8>,
     pub requested_at: MonotonicTime,
+    /// From then on, the block waits neither for content nor for its parent's finality.
+    pub due_at: MonotonicTime,
 }
 
 pub(super) struct VerificationRequest {
@@ -73,8 +75,7 @@ impl Proposer {
         });
         let request = self.build_request.as_ref()?;
         let ChainState { config, block_interval_us, .. } = inputs.state;
-        let paced_at = (self.proposed_at.add_us(*block_interval_us))
-            .min(request.requested_at.add_us(config.idle_block_interval_us / 2));
+        let paced_at = (self.proposed_at.add_us(*block_interval_us)).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }
@@ -135,7 +136,9 @@ impl<A: Application> ProposalInputs<'_, A> {
             .config
             .max_finality_wait_us
             .min(self.state.config.idle_block_interval_us / 2);
-        if !branch.ancestors.is_empty() && !context.is_due(request.requested_at.add_us(wait_us)) {
+        if !branch.ancestors.is_empty()
+            && !context.is_due(request.requested_at.add_us(wait_us).min(request.due_at))
+        {
             return None;
         }
         // The announcement of a block that this poll committed leaves before the build.
@@ -170,8 +173,7 @@ impl<A: Application> ProposalInputs<'_, A> {
             transactions_digest: Digest::ZERO,
             content: parent.content.clone(),
         };
-        let allows_empty =
-            context.is_due(request.requested_at.add_us(self.state.config.idle_block_interval_us));
+        let allows_empty = context.is_due(request.due_at);
         Some(self.application.build_block(context, &branch, header, allows_empty))
     }
 

@@ -189,12 +189,13 @@ impl Cluster {
                     Input::RecordsSynced { record_count },
                 );
             }
-            Output::BuildBlock { view, parent, mut consensus_data } => {
+            Output::BuildBlock { view, parent, mut consensus_data, max_wait_us } => {
                 if let Some(mask) = self.forced_absent_mask {
                     *consensus_data.last_chunk_mut().unwrap() = mask.to_le_bytes();
                 }
                 let block = self.build_block(index, view, parent, consensus_data);
-                self.schedule_input(index, self.build_delay_us, Input::BlockBuilt(block));
+                let wait_us = if self.is_idle { max_wait_us } else { 0 };
+                self.schedule_input(index, wait_us + self.build_delay_us, Input::BlockBuilt(block));
             }
             Output::BlockReceived(_) => {}
             Output::VerifyBlock(block) => {
@@ -250,7 +251,7 @@ impl Cluster {
             proposer: self.nodes[index].member,
             timestamp: Timestamp(self.now_us),
             consensus_data,
-            payload_digests: vec![Digest(self.random.random())],
+            payload_digests: Vec::from_iter((!self.is_idle).then(|| Digest(self.random.random()))),
             ..parent.clone()
         };
         let block = Block::new(header, Vec::new());

@@ -25,7 +25,12 @@ const MAX_EARLY_MESSAGE_BYTES: usize = 64 << 10;
 
 /// What consensus needs from the rest of the chain. See `bexley_consensus::Output`.
 pub(super) enum VoterEvent {
-    BuildRequested { view: View, parent: Option<BlockReference>, consensus_data: Vec<u8> },
+    BuildRequested {
+        view: View,
+        parent: Option<BlockReference>,
+        consensus_data: Vec<u8>,
+        max_wait_us: u64,
+    },
     BlockReceived(Block),
     VerificationRequested(Block),
     Finalized(VoteCertificate),

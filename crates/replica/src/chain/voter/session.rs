@@ -171,8 +171,8 @@ impl Session {
                 });
                 None
             }
-            Output::BuildBlock { view, parent, consensus_data } => {
-                Some(VoterEvent::BuildRequested { view, parent, consensus_data })
+            Output::BuildBlock { view, parent, consensus_data, max_wait_us } => {
+                Some(VoterEvent::BuildRequested { view, parent, consensus_data, max_wait_us })
             }
             Output::BlockReceived(block) => Some(VoterEvent::BlockReceived(block)),
             Output::VerifyBlock(block) => Some(VoterEvent::VerificationRequested(block)),
