@@ -152,10 +152,6 @@ impl Simplex {
         self.chain.get_missing_tip().is_none().then(|| self.schedule.get_leader(&term))
     }
 
-    pub fn has_voted_in_last_view(&self, context: &Context, member: MemberIndex) -> bool {
-        context.peers.get_voted_view(member).0 >= self.get_view().0 - 1
-    }
-
     /// Returns the index of `member` in an order that depends on the current view alone.
     pub fn compute_rank(&self, member: MemberIndex) -> u64 {
         self.schedule.compute_rank(member, self.get_view())
@@ -288,8 +284,10 @@ impl Simplex {
     pub fn poll_view_timer(&mut self, context: &Context) {
         if context.now >= self.view_state.leader_check_at {
             self.view_state.leader_check_at = MonotonicTime::MAX;
-            let leader = self.get_leader();
-            if leader != context.get_own_index() && !self.has_voted_in_last_view(context, leader) {
+            let voted_view = context.peers.get_voted_view(self.get_leader());
+            if voted_view.0.saturating_add(1) < self.get_view().0
+                && self.get_leader() != context.get_own_index()
+            {
                 self.abandon_view_without_proposal();
                 self.view_state.has_absent_leader = self.view_state.is_abandoned;
             }

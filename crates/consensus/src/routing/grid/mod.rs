@@ -17,10 +17,8 @@ use self::{collector::Collector, relay::Relay, view_durations::ViewDurations};
 use super::{Formation, Router, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
-/// This many upcoming leaders ask half a widening delay apart. The first live one leads next. One
-/// that did not vote in the last view may ask, but no later one waits for it.
-const SUCCESSOR_ROOT_COUNT: u64 = 4;
-const MAX_SUCCESSOR_DISTANCE: u64 = 10;
+/// This many upcoming leaders ask half a widening delay apart. The first live one leads next.
+const SUCCESSOR_ROOT_COUNT: u64 = 5;
 /// This many other roots follow quickly. The later ones serve a long outage.
 const EARLY_ROOT_COUNT: u64 = 2;
 /// The time between two early roots, in widening delays.
@@ -238,13 +236,9 @@ impl Router for GridRouter {
 fn compute_root_delay_us(context: &Context, simplex: &Simplex) -> u64 {
     let (own_index, delay_us) =
         (context.get_own_index(), simplex.get_timeouts().get_widening_delay_us());
-    let successors = (1..=MAX_SUCCESSOR_DISTANCE).filter_map(|count| simplex.find_successor(count));
-    let likely_roots = successors
-        .filter(|member| *member == own_index || simplex.has_voted_in_last_view(context, *member));
-    if let Some(index) =
-        likely_roots.take(SUCCESSOR_ROOT_COUNT as usize).position(|member| member == own_index)
-    {
-        return index as u64 * delay_us / 2;
+    let is_own_turn = |index: &u64| simplex.find_successor(index + 1) == Some(own_index);
+    if let Some(index) = (0..SUCCESSOR_ROOT_COUNT).find(is_own_turn) {
+        return index * delay_us / 2;
     }
     let rank = simplex.compute_rank(own_index);
     let early_count = (rank + 1).min(EARLY_ROOT_COUNT);
