@@ -32,6 +32,9 @@ use crate::{Output, Proposal, SignedVote, VoteRecord, context::Context, create_p
 /// and proposals are kept: 64 views for 12 members, and 4 for 1,000.
 const VIEW_WINDOW_BUDGET: usize = 1_024;
 
+/// A leader that keeps repeating its proposal gets at most this many view timeouts for its votes.
+const MAX_TIMEOUTS_PER_ROUND: u64 = 3;
+
 pub(crate) enum Event {
     /// `has_late_leader`: the previous view timed out, and then turned out to be notarized.
     ViewEntered {
@@ -275,6 +278,14 @@ impl Simplex {
         }
     }
 
+    /// A repeated proposal shows that the leader is alive and short of votes, which the next leader
+    /// would be too. Its next repeat can be two view timeouts away.
+    fn extend_view(&mut self, context: &Context) {
+        let ViewState { timeout_at, max_timeout_at, .. } = &mut self.view_state;
+        let extended_at = context.now.add_us(2 * self.timeouts.get_view_timeout_us());
+        *timeout_at = extended_at.min(*max_timeout_at).max(*timeout_at);
+    }
+
     /// Leaves the leader half a view timeout to propose.
     pub fn shorten_view(&mut self, context: &Context) {
         self.view_state.timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us() / 2);
@@ -379,6 +390,8 @@ impl Simplex {
             }
             self.proposals.insert_proposal(block.clone(), sender, context.now, is_announced);
             self.resolve_tip_header(context);
+        } else if self.view_state.reviewed_block == Some(block.get_reference()) {
+            self.extend_view(context);
         }
         true
     }
@@ -432,7 +445,10 @@ impl Simplex {
             return self.abandon_view();
         }
         if !self.view_state.has_timed_out {
-            self.view_state.timeout_at = context.now.add_us(self.timeouts.get_view_timeout_us());
+            let timeout_us = self.timeouts.get_view_timeout_us();
+            self.view_state.timeout_at = context.now.add_us(timeout_us);
+            self.view_state.max_timeout_at =
+                context.now.add_us(MAX_TIMEOUTS_PER_ROUND * timeout_us);
             self.view_state.is_shortened = false;
         }
         context.outputs.extend(self.proposals.announce_block(&block.get_digest()));

@@ -9,6 +9,8 @@ pub(crate) struct ViewState {
     pub leader_check_at: MonotonicTime,
     /// Whether that check abandoned the view.
     pub has_absent_leader: bool,
+    /// The latest time to which repeats of the proposal may move `timeout_at`.
+    pub max_timeout_at: MonotonicTime,
     pub has_timed_out: bool,
     /// The expiry of a shortened timer does not show that timeouts are too short.
     pub is_shortened: bool,
@@ -27,6 +29,7 @@ impl ViewState {
             timeout_at: now.add_us(timeout_us),
             leader_check_at: MonotonicTime::MAX,
             has_absent_leader: false,
+            max_timeout_at: MonotonicTime(0),
             has_timed_out: false,
             is_shortened: false,
             is_abandoned: false,

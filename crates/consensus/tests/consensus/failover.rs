@@ -70,3 +70,17 @@ fn sudden_slowdown_stretches_the_gaps_in_proportion() {
         }
     }
 }
+
+/// The voters suddenly need two view timeouts for a block, as when they must fetch its payload.
+#[test]
+fn view_of_a_leader_that_keeps_asking_outlasts_its_timeout() {
+    for seed in 0..SEED_COUNT {
+        let mut cluster = create_busy_cluster(Tier::Settlement, 100, seed);
+        let height = cluster.get_height();
+        cluster.verification_delay_us = 500 * MILLISECOND_US;
+        cluster.wait_for_blocks(6);
+        let gap_ms = cluster.find_longest_gap_us(height) / MILLISECOND_US;
+        println!("seed {seed}: gap {gap_ms} ms, {} lost views", cluster.count_lost_views(height));
+        assert!(gap_ms < 650 && cluster.count_lost_views(height) == 0);
+    }
+}

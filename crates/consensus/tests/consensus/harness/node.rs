@@ -202,7 +202,7 @@ impl Cluster {
                 let is_valid = Some(block.get_header().proposer) != self.invalid_proposer;
                 self.schedule_input(
                     index,
-                    100,
+                    self.verification_delay_us,
                     Input::BlockVerified { block: block.get_reference(), is_valid },
                 );
             }
