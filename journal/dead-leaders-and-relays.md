@@ -1,0 +1,51 @@
+# Getting around dead leaders and relays
+
+## Problem
+
+With 296 of 1,000 validators silently cut off, the worst second's final p99 was 4,225 ms, and a killed or paused
+leader cost up to 1,109 ms. A quorum then needs 667 of the 704 that remain, so a round must reach nearly every row.
+
+## Method
+
+`tests/consensus/failover.rs` runs consensus alone on simulated time: 250 validators, hops of 1 to 10 ms, syncs of
+5 ms and dials of 20 ms, which gives the 35 ms rounds of shared cores. It cuts off 74 validators, over 12 seeds. That
+reproduced stalls of over 5 s without any payload, from three causes:
+
+- A member counted as present for 64 views. Each new leader in that time tried dead relays again, and dead members were
+  chosen to lead.
+- A root replaced a dead relay by one member per step, which was itself dead three times in ten.
+- Each dead leader cost the idle interval and a timeout, and multiplied the next timeout by 1.5.
+
+## Experiments
+
+Each row adds one commit, named by its subject, to the row above. Figures are the longest gap between finalizations in
+ms, as the median and the worst of the seeds. "Later" is the 4 s after the first four blocks.
+
+| Commit | Leader lives | Leader is cut off too | Later |
+|---|---|---|---|
+| "Measure failovers in the consensus harness" | 164, 238 | 686, 5,865 | 190, 5,194 |
+| "Take members that miss two views as absent while few vote" | 164, 230 | 683, 5,546 | **80, 86** |
+| "Replace silent relays once half of the rows have answered" | **110, 196** | 611, 5,284 | 81, 88 |
+| "Let the upcoming leaders collect nullify votes, and keep their routes" | 110, 196 | 580, 4,784 | 81, 84 |
+| "Skip a leader that is missing from the previous nullification" | 110, 196 | 580, **1,108** | 80, 86 |
+| "Expect a proposal sooner after a payload or a nullified view" | 110, 196 | **460**, 1,108 | 80, 86 |
+| "Let no nullify root wait for a successor that did not vote", **reverted** | 110, 196 | 463, 1,262 | 80, 86 |
+
+The worst seed has five dead leaders in a row. A paused leader alone cost 12 matchers 290 ms before the sixth row and
+190 after it; with 100 validators, the worst seed fell from 577 to 392.
+
+"Extend a view while its leader repeats the proposal" serves voters that suddenly need 500 ms for a block, as when its
+payload went through dead relays. That cost two views and 1,255 ms, and now costs none and 550 ms. Extending by one
+timeout instead of two was worse than nothing in one seed (1,611 ms): the timer expired just before the leader's next
+repeat, and blocks were notarized but not finalized.
+
+Costs: a sudden eightfold slowdown now loses the matchers two views in 12 seeds, where it lost none, and the early
+replacement of relays adds 6 to 9% to the messages of a slowed grid.
+
+## Rejected without a trial
+
+| Option | Reason |
+|---|---|
+| Relays report that the leader's link has closed | Byzantine relays could then end any view, and it does nothing for a pause. |
+| Choose the next leader from the signers of the nullification | Nodes hold different certificates for one view, so they would disagree. |
+| Probe the column with pings | Certificates carry the same information for free, one round later. |
