@@ -94,13 +94,29 @@ impl AccountIndex {
             .take_while(|slot| *slot != NO_SLOT)
     }
 
-    pub fn insert_slot(&mut self, slot: OrderSlot, account: AccountId, market: MarketId) {
-        let older = self.replace_head((account, market), slot);
+    /// Returns `NO_SLOT` for the newest order of its list.
+    pub fn get_newer_slot(&self, slot: OrderSlot) -> OrderSlot {
+        self.links[slot].newer
+    }
+
+    /// Inserts `slot` after `newer`, which is `NO_SLOT` for a new order.
+    #[inline]
+    pub fn insert_slot(
+        &mut self,
+        slot: OrderSlot,
+        account: AccountId,
+        market: MarketId,
+        newer: OrderSlot,
+    ) {
+        let older = match newer {
+            NO_SLOT => self.replace_head((account, market), slot),
+            _ => std::mem::replace(&mut self.links[newer].older, slot),
+        };
         if older != NO_SLOT {
             self.links[older].newer = slot;
         }
         self.links.grow_to(slot as usize + 1);
-        self.links[slot] = ListLink { newer: NO_SLOT, older };
+        self.links[slot] = ListLink { newer, older };
         let summary = &mut self.summaries[account.0];
         summary.order_count += 1;
         summary.market_filter |= get_filter_bit(market);

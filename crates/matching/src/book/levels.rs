@@ -126,16 +126,32 @@ impl PriceLevels {
         self.levels.prefetch_element(level_index);
     }
 
-    pub fn append_slot(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
+    /// Returns `NO_SLOT` for the first order of its level.
+    pub fn get_previous_slot(&self, slot: OrderSlot) -> OrderSlot {
+        self.links[slot].previous
+    }
+
+    /// Inserts `slot` after `previous`, which may be `NO_SLOT`, or without it at the queue's end.
+    #[inline]
+    pub fn insert_slot(
+        &mut self,
+        slot: OrderSlot,
+        order: &Order,
+        previous: Option<OrderSlot>,
+    ) -> PriceLevelView {
         let level_index = self.find_or_create_level(&order.terms);
         let level = &mut self.levels[level_index];
-        let previous = std::mem::replace(&mut level.last_slot, slot);
-        match previous {
-            NO_SLOT => level.first_slot = slot,
-            _ => self.links[previous].next = slot,
+        let previous = previous.unwrap_or(level.last_slot);
+        let next = match previous {
+            NO_SLOT => std::mem::replace(&mut level.first_slot, slot),
+            _ => std::mem::replace(&mut self.links[previous].next, slot),
+        };
+        match next {
+            NO_SLOT => level.last_slot = slot,
+            _ => self.links[next].previous = slot,
         }
         self.links.grow_to(slot as usize + 1);
-        self.links[slot] = QueueLink { previous, next: NO_SLOT, level_index };
+        self.links[slot] = QueueLink { previous, next, level_index };
         level.total_lots += u128::from(order.remaining_lots);
         level.to_view()
     }
@@ -174,6 +190,10 @@ impl PriceLevels {
         if side.best.is_some_and(|best| best.1 == index) {
             side.best = side.level_indexes.first_key_value().map(|(key, index)| (*key, *index));
         }
+    }
+
+    pub fn add_lots(&mut self, slot: OrderSlot, quantity_lots: u64) {
+        self.levels[self.links[slot].level_index].total_lots += u128::from(quantity_lots);
     }
 
     pub fn subtract_lots(&mut self, slot: OrderSlot, quantity_lots: u64) -> PriceLevelView {

@@ -8,6 +8,7 @@ mod matching;
 mod order;
 mod prefetch;
 mod slots;
+mod undo;
 
 use std::collections::BTreeMap;
 
@@ -21,8 +22,9 @@ pub use order::{BookListener, Order};
 pub(crate) use prefetch::OrderHint;
 use slots::OrderSlots;
 pub(crate) use slots::{SlotCursor, SlotEntry};
+use undo::BookChange;
 
-use crate::collections::ShardedTable;
+use crate::collections::{ShardedTable, UndoLog};
 
 /// Identifies a resting order until it leaves the book.
 pub type OrderSlot = u32;
@@ -39,6 +41,7 @@ pub struct OrderBooks {
     accounts: AccountIndex,
     /// Good-till-time orders by `(expires_at, priority)`.
     expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
+    undo_log: UndoLog<BookChange>,
 }
 
 impl OrderBooks {
@@ -121,7 +124,9 @@ impl OrderBooks {
     /// Appends `order` to its price level without matching it. It must not cross the book, and its
     /// key must not be in use.
     pub(crate) fn insert_order(&mut self, mut order: Order, listener: &mut impl BookListener) {
+        let is_new_slot = !self.slots.has_vacant_slot();
         let slot = self.slots.insert_order(&mut order);
+        self.undo_log.record_change(|| BookChange::Inserted { slot, is_new_slot });
         self.index_order(slot, order, listener);
     }
 
@@ -133,24 +138,40 @@ impl OrderBooks {
         order: Order,
         listener: &mut impl BookListener,
     ) {
-        self.slots_by_id.insert_value(self.slots_by_id.hash_key(order.get_key()), slot, |_| true);
-        self.accounts.insert_slot(slot, order.account, order.terms.market);
-        if let Some(expires_at) = order.get_expiry() {
-            self.expiries.insert((expires_at, order.priority), slot);
-        }
-        let level = self.levels.append_slot(slot, &order);
+        self.index_keys(slot, &order);
+        self.accounts.insert_slot(slot, order.account, order.terms.market, NO_SLOT);
+        let level = self.levels.insert_slot(slot, &order, None);
         listener.record_resting_change(&order, 0, level);
     }
 
-    fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
-        let order = self.slots.remove_order(slot);
+    #[inline]
+    fn index_keys(&mut self, slot: OrderSlot, order: &Order) {
+        self.slots_by_id.insert_value(self.slots_by_id.hash_key(order.get_key()), slot, |_| true);
+        if let Some(expires_at) = order.get_expiry() {
+            self.expiries.insert((expires_at, order.priority), slot);
+        }
+    }
+
+    #[inline]
+    fn unindex_order(&mut self, slot: OrderSlot, order: &Order) -> PriceLevelView {
         let hash = self.slots_by_id.hash_key(order.get_key());
         self.slots_by_id.remove_value(hash, |indexed| *indexed == slot);
         self.accounts.remove_slot(slot, order.account, order.terms.market);
         if let Some(expires_at) = order.get_expiry() {
             self.expiries.remove(&(expires_at, order.priority));
         }
-        let level = self.levels.remove_slot(slot, &order);
+        self.levels.remove_slot(slot, order)
+    }
+
+    fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
+        let order = self.slots.remove_order(slot);
+        self.undo_log.record_change(|| BookChange::Removed {
+            slot,
+            order,
+            previous_in_level: self.levels.get_previous_slot(slot),
+            newer_in_account: self.accounts.get_newer_slot(slot),
+        });
+        let level = self.unindex_order(slot, &order);
         let removed = Order { remaining_lots: 0, ..order };
         listener.record_resting_change(&removed, order.remaining_lots, level);
         order
@@ -158,7 +179,9 @@ impl OrderBooks {
 
     /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority.
     fn reduce_order(&mut self, slot: OrderSlot, order: Order, listener: &mut impl BookListener) {
-        let previous_lots = self.slots.replace_order(slot, order).remaining_lots;
+        let previous = self.slots.replace_order(slot, order);
+        self.undo_log.record_change(|| BookChange::Reduced { slot, previous });
+        let previous_lots = previous.remaining_lots;
         let level = self.levels.subtract_lots(slot, previous_lots - order.remaining_lots);
         listener.record_resting_change(&order, previous_lots, level);
         listener.record_status(&order, OrderStatus::Resting);

@@ -63,18 +63,24 @@ impl OrderSlots {
         order.priority = self.cursor.next_priority;
         self.cursor.next_priority += 1;
         self.order_count += 1;
-        let (slot, entry) = (self.cursor.first_vacant_slot, SlotEntry::Resting(*order));
+        let slot = self.cursor.first_vacant_slot;
         if slot == NO_SLOT {
-            self.entries.push(entry);
+            self.entries.push(SlotEntry::Resting(*order));
             return OrderSlot::try_from(self.entries.len() - 1).expect("under 2^32 orders rest");
         }
-        match std::mem::replace(&mut self.entries[slot as usize], entry) {
+        self.fill_vacant_slot(slot, *order);
+        slot
+    }
+
+    /// `slot` is the first vacant one.
+    #[inline]
+    fn fill_vacant_slot(&mut self, slot: OrderSlot, order: Order) {
+        match std::mem::replace(&mut self.entries[slot as usize], SlotEntry::Resting(order)) {
             SlotEntry::Vacant { next_vacant_slot } => {
                 self.cursor.first_vacant_slot = next_vacant_slot
             }
             SlotEntry::Resting(_) => unreachable!("slot {slot} is listed as vacant"),
         }
-        slot
     }
 
     pub fn remove_order(&mut self, slot: OrderSlot) -> Order {
@@ -82,6 +88,27 @@ impl OrderSlots {
         self.order_count -= 1;
         let entry = SlotEntry::Vacant { next_vacant_slot };
         *std::mem::replace(&mut self.entries[slot as usize], entry).get_order()
+    }
+
+    pub fn has_vacant_slot(&self) -> bool {
+        self.cursor.first_vacant_slot != NO_SLOT
+    }
+
+    /// Reverts the last change, an `insert_order`. With `is_new_slot`, no slot was vacant before it.
+    pub fn undo_insertion(&mut self, slot: OrderSlot, is_new_slot: bool) -> Order {
+        self.cursor.next_priority -= 1;
+        let order = self.remove_order(slot);
+        if is_new_slot {
+            self.entries.pop();
+            self.cursor.first_vacant_slot = NO_SLOT;
+        }
+        order
+    }
+
+    /// Reverts the last change, a `remove_order`.
+    pub fn undo_removal(&mut self, slot: OrderSlot, order: Order) {
+        self.order_count += 1;
+        self.fill_vacant_slot(slot, order);
     }
 
     /// Returns the previous order in `slot`.

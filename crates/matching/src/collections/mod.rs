@@ -3,7 +3,9 @@
 mod retention_log;
 mod segmented_vector;
 mod sharded_table;
+mod undo_log;
 
 pub use retention_log::{Record, RetentionLog};
 pub use segmented_vector::SegmentedVector;
 pub use sharded_table::ShardedTable;
+pub use undo_log::UndoLog;

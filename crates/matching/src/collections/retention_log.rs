@@ -11,7 +11,7 @@ use bexley_types::{AccountId, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::ShardedTable;
+use super::{ShardedTable, UndoLog};
 
 const RECORDS_PER_SEGMENT: usize = 2_048;
 /// Bounds the deallocation in one block, and exceeds what a block appends at 400,000 records/s.
@@ -68,6 +68,17 @@ impl Segments {
         (segment.map_or(&self.open, Arc::as_ref), offset % RECORDS_PER_SEGMENT)
     }
 
+    /// Removes the newest record, and returns it with its sequence.
+    fn pop_record(&mut self) -> (Record, u32) {
+        if self.open.records.is_empty() {
+            self.open = Arc::unwrap_or_clone(self.full.pop_back().expect("a record is stored"));
+        }
+        let Segment { records, values, .. } = &mut self.open;
+        let record = records.pop().expect("a full segment has records");
+        values.truncate(records.last().map_or(0, |previous| previous.value_end as usize));
+        (record, self.first_sequence.wrapping_add(self.count_records()))
+    }
+
     fn has_key(&self, sequence: u32, key: RecordKey) -> bool {
         self.contains_sequence(sequence) && {
             let (segment, index) = self.locate_record(sequence);
@@ -81,6 +92,8 @@ pub struct RetentionLog {
     segments: Segments,
     /// The sequence of each key's newest record. A shard has 18,000 keys at 36 million records.
     index: ShardedTable<u32, 2_048>,
+    /// For each speculative record, the sequence that it replaced in `index`.
+    undo_log: UndoLog<Option<u32>>,
 }
 
 impl RetentionLog {
@@ -120,14 +133,16 @@ impl RetentionLog {
 
     /// Appends the record of the last value in the open segment.
     fn append_record(&mut self, key: RecordKey, mut retain_until: Timestamp) {
-        let Self { segments, index } = self;
+        let Self { segments, index, undo_log } = self;
         let sequence = segments.first_sequence.wrapping_add(segments.count_records());
         let hash = index.hash_key(key);
         if let Some(indexed) = index.find_value_mut(hash, |older| segments.has_key(*older, key)) {
             let (segment, record_index) = segments.locate_record(*indexed);
             retain_until = retain_until.max(segment.records[record_index].retain_until);
+            undo_log.record_change(|| Some(*indexed));
             *indexed = sequence;
         } else {
+            undo_log.record_change(|| None);
             index.insert_value(hash, sequence, |older| segments.contains_sequence(*older));
         }
         let open = &mut segments.open;
@@ -142,6 +157,23 @@ impl RetentionLog {
         }
     }
 
+    pub fn start_speculation(&mut self) {
+        self.undo_log.start_recording();
+    }
+
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        for replaced_sequence in self.undo_log.finish_recording(reverts) {
+            let (record, sequence) = self.segments.pop_record();
+            let hash = self.index.hash_key((record.account, record.id));
+            self.index.remove_value(hash, |indexed| *indexed == sequence);
+            if let Some(replaced_sequence) = replaced_sequence {
+                let is_live = |older: &u32| self.segments.contains_sequence(*older);
+                self.index.insert_value(hash, replaced_sequence, is_live);
+            }
+        }
+    }
+
+    /// `now` is final, because no speculation restores a segment.
     pub fn free_expired_segments(&mut self, now: Timestamp) {
         let Segments { full, first_sequence, .. } = &mut self.segments;
         for _ in 0..MAX_FREED_SEGMENTS_PER_CALL {

@@ -47,6 +47,15 @@ pub struct Batcher {
     pub newly_closed: Vec<ReceiptBatch>,
 }
 
+/// What executing requests can change: it only appends to `Batcher::unresolved`.
+#[derive(Clone)]
+pub struct BatcherSavepoint {
+    cursor: BatchCursor,
+    open_receipts: Vec<Receipt>,
+    unresolved_batch_count: usize,
+    unresolved_receipt_count: u64,
+}
+
 impl Batcher {
     pub fn new(ledger: &Ledger) -> Self {
         let position = ledger.get_finalized_replay_position();
@@ -65,6 +74,21 @@ impl Batcher {
             unresolved_receipt_count: 0,
             newly_closed: Vec::new(),
         }
+    }
+
+    pub fn create_savepoint(&self) -> BatcherSavepoint {
+        BatcherSavepoint {
+            cursor: self.cursor.clone(),
+            open_receipts: self.open_receipts.clone(),
+            unresolved_batch_count: self.unresolved.len(),
+            unresolved_receipt_count: self.unresolved_receipt_count,
+        }
+    }
+
+    pub fn restore_savepoint(&mut self, savepoint: BatcherSavepoint) {
+        (self.cursor, self.open_receipts) = (savepoint.cursor, savepoint.open_receipts);
+        self.unresolved.truncate(savepoint.unresolved_batch_count);
+        self.unresolved_receipt_count = savepoint.unresolved_receipt_count;
     }
 
     pub fn add_listed_markets(&mut self, ledger: &Ledger) {

@@ -5,7 +5,7 @@
 
 use bexley_types::{AccountId, Amount, AssetId, Fill, Market, Receipt, ReceiptBody, Side};
 
-use crate::collections::ShardedTable;
+use crate::collections::{ShardedTable, UndoLog};
 
 pub type BalanceKey = (AccountId, AssetId);
 
@@ -15,28 +15,43 @@ pub struct Claims {
     pub pending: u64,
 }
 
-/// A resize drops the entries with no claim.
 #[derive(Clone, Default)]
-pub struct Funds(ShardedTable<(BalanceKey, Claims), 512>);
+pub struct Funds {
+    /// A resize drops the entries with no claim.
+    table: ShardedTable<(BalanceKey, Claims), 512>,
+    undo_log: UndoLog<(BalanceKey, Claims)>,
+}
 
 impl Funds {
     pub fn prefetch_claims(&self, key: BalanceKey) {
-        self.0.prefetch_slot(self.0.hash_key(key));
+        self.table.prefetch_slot(self.table.hash_key(key));
     }
 
     pub fn get_claims(&self, key: BalanceKey) -> Claims {
-        let entry = self.0.find_value(self.0.hash_key(key), |entry| entry.0 == key);
+        let entry = self.table.find_value(self.table.hash_key(key), |entry| entry.0 == key);
         entry.map(|entry| entry.1).unwrap_or_default()
     }
 
     pub fn update_claims(&mut self, key: BalanceKey, update: impl FnOnce(&mut Claims)) {
-        let hash = self.0.hash_key(key);
-        if let Some((_, claims)) = self.0.find_value_mut(hash, |entry| entry.0 == key) {
+        let hash = self.table.hash_key(key);
+        if let Some((_, claims)) = self.table.find_value_mut(hash, |entry| entry.0 == key) {
+            self.undo_log.record_change(|| (key, *claims));
             return update(claims);
         }
         let mut claims = Claims::default();
+        self.undo_log.record_change(|| (key, claims));
         update(&mut claims);
-        self.0.insert_value(hash, (key, claims), |entry| entry.1 != Claims::default());
+        self.table.insert_value(hash, (key, claims), |entry| entry.1 != Claims::default());
+    }
+
+    pub fn start_speculation(&mut self) {
+        self.undo_log.start_recording();
+    }
+
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        for (key, previous) in self.undo_log.finish_recording(reverts) {
+            self.update_claims(key, |claims| *claims = previous);
+        }
     }
 
     pub fn add_pending(&mut self, (key, atoms): (BalanceKey, u64)) {

@@ -14,6 +14,7 @@ mod requests;
 mod restore;
 mod scan_budget;
 mod snapshot;
+mod speculation;
 mod timers;
 mod usage;
 
@@ -29,6 +30,7 @@ use clearing::Clearing;
 use funds::{BalanceKey, collect_receipt_debits};
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
+use speculation::Savepoint;
 pub use usage::{LARGE_ACCOUNT_ORDER_COUNT, PayloadUsage};
 
 use crate::{book::OrderBooks, collections::RetentionLog};
@@ -56,6 +58,8 @@ pub struct MatchingEngine {
     halted_markets: Vec<MarketId>,
     /// How many more orders the current block may expire.
     expiry_budget: usize,
+    /// Present while the last block is speculative.
+    savepoint: Option<Savepoint>,
 }
 
 impl MatchingEngine {
@@ -84,6 +88,7 @@ impl MatchingEngine {
             log_height,
             halted_markets: Vec::new(),
             expiry_budget: 0,
+            savepoint: None,
             clearing: Clearing {
                 batcher: Batcher::new(&ledger),
                 ledger,
@@ -125,6 +130,12 @@ impl MatchingEngine {
         block: &Block,
         payloads: &[LogPayload],
     ) -> LogBlockResult {
+        self.assert_final();
+        // The previous block's time is final, even if this block is speculative.
+        let final_time = self.clearing.get_log_time();
+        self.retained_results.free_expired_segments(final_time);
+        self.clearing.closed_orders.free_expired_segments(final_time);
+
         let header = block.get_header();
         self.log_height = header.height;
         let template = &mut self.clearing.template;
@@ -156,6 +167,7 @@ impl MatchingEngine {
         &mut self,
         payloads: &[LogPayload],
     ) -> Result<Vec<BookEvent>, BlockError> {
+        self.assert_final();
         for payload in payloads {
             if let LogPayload::Settlement(block) = payload {
                 self.apply_settlement(block)?;
@@ -181,8 +193,6 @@ impl MatchingEngine {
         if closes_batch || is_close_due {
             clearing.batcher.close_batch(&clearing.template);
         }
-        self.retained_results.free_expired_segments(log_time);
-        clearing.closed_orders.free_expired_segments(log_time);
         clearing.scan_budget = Default::default();
         LogBlockResult {
             results,

@@ -48,6 +48,7 @@ impl MatchingEngine {
 
     /// Shares the state's segments with the returned iterator, which does the encoding.
     pub fn capture_snapshot(&self) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
+        self.assert_final();
         let clearing = &self.clearing;
         let log_time = clearing.get_log_time();
         let summary = Summary {

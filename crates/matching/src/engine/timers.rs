@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 use bexley_types::{AccountId, LedgerTime, OverlayVector, Timestamp, prefetch_address};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::collections::UndoLog;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountTimers {
     /// `lock_deadline` and `lock_generation`.
@@ -28,6 +30,7 @@ pub struct Timers {
     /// The entries of `group_minimums`.
     lock_deadlines: BTreeSet<LockEntry>,
     triggers: BTreeSet<(Timestamp, AccountId)>,
+    undo_log: UndoLog<(AccountId, AccountTimers)>,
 }
 
 impl Timers {
@@ -38,6 +41,23 @@ impl Timers {
 
     pub fn get_account(&self, account: AccountId) -> AccountTimers {
         self.accounts.get(account.0 as usize).copied().unwrap_or_default()
+    }
+
+    fn get_account_mut(&mut self, account: AccountId) -> &mut AccountTimers {
+        let timers = &mut self.accounts[account.0 as usize];
+        self.undo_log.record_change(|| (account, *timers));
+        timers
+    }
+
+    pub fn start_speculation(&mut self) {
+        self.undo_log.start_recording();
+    }
+
+    pub fn finish_speculation(&mut self, reverts: bool) {
+        for (account, previous) in self.undo_log.finish_recording(reverts) {
+            self.set_lock(account, previous.lock);
+            self.set_trigger(account, previous.cancel_all_trigger_at);
+        }
     }
 
     pub fn prefetch_account(&self, account: AccountId) {
@@ -59,7 +79,7 @@ impl Timers {
         if self.get_account(account).lock == lock {
             return;
         }
-        self.accounts[account.0 as usize].lock = lock;
+        self.get_account_mut(account).lock = lock;
         let group_index = account.0 as usize / GROUP_LENGTH;
         let previous = self.group_minimums[group_index];
         let minimum = if previous.is_some_and(|entry| entry.1 == account) {
@@ -82,7 +102,7 @@ impl Timers {
     pub fn set_trigger(&mut self, account: AccountId, trigger_at: Option<Timestamp>) {
         let previous = self.get_account(account).cancel_all_trigger_at;
         if previous != trigger_at {
-            self.accounts[account.0 as usize].cancel_all_trigger_at = trigger_at;
+            self.get_account_mut(account).cancel_all_trigger_at = trigger_at;
             let [previous, next] =
                 [previous, trigger_at].map(|time| time.map(|time| (time, account)));
             replace_entry(&mut self.triggers, previous, next);

@@ -10,4 +10,5 @@ mod random_traffic;
 mod reference;
 mod requests;
 mod snapshots;
+mod speculation;
 mod work;

@@ -28,8 +28,8 @@ use std::sync::Arc;
 pub(crate) use application::*;
 use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, BookGeneration, Epoch, FinalHeader, MonotonicTime, NodeKey,
-    VoteCertificate,
+    Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader, MonotonicTime,
+    NodeKey, VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
 pub(crate) use checkpoints::{
@@ -175,6 +175,17 @@ impl<A: Application> Chain<A> {
 
     pub fn get_tip(&self) -> Option<&ProvenBlock> {
         self.state.tip.as_ref()
+    }
+
+    /// Returns the committed block's newest child for which this node has voted, unless it is
+    /// `known_digest`.
+    pub fn find_voted_child(&self, known_digest: Digest) -> Option<CompleteBlock<A::Payload>> {
+        let parent_digest = self.get_committed().get_digest();
+        (self.backlog.get_pool().iter_blocks())
+            .filter(|it| it.is_in_vote_log && it.block.get_header().parent_digest == parent_digest)
+            .max_by_key(|child| child.block.get_header().view)
+            .filter(|child| child.block.get_digest() != known_digest)?
+            .get_complete_block()
     }
 
     /// Returns the number of committed blocks that the executor's view lacks.

@@ -8,6 +8,8 @@
 //! - Commands run in the order of their submission, and their events arrive in that order.
 //! - A request runs after every earlier command. Later commands overtake it, so a block waits for
 //!   at most one request.
+//! - A request never sees a speculative command's effects. It waits for the next command, and if that
+//!   is late, the machine reverts them.
 //! - After a command fails, no command runs until a state is installed.
 
 #[cfg(test)]
@@ -19,11 +21,14 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeader, BlockHeight,
+    BlockHeader, BlockHeight, MILLISECOND_US, MonotonicTime,
     client_protocol::{CallError, Response},
 };
 
 use crate::{Caller, JobPriority, completion::Completion, context::Context};
+
+/// How long requests wait for the command that follows a speculative one: a few views.
+const MAX_REQUEST_HOLD_US: u64 = 25 * MILLISECOND_US;
 
 pub(crate) struct CapturedState {
     pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
@@ -41,6 +46,9 @@ pub(crate) trait StateMachine: Send + 'static {
 
     /// An error means that the state contradicts a final block.
     fn run_command(&mut self, command: Self::Command) -> Result<Self::Outcome, String>;
+
+    /// Reverts the last command if it came from `Executor::submit_speculation`.
+    fn revert_speculation(&mut self) {}
 
     /// Replaces the state with the one after `header`.
     fn install_state(&mut self, header: BlockHeader, state: Self::State) -> Self::Outcome;
@@ -86,6 +94,8 @@ struct Queues<M: StateMachine> {
     commands: VecDeque<Command<M>>,
     requests: VecDeque<Request<M>>,
     publications: VecDeque<Publication<M>>,
+    /// Present after a speculative command. Until this time, `requests` have no jobs.
+    held_until: Option<MonotonicTime>,
 }
 
 struct Worker<M> {
@@ -100,6 +110,7 @@ impl<M: StateMachine> Worker<M> {
             _ if self.is_halted => return None,
             Command::Run(command) => self.machine.run_command(command),
             Command::Capture(header) => {
+                self.machine.revert_speculation();
                 return Some((
                     ExecutorEvent::Captured(header, self.machine.capture_snapshot()),
                     None,
@@ -114,6 +125,7 @@ impl<M: StateMachine> Worker<M> {
     }
 
     fn run_request(&mut self, request: Request<M>) -> Publication<M> {
+        self.machine.revert_speculation();
         match request {
             Request::Read(caller, _) if self.is_halted => {
                 (ExecutorEvent::Answered(caller, Response::Error(CallError::Syncing)), None)
@@ -180,10 +192,10 @@ impl<M: StateMachine> Executor<M> {
     /// The driver runs the jobs of `priority` on one thread.
     pub fn new(machine: M, priority: JobPriority, create_completion: fn() -> Completion) -> Self {
         let view = machine.create_view();
-        let (commands, requests, publications) = Default::default();
+        let (commands, requests, publications, held_until) = Default::default();
         let shared = Arc::new(Shared {
             worker: Mutex::new(Worker { machine, is_halted: false }),
-            queues: Mutex::new(Queues { commands, requests, publications }),
+            queues: Mutex::new(Queues { commands, requests, publications, held_until }),
         });
         Self { shared, view, priority, create_completion }
     }
@@ -207,6 +219,34 @@ impl<M: StateMachine> Executor<M> {
         for command in commands {
             queues.commands.push_back(command);
             self.start_job(context);
+        }
+        self.release_requests(context, &mut queues);
+    }
+
+    /// Queues a command that the next one confirms or reverts. Returns `false`, and queues nothing,
+    /// while a request waits: that request would revert it.
+    pub fn submit_speculation(&self, context: &mut Context<'_>, command: M::Command) -> bool {
+        let mut queues = lock_mutex(&self.shared.queues);
+        if !queues.requests.is_empty() {
+            return false;
+        }
+        queues.commands.push_back(Command::Run(command));
+        queues.held_until = Some(context.now.add_us(MAX_REQUEST_HOLD_US));
+        self.start_job(context);
+        true
+    }
+
+    /// Starts the requests that have waited too long behind a speculative command.
+    pub fn release_overdue_requests(&self, context: &mut Context<'_>) {
+        let mut queues = lock_mutex(&self.shared.queues);
+        if !queues.requests.is_empty() && queues.held_until.is_some_and(|at| context.is_due(at)) {
+            self.release_requests(context, &mut queues);
+        }
+    }
+
+    fn release_requests(&self, context: &mut Context<'_>, queues: &mut Queues<M>) {
+        if queues.held_until.take().is_some() {
+            queues.requests.iter().for_each(|_| self.start_job(context));
         }
     }
 
@@ -237,8 +277,12 @@ impl<M: StateMachine> Executor<M> {
     }
 
     fn submit_request(&self, context: &mut Context<'_>, request: Request<M>) {
-        lock_mutex(&self.shared.queues).requests.push_back(request);
-        self.start_job(context);
+        let mut queues = lock_mutex(&self.shared.queues);
+        queues.requests.push_back(request);
+        match queues.held_until {
+            Some(held_until) => context.schedule_poll(held_until),
+            None => self.start_job(context),
+        }
     }
 
     fn start_job(&self, context: &mut Context<'_>) {

@@ -3,10 +3,13 @@ use bexley_types::{
     client_protocol::{CallError, Response},
 };
 
-use super::{CapturedState, Command, Executor, ExecutorEvent, StateMachine};
+use super::{CapturedState, Command, Executor, ExecutorEvent, MAX_REQUEST_HOLD_US, StateMachine};
 use crate::{Caller, JobPriority, Output, completion::Completion, tests::Fixture};
 
 const CALLER: Caller = Caller { connection_id: 0, call_id: 0 };
+
+/// The command that adds this amount to the height, until the next command or request.
+const SPECULATION: u64 = 100;
 
 /// Accepts only the next height.
 struct Counter(u64);
@@ -18,11 +21,20 @@ impl StateMachine for Counter {
     type View = u64;
 
     fn run_command(&mut self, height: u64) -> Result<u64, String> {
+        self.revert_speculation();
+        if height == SPECULATION {
+            self.0 += SPECULATION;
+            return Ok(height);
+        }
         if height != self.0 + 1 {
             return Err(format!("height {height}"));
         }
         self.0 = height;
         Ok(height)
+    }
+
+    fn revert_speculation(&mut self) {
+        self.0 %= SPECULATION;
     }
 
     fn install_state(&mut self, _: BlockHeader, height: u64) -> u64 {
@@ -35,7 +47,7 @@ impl StateMachine for Counter {
     }
 
     fn create_view(&self) -> u64 {
-        self.0
+        self.0 % SPECULATION
     }
 
     fn get_finalized_height(view: &u64) -> BlockHeight {
@@ -104,5 +116,31 @@ fn runs_nothing_between_a_failure_and_an_installation() {
     assert_eq!(
         list_events(&mut fixture, &mut executor),
         ["finished 7; view 7", "finished 8; view 8"]
+    );
+}
+
+#[test]
+fn a_read_waits_for_the_command_after_a_speculation() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    assert!(executor.submit_speculation(&mut fixture.create_context(), SPECULATION));
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    executor.release_overdue_requests(&mut fixture.create_context());
+    assert_eq!(list_events(&mut fixture, &mut executor), ["finished 100; view 0"]);
+    executor.submit_commands(&mut fixture.create_context(), [Command::Run(1)]);
+    assert!(!executor.submit_speculation(&mut fixture.create_context(), SPECULATION));
+    assert_eq!(list_events(&mut fixture, &mut executor), ["finished 1; view 1", "read 1; view 1"]);
+}
+
+#[test]
+fn an_overdue_read_reverts_the_speculation() {
+    let (mut fixture, mut executor) = (Fixture::new(), create_executor());
+    assert!(executor.submit_speculation(&mut fixture.create_context(), SPECULATION));
+    executor.submit_read(&mut fixture.create_context(), CALLER, read_height);
+    let mut context = fixture.create_context();
+    context.now = context.now.add_us(MAX_REQUEST_HOLD_US);
+    executor.release_overdue_requests(&mut context);
+    assert_eq!(
+        list_events(&mut fixture, &mut executor),
+        ["finished 100; view 0", "read 0; view 0"]
     );
 }

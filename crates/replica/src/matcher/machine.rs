@@ -3,17 +3,23 @@
 use std::sync::Arc;
 
 use bexley_ledger::{AllowanceMultipliers, ReplayPosition};
-use bexley_matching::{AdmissionRule, BookEvent, MatchingEngine, PayloadUsage};
+use bexley_matching::{AdmissionRule, BookEvent, LogBlockResult, MatchingEngine, PayloadUsage};
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, Digest, MonotonicTime, OrderLogBlock, Payload, ReceiptBatch,
-    Request, RequestResult, Timestamp, client_protocol::LogPosition,
+    Block, BlockHeader, BlockHeight, Digest, LogPayload, MonotonicTime, OrderLogBlock, Payload,
+    ReceiptBatch, Request, RequestResult, Timestamp, client_protocol::LogPosition,
 };
 
 use super::admission::Inspection;
-use crate::executor::{CapturedState, StateMachine};
+use crate::{
+    chain::CompleteBlock,
+    executor::{CapturedState, StateMachine},
+};
 
 /// A block with a settlement payload takes two commands, so that its acks leave between them.
 pub(crate) enum EngineCommand {
+    /// Executes the requests of a valid child of the last block, and keeps the results private. If
+    /// that child becomes final, its `ExecuteRequests` only releases them.
+    Speculate(CompleteBlock<LogPayload>),
     /// With `ends_block`, no `ApplySettlement` follows.
     ExecuteRequests {
         block: Arc<OrderLogBlock>,
@@ -26,6 +32,7 @@ pub(crate) enum EngineCommand {
 }
 
 pub(crate) enum EngineOutcome {
+    Speculated,
     RequestsExecuted {
         block: Block,
         committed_at: MonotonicTime,
@@ -96,6 +103,8 @@ pub(crate) struct EngineMachine {
     /// Of the block in progress.
     book_events: Vec<BookEvent>,
     records_events: bool,
+    /// The digest and the result of the block that `engine` has executed speculatively.
+    speculation: Option<(Digest, LogBlockResult)>,
 }
 
 impl EngineMachine {
@@ -103,7 +112,7 @@ impl EngineMachine {
     pub fn new(header: &BlockHeader, mut engine: MatchingEngine, records_events: bool) -> Self {
         engine.set_event_recording(records_events);
         let view = EngineView::new(&engine, header);
-        Self { engine, view, book_events: Vec::new(), records_events }
+        Self { engine, view, book_events: Vec::new(), records_events, speculation: None }
     }
 
     pub fn get_engine(&self) -> &MatchingEngine {
@@ -122,6 +131,16 @@ impl EngineMachine {
         EngineOutcome::RequestsInspected(requests.into_iter().map(inspect_request).collect())
     }
 
+    fn execute_requests(&mut self, finalized: &OrderLogBlock) -> LogBlockResult {
+        let final_digest = finalized.block.get_digest();
+        if let Some((_, result)) = self.speculation.take_if(|(digest, _)| *digest == final_digest) {
+            self.engine.confirm_speculation();
+            return result;
+        }
+        self.revert_speculation();
+        self.engine.execute_block_requests(&finalized.block, &finalized.payloads)
+    }
+
     /// Returns the events of the whole block.
     fn finish_block(&mut self, block: &Block) -> Vec<BookEvent> {
         self.view = EngineView::new(&self.engine, block.get_header());
@@ -136,10 +155,18 @@ impl StateMachine for EngineMachine {
     type View = EngineView;
 
     fn run_command(&mut self, command: EngineCommand) -> Result<EngineOutcome, String> {
+        if !matches!(command, EngineCommand::ExecuteRequests { .. }) {
+            self.revert_speculation();
+        }
         Ok(match command {
+            EngineCommand::Speculate(CompleteBlock { block, payloads }) => {
+                let result = self.engine.speculate_block_requests(&block, &payloads);
+                self.speculation = Some((block.get_digest(), result));
+                EngineOutcome::Speculated
+            }
             EngineCommand::ExecuteRequests { block: finalized, committed_at, ends_block } => {
                 let block = finalized.block.clone();
-                let result = self.engine.execute_block_requests(&block, &finalized.payloads);
+                let result = self.execute_requests(&finalized);
                 self.book_events = result.events;
                 EngineOutcome::RequestsExecuted {
                     book_events: ends_block.then(|| self.finish_block(&block)),
@@ -163,6 +190,13 @@ impl StateMachine for EngineMachine {
                 EngineOutcome::Replayed(self.list_unresolved_batches())
             }
         })
+    }
+
+    fn revert_speculation(&mut self) {
+        if let Some((digest, _)) = self.speculation.take() {
+            tracing::debug!(%digest, "reverting a speculative block");
+            self.engine.revert_speculation();
+        }
     }
 
     fn install_state(&mut self, header: BlockHeader, engine: MatchingEngine) -> EngineOutcome {

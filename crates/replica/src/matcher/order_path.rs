@@ -6,8 +6,8 @@ use bexley_types::{
 };
 
 use super::{
-    Matcher, application::OrderLogEvent, certifier::CertificateFormed, ingress::refuse_request,
-    request_pool::CheckState,
+    Matcher, application::OrderLogEvent, certifier::CertificateFormed, chains::Chains,
+    ingress::refuse_request, request_pool::CheckState,
 };
 use crate::{
     Caller, MatcherMessage, PeerMessage, chain::Application, context::Context, role::create_status,
@@ -83,6 +83,7 @@ impl Matcher {
     pub(super) fn order_requests(&mut self, context: &mut Context<'_>) {
         self.chains.order_log.poll(context, &mut self.chains.books);
         self.handle_order_log_events(context);
+        self.speculate_next_block(context);
         let refusal = self.availability.poll(context, &self.chains, &self.membership);
         let (leader, pool) =
             (self.chains.order_log.get_leader(), self.chains.books.get_request_pool());
@@ -96,6 +97,17 @@ impl Matcher {
         let is_behind = order_log.count_missing_blocks() > MAX_CHECKING_LAG_BLOCK_COUNT;
         if !order_log.is_voting_paused() && (!is_behind || pool.is_check_urgent()) {
             pool.start_checks(context, leader == Some(context.environment.node_key));
+        }
+    }
+
+    /// Execute: starts on the next block while the votes for it are under way.
+    fn speculate_next_block(&mut self, context: &mut Context<'_>) {
+        let Chains { order_log, books, .. } = &mut self.chains;
+        books.get_executor().release_overdue_requests(context);
+        if order_log.is_ready()
+            && let Some(child) = order_log.find_voted_child(books.get_last_speculated_digest())
+        {
+            books.speculate_block(context, child);
         }
     }
 

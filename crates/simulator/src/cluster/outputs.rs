@@ -15,13 +15,14 @@ use crate::{
 };
 
 /// The replicas' log lines that mark a recovery path, by prefix.
-const LOGGED_PATHS: [(&str, &str); 6] = [
+const LOGGED_PATHS: [(&str, &str); 7] = [
     ("hashed a snapshot", "replica.snapshot_only_hashed"),
     ("the vote log is complete", "replica.key_requalified"),
     ("downloading a snapshot", "replica.state_sync"),
     ("installing a state", "replica.state_installed"),
     ("deleting a damaged snapshot", "replica.damaged_snapshot"),
     ("invalid proposal", "replica.invalid_proposal"),
+    ("reverting a speculative block", "replica.speculation_reverted"),
 ];
 
 impl Simulation {

@@ -69,6 +69,7 @@ pub(crate) struct OrderLogApplication {
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
+    last_speculated_digest: Digest,
 }
 
 /// The epoch that the ledger authorizes. The keys of any other epoch may be compromised.
@@ -100,6 +101,7 @@ impl OrderLogApplication {
             validators,
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
+            last_speculated_digest: Digest::ZERO,
         }
     }
 
@@ -148,6 +150,22 @@ impl OrderLogApplication {
         (first_height..first_height + MAX_QUEUED_SETTLEMENT_BLOCKS / 2)
             .map(BlockHeight)
             .find(|height| held_heights.next().is_none_or(|(held, _)| held != height))
+    }
+
+    /// Executes `child` ahead of its finalization. It is a valid child of the committed block.
+    pub(super) fn speculate_block(
+        &mut self,
+        context: &mut Context<'_>,
+        child: CompleteBlock<LogPayload>,
+    ) {
+        let digest = child.block.get_digest();
+        if self.executor.submit_speculation(context, EngineCommand::Speculate(child)) {
+            self.last_speculated_digest = digest;
+        }
+    }
+
+    pub(super) fn get_last_speculated_digest(&self) -> Digest {
+        self.last_speculated_digest
     }
 
     fn discard_applied_settlement(&mut self) {
@@ -207,6 +225,7 @@ impl Application for OrderLogApplication {
 
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
         match outcome {
+            EngineOutcome::Speculated => {}
             EngineOutcome::RequestsExecuted {
                 block,
                 committed_at,

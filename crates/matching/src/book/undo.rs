@@ -1,0 +1,55 @@
+//! Reverts a speculative block's changes to the books, newest first.
+//!
+//! Slot numbers, priorities and the order of every list are restored exactly.
+
+use super::{Order, OrderBooks, OrderSlot};
+
+#[derive(Clone, Copy)]
+pub(super) enum BookChange {
+    /// With `is_new_slot`, no slot was vacant.
+    Inserted {
+        slot: OrderSlot,
+        is_new_slot: bool,
+    },
+    /// The order followed `previous_in_level` in its level, and `newer_in_account` in its account.
+    Removed {
+        slot: OrderSlot,
+        order: Order,
+        previous_in_level: OrderSlot,
+        newer_in_account: OrderSlot,
+    },
+    Reduced {
+        slot: OrderSlot,
+        previous: Order,
+    },
+}
+
+impl OrderBooks {
+    pub(crate) fn start_speculation(&mut self) {
+        self.undo_log.start_recording();
+    }
+
+    pub(crate) fn finish_speculation(&mut self, reverts: bool) {
+        self.undo_log.finish_recording(reverts).for_each(|change| self.undo_change(change));
+    }
+
+    fn undo_change(&mut self, change: BookChange) {
+        match change {
+            BookChange::Inserted { slot, is_new_slot } => {
+                let order = self.slots.undo_insertion(slot, is_new_slot);
+                self.unindex_order(slot, &order);
+            }
+            BookChange::Removed { slot, order, previous_in_level, newer_in_account } => {
+                let (account, market) = (order.account, order.terms.market);
+                self.slots.undo_removal(slot, order);
+                self.index_keys(slot, &order);
+                self.accounts.insert_slot(slot, account, market, newer_in_account);
+                self.levels.insert_slot(slot, &order, Some(previous_in_level));
+            }
+            BookChange::Reduced { slot, previous } => {
+                let remaining_lots = self.slots.replace_order(slot, previous).remaining_lots;
+                self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
+            }
+        }
+    }
+}
