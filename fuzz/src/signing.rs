@@ -18,7 +18,7 @@ pub fn sign_transaction(genesis: &TestGenesis, transaction: Transaction) -> Tran
         Transaction::Deposit { deposit, .. } => genesis.sign_deposit(deposit),
         Transaction::Owner { command, .. } => genesis.sign_command(command),
         Transaction::Governance { proposal, .. } => genesis.sign_proposal(proposal),
-        seal @ Transaction::Seal { .. } => seal,
+        other => other,
     }
 }
 

@@ -88,6 +88,7 @@ fn create_config(
 ) -> ConsensusConfig {
     let committee = Committee::for_validators(NativeCrypto::new_shared(), &cluster.genesis);
     ConsensusConfig {
+        is_first_start: false,
         committee: Arc::new(committee.expect("the generated members are valid")),
         member_index,
         node_signer,

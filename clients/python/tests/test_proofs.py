@@ -8,7 +8,8 @@ from py_arkworks_bls12381 import G2Point, Scalar
 
 from bexley import Fill, FillId, ProofError, Verifier
 from bexley.codec import decode_borsh, decode_json, encode_borsh
-from bexley.proofs import FillProof, Notarize
+from bexley.headers import Notarize
+from bexley.proofs import FillProof
 from bexley.receipts import Rejected, RejectionReason, Settled
 
 FINALITY = "block.proof.certificate.signature.certificate"
@@ -68,7 +69,7 @@ def test_valid_proof(vectors, vector_genesis, index, outcome):
         ("block.proof.descendants", [], "does not finalize"),
         ("block.proof.certificate.vote", lambda vote: Notarize(**vars(vote)), "does not finalize"),
         ("block.proof.certificate.vote.view", 9, "signature is invalid"),
-        ("block.proof.certificate.epoch", 1, "epoch is not 0"),
+        ("block.proof.certificate.epoch", 1, "not of validator epoch 0"),
         (f"{FINALITY}.signers", b"\x03", "quorum is 3"),
         (f"{FINALITY}.signers", b"\x13", "bitmap"),
         (f"{FINALITY}.signers", b"\x07\x00", "bitmap"),

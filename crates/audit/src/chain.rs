@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use bexley_crypto::{Committee, NativeCrypto};
+use bexley_crypto::{Committee, ValidatorHistory};
 use bexley_ledger::Ledger;
 use bexley_types::{
     BlockHeader, BookGeneration, Digest, Payload, SettlementBlock, SettlementContent,
@@ -16,6 +16,7 @@ use super::{
     bookkeeping::Bookkeeper,
     epochs::{CertificateCheck, EpochChecker},
     execution::ExecutionChecker,
+    handovers::HandoverChecker,
     report::require,
     sequences::SequenceChecker,
 };
@@ -40,7 +41,7 @@ pub struct ChainSummary {
 }
 
 pub struct ChainAuditor {
-    validators: Committee,
+    validators: Stage<HandoverChecker>,
     links: Stage<LinkChecker>,
     epochs: Stage<EpochChecker>,
     sequences: Stage<SequenceChecker>,
@@ -58,7 +59,7 @@ impl ChainAuditor {
             batches: Vec::new(),
         };
         Ok(Self {
-            validators: Committee::for_validators(NativeCrypto::new_shared(), &genesis)?,
+            validators: Stage::new(HandoverChecker::new(&genesis)?),
             links: Stage::new(links),
             epochs: Stage::new(EpochChecker::new(&genesis)?),
             sequences: Stage::new(SequenceChecker::default()),
@@ -72,13 +73,14 @@ impl ChainAuditor {
     pub fn check_blocks(&mut self, blocks: &[Arc<SettlementBlock>]) {
         self.links.check_blocks(blocks);
         self.epochs.check_blocks(blocks);
+        self.validators.check_blocks(blocks);
         let certificate_checks = self.epochs.checker.take_certificate_checks();
         rayon::scope(|scope| {
             scope.spawn(|_| self.execution.check_blocks(blocks));
             scope.spawn(|_| self.bookkeeper.check_blocks(blocks));
             scope.spawn(|_| self.sequences.check_blocks(blocks));
             let violations: Vec<_> = (blocks.par_iter())
-                .map(|block| verify_finality(&self.validators, block))
+                .map(|block| verify_finality(&self.validators.checker.history, block))
                 .chain(certificate_checks.par_iter().map(CertificateCheck::verify_certificate))
                 .filter_map(Result::err)
                 .collect();
@@ -87,7 +89,9 @@ impl ChainAuditor {
     }
 
     pub fn finish(self) -> (AuditReport, ChainSummary) {
-        let Self { links, epochs, sequences, bookkeeper, execution, mut report, .. } = self;
+        let Self {
+            validators, links, epochs, sequences, bookkeeper, execution, mut report, ..
+        } = self;
         let ledger = execution.checker.get_ledger();
         if bookkeeper.violation.is_none() && execution.violation.is_none() {
             report.add_violations(bookkeeper.checker.compare_balances(ledger).err());
@@ -99,6 +103,7 @@ impl ChainAuditor {
         report.height.0 = state_digests.len() as u64 - 1;
         report.matcher_epoch.0 = matcher_committees.len() as u64 - 1;
         let violations = [
+            validators.violation,
             links.violation,
             epochs.violation,
             sequences.violation,
@@ -110,7 +115,10 @@ impl ChainAuditor {
     }
 }
 
-fn verify_finality(validators: &Committee, block: &SettlementBlock) -> Result<(), Violation> {
+fn verify_finality(
+    validators: &ValidatorHistory,
+    block: &SettlementBlock,
+) -> Result<(), Violation> {
     let header = block.block.get_header();
     (validators.verify_finality(header, &block.proof))
         .map_err(|error| Violation::new(Check::Finality, error).with_height(header.height))

@@ -89,7 +89,7 @@ impl EpochChecker {
                 }
                 _ => {}
             },
-            Transaction::Deposit { .. } | Transaction::Owner { .. } => {}
+            _ => {}
         }
         Ok(())
     }

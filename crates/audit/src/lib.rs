@@ -8,6 +8,7 @@ mod chain;
 mod epochs;
 mod execution;
 pub mod export;
+mod handovers;
 pub mod history;
 mod rematch;
 mod report;

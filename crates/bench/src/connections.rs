@@ -45,8 +45,8 @@ impl ConnectionUsage {
 }
 
 pub async fn connect_client(cluster: &Cluster, options: ClientOptions) -> Result<Client> {
-    let client = Client::connect_with_options((*cluster.genesis).clone(), options).await;
-    client.context("cannot reach the cluster; see `bexley cluster status`")
+    let client = cluster.open_anchor().connect_client(options).await;
+    client.context("see `bexley cluster status`")
 }
 
 impl ClientPool {

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{AccountCredentials, Client, ClientOptions, Trader};
 use bexley_cluster::{
-    Cluster, DIRECTORY_VARIABLE,
+    AnchorFile, Cluster, DIRECTORY_VARIABLE,
     keys::load_signer,
     manifest::{GENESIS_FILE, get_issuer_key_path},
 };
@@ -81,8 +81,14 @@ impl ChainOptions {
     /// A command sends one request, so it takes no ack on one matcher's word.
     pub async fn connect_client(&self) -> Result<Client> {
         let options = ClientOptions { requires_ack_quorum: true, ..ClientOptions::default() };
-        let client = Client::connect_with_options(self.read_genesis()?, options).await;
-        client.context("cannot reach the chain")
+        self.open_anchor()?.connect_client(options).await
+    }
+
+    pub fn open_anchor(&self) -> Result<AnchorFile> {
+        let genesis = self.read_genesis()?;
+        let (genesis_path, directory) = self.select_paths();
+        let directory = directory.or(genesis_path.and_then(Path::parent));
+        Ok(AnchorFile::new(&Path::new(".").join(directory.context(SELECTION_ERROR)?), genesis))
     }
 
     pub fn get_generated_issuer_key_path(&self) -> Option<PathBuf> {

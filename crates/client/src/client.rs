@@ -31,7 +31,9 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
         let create_directory = move || {
-            Verifier::new(&genesis).map(|verifier| Directory::new(genesis, options, verifier))
+            let verifier = Verifier::new(&genesis)?;
+            verifier.add_handovers(&options.validator_handovers)?;
+            Ok::<_, VerificationError>(Directory::new(genesis, options, verifier))
         };
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.read_initial_ledger().await?;

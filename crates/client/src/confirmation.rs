@@ -129,7 +129,7 @@ impl Directory {
     fn list_shuffled_members(&self, tier: Tier) -> Vec<NodeEndpoint> {
         let list_endpoints = |members: &[Member]| members.iter().map(Into::into).collect();
         let mut endpoints: Vec<_> = match tier {
-            Tier::Settlement => list_endpoints(&self.genesis.validators),
+            Tier::Settlement => list_endpoints(self.get_validators().get_members()),
             Tier::OrderLog => list_endpoints(&self.get_matcher_set().members),
         };
         endpoints.shuffle(&mut rand::rng());

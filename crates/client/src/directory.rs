@@ -102,7 +102,7 @@ impl Directory {
         };
         match is_matcher {
             true => select(&self.get_matcher_set().members, index),
-            false => select(&self.genesis.validators, index),
+            false => select(self.get_validators().get_members(), index),
         }
     }
 

@@ -58,6 +58,9 @@ impl Directory {
         if tier == Tier::OrderLog && tip.header.epoch > set.epoch {
             self.refresh_signal.notify_one();
         }
+        if tier == Tier::Settlement {
+            self.follow_validators(node, tip.header.epoch).await?;
+        }
         let verifier = self.verifier.clone();
         // Only the newest set counts, because retired keys can sign any height.
         let verify = move || match tier {
@@ -109,6 +112,10 @@ impl Directory {
             BlockHeight(0) => BlockHeader::from_genesis(&self.genesis),
             height => self.fetch_final_header(&node, Tier::Settlement, height).await?,
         };
+        if header.epoch < self.get_validators().get_epoch() {
+            // Retired validators could sign any state for their last heights.
+            return Err(CallError::Behind { height: view.height }.into());
+        }
         let ledger_clock = check_ledger_view(&view, &header)?.ledger_clock;
         // Lock deadlines are computed from these two, so they are the header's.
         let view = Arc::new(LedgerView { timestamp: header.timestamp, ledger_clock, ..view });
@@ -145,7 +152,8 @@ impl Directory {
     /// While the newest header is old, reads the ledger of a random sample of nodes at once.
     async fn sample_ledgers(&self) {
         let matchers = &self.get_matcher_set().members;
-        let validators = self.genesis.validators.choose_multiple(&mut rand::rng(), SAMPLE_SIZE);
+        let validators = self.get_validators();
+        let validators = validators.get_members().choose_multiple(&mut rand::rng(), SAMPLE_SIZE);
         let matcher_count = compute_fault_limit(matchers.len()) + 1;
         let sample = validators.chain(matchers.choose_multiple(&mut rand::rng(), matcher_count));
         let mut reads: FuturesUnordered<_> = sample

@@ -18,6 +18,7 @@ mod streams;
 mod submission;
 mod trader;
 mod transactions;
+mod validators;
 mod verification;
 
 pub use channel::NodeEndpoint;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_types::{NodeKey, SignedRequest, client_protocol::Response};
+use bexley_types::{NodeKey, SignedRequest, ValidatorHandover, client_protocol::Response};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -27,6 +27,9 @@ pub struct ClientOptions {
     pub ledger_refresh_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
+    /// The result of an earlier `Verifier::get_handovers`. With it, the client finds the validators
+    /// after those of genesis are gone, and takes nothing new from keys that are retired.
+    pub validator_handovers: Vec<Arc<ValidatorHandover>>,
 }
 
 impl Default for ClientOptions {
@@ -41,6 +44,7 @@ impl Default for ClientOptions {
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
             attempt_observer: None,
+            validator_handovers: Vec::new(),
         }
     }
 }

@@ -151,6 +151,7 @@ impl Client {
             check_min_height(proof.header.height, min_height)?;
             // The proof must hold for the requested account, whichever one the node named.
             let proof = BalanceProof { account, ..proof };
+            self.directory.follow_validators(&node, proof.header.epoch).await?;
             let verify = |verifier: &Verifier| verifier.verify_balance_proof(&proof).and(Ok(proof));
             Ok(self.run_verifier(verify).await?)
         };

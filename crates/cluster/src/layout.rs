@@ -58,11 +58,20 @@ pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
     let matcher_count = options.matchers + options.standby_matchers;
     for (role, prefix, node_count, archive_count) in [
         (NodeRole::Matcher, "matcher", matcher_count, options.archive_matchers),
-        (NodeRole::Validator, "validator", options.validators, options.archive_validators),
+        (
+            NodeRole::Validator,
+            "validator",
+            options.validators + options.standby_validators,
+            options.archive_validators,
+        ),
         (NodeRole::Gateway, "gateway", options.gateways, 0),
     ] {
         for index in 0..node_count {
-            let (name, is_archive) = (format!("{prefix}-{index}"), index < archive_count);
+            // Standby `k` replaces validator `k`, as an archive too.
+            let standby_index =
+                index.checked_sub(options.validators).filter(|_| role == NodeRole::Validator);
+            let is_archive = standby_index.unwrap_or(index) < archive_count;
+            let name = format!("{prefix}-{index}");
             let host = (allocator.allocate_host(role, is_archive))
                 .with_context(|| format!("cannot assign a host to {name}"))?;
             let slot_index = nodes.len() + if role == NodeRole::Gateway { index } else { 0 };
@@ -74,7 +83,7 @@ pub fn plan_nodes(options: &InitOptions) -> Result<Vec<NodeLayout>> {
             nodes.push(NodeLayout {
                 name,
                 role,
-                is_member: role == NodeRole::Validator
+                is_member: role == NodeRole::Validator && standby_index.is_none()
                     || role == NodeRole::Matcher && index < options.matchers,
                 is_archive,
                 is_local: is_local[&host.name],
@@ -252,6 +261,9 @@ impl NodeLayout {
                 options.prepared_epochs.unwrap_or(if options.hosts.is_some() { 8 } else { 0 });
             (1..=epoch_count)
                 .try_for_each(|epoch| keys.ensure_epoch_key(Epoch(epoch)).map(drop))?;
+        }
+        if self.role == NodeRole::Validator {
+            keys.ensure_epoch_key(Epoch(0))?;
         }
         let create_member = || {
             let addresses = (entry.peer_address.clone(), entry.client_address.clone());

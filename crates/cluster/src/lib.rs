@@ -3,6 +3,7 @@
 //! One directory holds every key of a generated cluster, so it is for tests and benchmarks.
 
 pub mod accounts;
+mod anchor;
 pub mod capacity;
 mod command;
 pub mod heap;
@@ -21,9 +22,7 @@ mod process;
 mod readiness;
 mod status;
 
-use anyhow::{Context, Result};
-use bexley_client::Client;
-use bexley_types::GenesisHeader;
+pub use anchor::AnchorFile;
 pub use command::{ClusterCommand, ClusterDirectory};
 pub use init::init_cluster;
 pub use lifecycle::{NodeFilter, start_cluster, stop_cluster};
@@ -34,7 +33,3 @@ pub use process::{Launcher, NodeProcess, Signal, read_log_tail};
 pub use status::{ClusterStatus, NodeReport, NodeState, get_cluster_status, query_statuses};
 
 pub const DIRECTORY_VARIABLE: &str = "BEXLEY_DIRECTORY";
-
-pub async fn connect_client(genesis: GenesisHeader) -> Result<Client> {
-    Client::connect(genesis).await.context("cannot reach the chain")
-}

@@ -14,11 +14,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::NodeEndpoint;
+use bexley_client::{Client, ClientOptions, NodeEndpoint};
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_terminal::files::{read_json, read_text};
 use bexley_types::{GenesisHeader, NodeKey};
 use serde::{Deserialize, Serialize};
+
+use crate::AnchorFile;
 
 pub const MANIFEST_VERSION: u16 = 1;
 /// Starts the `chain_name` of every generated cluster.
@@ -42,7 +44,8 @@ pub struct ClusterManifest {
     pub account_count: u32,
     /// Market `m` trades asset `m + 1` against asset 0.
     pub market_count: u16,
-    /// The matchers of epoch 0, then the standby matchers, the validators and the gateways.
+    /// The matchers of epoch 0, then the standby matchers, the validators, their standbys and the
+    /// gateways.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -97,12 +100,21 @@ impl Cluster {
         Ok(Self { directory, manifest, genesis })
     }
 
-    /// Describes any network by its genesis members, for reading its history over the network.
+    /// Describes any network by the members in genesis and in the anchor file, for
+    /// reading its history over the network.
     /// Each is a candidate archive, and is named by its client address. There is no test account.
     pub fn from_genesis_file(path: &Path) -> Result<Self> {
         let genesis = Arc::new(read_genesis(path)?);
         let matchers = genesis.matchers.members.iter().map(|member| (NodeRole::Matcher, member));
-        let validators = genesis.validators.iter().map(|member| (NodeRole::Validator, member));
+        let mut directory = std::path::absolute(path)?;
+        directory.pop();
+        let handovers = AnchorFile::new(&directory, (*genesis).clone()).read_handovers()?;
+        let mut validators: Vec<_> = genesis.validators.iter().collect();
+        for member in handovers.iter().flat_map(|handover| &handover.change.added) {
+            validators.retain(|earlier| earlier.node_key != member.node_key);
+            validators.push(member);
+        }
+        let validators = validators.into_iter().map(|member| (NodeRole::Validator, member));
         let nodes = matchers.chain(validators).map(|(role, member)| NodeEntry {
             name: member.client_address.clone(),
             role,
@@ -121,9 +133,15 @@ impl Cluster {
             market_count: 0,
             nodes: nodes.collect(),
         };
-        let mut directory = std::path::absolute(path)?;
-        directory.pop();
         Ok(Self { directory, manifest, genesis })
+    }
+
+    pub fn open_anchor(&self) -> AnchorFile {
+        AnchorFile::new(&self.directory, (*self.genesis).clone())
+    }
+
+    pub async fn connect_client(&self) -> Result<Client> {
+        self.open_anchor().connect_client(ClientOptions::default()).await
     }
 
     pub fn list_nodes(&self, role: NodeRole) -> impl Iterator<Item = &NodeEntry> {

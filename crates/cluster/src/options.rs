@@ -26,6 +26,9 @@ pub struct InitOptions {
     /// The size of the validator set
     #[arg(long, default_value_t = 4, value_parser = parse_count(MIN_COMMITTEE_SIZE, MAX_VALIDATOR_COUNT))]
     pub validators: usize,
+    /// Further validators, which follow the settlement chain until a rotation names them
+    #[arg(long, default_value_t = 0, value_parser = parse_count(0, MAX_VALIDATOR_COUNT))]
+    pub standby_validators: usize,
     /// The count of gateways, which serve REST, WebSocket and the web page
     #[arg(long, default_value_t = 1, value_parser = parse_count(0, 64))]
     pub gateways: usize,
@@ -50,7 +53,7 @@ pub struct InitOptions {
     /// Spread the nodes over the machines in this file [default: loopback]
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
-    /// How many validators, from the first, keep every settlement block
+    /// How many validators, from the first, keep every settlement block. So do as many standbys
     #[arg(long, default_value_t = DEFAULT_ARCHIVE_VALIDATOR_COUNT, value_parser = parse_count(1, MAX_VALIDATOR_COUNT))]
     pub archive_validators: usize,
     /// How many matchers, from the first, keep the whole order log
@@ -93,7 +96,11 @@ impl InitOptions {
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.matchers + self.standby_matchers + self.validators + self.gateways
+        self.matchers
+            + self.standby_matchers
+            + self.validators
+            + self.standby_validators
+            + self.gateways
     }
 
     /// The argument of `reserve_ports`. A gateway takes a second slot, for its HTTP port.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use bexley_node::NodeRole;
 use bexley_terminal::progress::{create_progress_bar, create_spinner};
-use bexley_types::{client_protocol::NodeStatus, compute_quorum_size};
+use bexley_types::client_protocol::NodeStatus;
 
 use super::{
     Cluster, NodeEntry,
@@ -46,7 +46,8 @@ impl<'a> Startup<'a> {
     /// Returns when a quorum of validators votes and a quorum of matchers accepts requests.
     pub async fn wait_for_trading(&self) -> Result<()> {
         let validators: Vec<_> = self.cluster.list_nodes(NodeRole::Validator).collect();
-        let fault_limit = validators.len() - compute_quorum_size(validators.len());
+        let members = self.cluster.open_anchor().create_verifier()?.get_validators();
+        let fault_limit = validators.len().saturating_sub(members.get_quorum_size());
         let is_voting = |status: &NodeStatus| status.is_ready && status.settlement.is_voting;
         self.wait_for_nodes("Waiting for validators to vote", validators, fault_limit, is_voting)
             .await?;

@@ -27,6 +27,8 @@ pub struct ClusterStatus {
     pub matcher_epoch: Option<Epoch>,
     /// As of the highest settlement block of a running node, or `None` if there is no such node.
     pub rules_version: Option<RulesVersion>,
+    /// As of the same block.
+    pub validator_epoch: Option<Epoch>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -68,6 +70,7 @@ pub async fn get_cluster_status(cluster: &Cluster) -> Result<ClusterStatus> {
         |(node, status): (_, &Option<_>)| create_node_report(cluster, node, status.as_ref());
     let ledger = query_newest_ledger(cluster, &statuses).await;
     Ok(ClusterStatus {
+        validator_epoch: ledger.as_ref().map(|ledger| ledger.validator_epoch),
         rules_version: ledger.map(|ledger| ledger.rules_version),
         matcher_epoch: statuses.iter().flatten().map(|status| status.matcher_epoch).max(),
         nodes: nodes.par_iter().zip(&statuses).map(create_report).collect::<Result<_>>()?,
@@ -187,6 +190,8 @@ impl fmt::Display for ClusterStatus {
             self.nodes.iter().filter(|node| node.state == NodeState::Running).count();
         write!(formatter, "{running_count} of {} nodes are running", self.nodes.len())?;
         self.matcher_epoch.map_or(Ok(()), |epoch| write!(formatter, "; matcher epoch {epoch}"))?;
+        self.validator_epoch
+            .map_or(Ok(()), |epoch| write!(formatter, "; validator epoch {epoch}"))?;
         self.rules_version.map_or(Ok(()), |version| write!(formatter, "; rules version {version}"))
     }
 }

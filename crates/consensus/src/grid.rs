@@ -3,12 +3,12 @@
 //! Row lengths differ by at most one. A small committee has a single row, which is a full mesh.
 
 use bexley_crypto::Committee;
-use bexley_types::{MemberIndex, Tier, encode_value};
+use bexley_types::{Epoch, MemberIndex, Tier, encode_value};
 
 /// Up to this size, all-to-all votes save a hop and a serial pairing per phase for few messages.
 const MAX_MESH_VALIDATOR_COUNT: usize = 20;
 
-/// Fixed for a committee, and equal on every node.
+/// Equal on every node. It does not depend on the epoch, so continuing members keep their links.
 #[derive(Clone, Debug)]
 pub struct Grid {
     rows: Vec<Vec<MemberIndex>>,
@@ -18,7 +18,7 @@ pub struct Grid {
 
 impl Grid {
     pub fn new(committee: &Committee) -> Self {
-        let members = shuffle_members(committee, "bexley grid order");
+        let members = shuffle_members(committee, Epoch(0), "bexley grid order");
         let is_mesh =
             committee.get_tier() == Tier::OrderLog || members.len() <= MAX_MESH_VALIDATOR_COUNT;
         let row_count = if is_mesh { 1 } else { members.len().isqrt() };
@@ -74,9 +74,13 @@ impl Grid {
     }
 }
 
-/// Returns a permutation that depends on the chain, the tier, the epoch and `context`.
-pub(crate) fn shuffle_members(committee: &Committee, context: &str) -> Vec<MemberIndex> {
-    let seed = (committee.get_chain_id(), committee.get_tier(), committee.get_epoch());
+/// Returns a permutation that depends on the chain, the tier, the size, `epoch` and `context`.
+pub(crate) fn shuffle_members(
+    committee: &Committee,
+    epoch: Epoch,
+    context: &str,
+) -> Vec<MemberIndex> {
+    let seed = (committee.get_chain_id(), committee.get_tier(), epoch);
     let mut stream =
         blake3::Hasher::new_derive_key(context).update(&encode_value(&seed)).finalize_xof();
     let mut members: Vec<_> = (0..committee.get_members().len() as u16).map(MemberIndex).collect();

@@ -21,6 +21,9 @@ pub struct ConsensusConfig {
     pub committed: BlockHeader,
     /// Whether the vote log has been intact since this epoch's key was generated.
     pub has_complete_vote_log: bool,
+    /// Whether this very process provably ran before the epoch began, and has not joined it yet. No
+    /// disk can then hide a vote of the epoch, so the node signs without a recovery.
+    pub is_first_start: bool,
     /// The longest time that a correct leader takes to answer [`Output::BuildBlock`].
     pub idle_block_interval_us: u64,
     /// The least time between two proposals of this node.

@@ -32,6 +32,10 @@ pub enum CertificateError {
     WrongTier { expected: Tier },
     #[error("finality proof does not link block {height} to a finalize vote of its epoch")]
     UnlinkedProof { height: BlockHeight },
+    #[error("validator epoch {epoch} is after the newest known one, {newest}")]
+    UnknownEpoch { epoch: Epoch, newest: Epoch },
+    #[error("block {height} is outside the heights of validator epoch {epoch}")]
+    OutsideEpoch { epoch: Epoch, height: BlockHeight },
 }
 
 /// The members of one tier and epoch, with decoded keys.
@@ -67,6 +71,11 @@ impl Committee {
         set: &MatcherSet,
     ) -> Result<Self, CommitteeError> {
         Self::new(crypto, chain_id, Tier::OrderLog, set.clone())
+    }
+
+    /// Returns the committee of another epoch of this chain and tier.
+    pub fn create_successor(&self, set: MatcherSet) -> Result<Self, CommitteeError> {
+        Self::new(self.crypto.clone(), self.chain_id, self.tier, set)
     }
 
     fn new(
@@ -216,6 +225,10 @@ impl Committee {
     ) -> Result<(), CertificateError> {
         if header.get_tier() != self.tier {
             return Err(CertificateError::WrongTier { expected: self.tier });
+        }
+        if header.get_epoch_end().is_some_and(|end| end.last_height != header.height) {
+            let (epoch, height) = (header.epoch, header.height);
+            return Err(CertificateError::OutsideEpoch { epoch, height });
         }
         if !proof.is_linked_to(header) {
             return Err(CertificateError::UnlinkedProof { height: header.height });

@@ -18,6 +18,7 @@ mod pairing;
 mod pairing_ifma;
 mod provider;
 mod registration;
+mod validator_history;
 
 pub use committee::*;
 pub use ed25519::{Ed25519Backend, has_small_order};
@@ -26,3 +27,4 @@ pub use fake::FakeCrypto;
 pub use native::*;
 pub use provider::*;
 pub use registration::*;
+pub use validator_history::*;

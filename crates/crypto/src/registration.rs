@@ -28,7 +28,7 @@ pub enum CommitteeError {
 }
 
 /// Checks the size limits and that no key repeats. It checks no signature.
-pub(crate) fn check_member_list(tier: Tier, members: &[Member]) -> Result<(), CommitteeError> {
+pub fn check_member_list(tier: Tier, members: &[Member]) -> Result<(), CommitteeError> {
     let max_member_count = match tier {
         Tier::Settlement => MAX_VALIDATOR_COUNT,
         Tier::OrderLog => MAX_MATCHER_COUNT,
@@ -61,6 +61,17 @@ pub fn verify_members(
     members: &[Member],
 ) -> Result<(), CommitteeError> {
     check_member_list(tier, members)?;
+    verify_member_keys(crypto, registration_id, tier, epoch, members)
+}
+
+/// Checks the node keys and proofs of possession of `members`, which may be part of a set.
+pub(crate) fn verify_member_keys(
+    crypto: &dyn CryptoProvider,
+    registration_id: &ChainId,
+    tier: Tier,
+    epoch: Epoch,
+    members: &[Member],
+) -> Result<(), CommitteeError> {
     for (member, index) in members.iter().zip((0..).map(MemberIndex)) {
         if !crypto.is_valid_ed25519_key(&member.node_key) {
             return Err(CommitteeError::InvalidNodeKey(index));

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_client::{Client, ClientError, FinalTransaction};
+use bexley_client::{Client, ClientError, ClientOptions, FinalTransaction};
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    BlockHeight, ChainId, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier,
-    Transaction,
+    BlockHeight, ChainId, Epoch, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier,
+    Transaction, ValidatorHandover,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -59,6 +59,24 @@ pub trait Backend: Send + Sync {
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>>;
 }
 
+/// Returns the validator handovers that the follower has, from genesis on.
+pub async fn list_handovers(
+    backend: &dyn Backend,
+) -> Result<Vec<Arc<ValidatorHandover>>, CallError> {
+    let mut handovers = Vec::new();
+    loop {
+        match backend
+            .query(Query::GetHandovers { first_epoch: Epoch(handovers.len() as u64) })
+            .await
+        {
+            Response::Handovers(page) if page.is_empty() => return Ok(handovers),
+            Response::Handovers(page) => handovers.extend(page),
+            Response::Error(error) => return Err(error),
+            response => unreachable!("expected Handovers, found {response:?}"),
+        }
+    }
+}
+
 pub struct NodeBackend {
     node: NodeHandle,
     chain_id: ChainId,
@@ -73,7 +91,9 @@ impl NodeBackend {
     /// Retries until a node answers, because a gateway may start before the cluster.
     pub async fn connect_client(self: Arc<Self>) {
         while !self.client.initialized() {
-            match Client::connect((*self.node.get_genesis()).clone()).await {
+            let validator_handovers = list_handovers(&*self).await.unwrap_or_default();
+            let options = ClientOptions { validator_handovers, ..ClientOptions::default() };
+            match Client::connect_with_options((*self.node.get_genesis()).clone(), options).await {
                 Ok(client) => drop(self.client.set(client)),
                 Err(error) => tracing::warn!(%error, "cannot connect to the cluster; retrying"),
             }

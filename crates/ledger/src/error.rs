@@ -48,6 +48,8 @@ pub enum BlockError {
     ResultMismatch { height: BlockHeight },
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
+    #[error("the block after the end of a validator epoch does not open with its handover")]
+    MissingHandover,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bexley_types::{AssetId, AssetTerms, BlockHeight, RulesVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AllowanceMultipliers, UnsupportedRules, rules::RulesSchedule};
+use crate::{AllowanceMultipliers, UnsupportedRules, ValidatorRegistry, rules::RulesSchedule};
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExtendedState {
@@ -16,6 +16,7 @@ pub(crate) struct ExtendedState {
     pub rules: RulesSchedule,
     pub asset_terms: Arc<BTreeMap<AssetId, AssetTerms>>,
     pub allowances: Arc<AllowanceMultipliers>,
+    pub validators: ValidatorRegistry,
 }
 
 impl ExtendedState {
@@ -35,15 +36,20 @@ impl ExtendedState {
     /// Appends the fields that differ from those of `parent`, or nothing if none does.
     /// The pattern is exhaustive, so a new field cannot be left out.
     pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { rules, asset_terms, allowances } = self;
+        let Self { rules, asset_terms, allowances, validators } = self;
         if self != parent {
             append_change(rules, &parent.rules, bytes);
             append_change(asset_terms, &parent.asset_terms, bytes);
             append_change(allowances, &parent.allowances, bytes);
+            validators.append_changes(&parent.validators, bytes);
         }
     }
 }
 
-fn append_change<T: PartialEq + BorshSerialize>(value: &T, parent: &T, bytes: &mut Vec<u8>) {
+pub(crate) fn append_change<T: PartialEq + BorshSerialize>(
+    value: &T,
+    parent: &T,
+    bytes: &mut Vec<u8>,
+) {
     (value != parent).then_some(value).serialize(bytes).expect("writing to a Vec cannot fail");
 }

@@ -86,6 +86,8 @@ impl Globals {
             next_governance_nonce: self.next_governance_nonce,
             rules_version: self.extended.rules.version,
             scheduled_rules: self.extended.rules.scheduled,
+            validator_epoch: self.extended.validators.get_epoch(),
+            scheduled_validators: self.extended.validators.create_schedule_view(),
         }
     }
 

@@ -26,6 +26,7 @@ mod rules;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod validators;
 mod verifier;
 mod views;
 mod write_set;
@@ -41,5 +42,6 @@ pub use replay_record::{ReplayPosition, ReplayRecord};
 pub use snapshot::{
     ACCOUNTS_PER_CHUNK, LedgerRestorer, decode_account_from_chunk, get_account_chunk_index,
 };
+pub use validators::ValidatorRegistry;
 pub use verifier::{SignatureVerifier, append_signature_checks};
 pub use views::{KeyChanges, KeyDirectory, LedgerHead};

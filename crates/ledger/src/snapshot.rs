@@ -39,7 +39,7 @@ pub(crate) enum Chunk {
     },
     Globals {
         chain_id: ChainId,
-        globals: Globals,
+        globals: Box<Globals>,
     },
     Accounts {
         first_account: AccountId,
@@ -115,7 +115,8 @@ impl Ledger {
             encode_accounts(first_account, &records)
         });
         let epoch_chunks = std::iter::once(self.globals.clone()).flat_map(split_large_globals);
-        let globals = Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals };
+        let globals =
+            Chunk::Globals { chain_id: self.chain.chain_id, globals: self.globals.into() };
         (std::iter::once(globals).map(|chunk| chunk.encode()))
             .chain(account_chunks)
             .chain(epoch_chunks.map(|chunk| chunk.encode()))
@@ -233,7 +234,7 @@ impl LedgerRestorer {
                 require_state(chain_id == self.chain.chain_id, || {
                     format!("chain_id {chain_id} is of another chain")
                 })?;
-                self.set_globals(globals)?;
+                self.set_globals(*globals)?;
                 self.epoch_bytes = Some(Vec::new());
             }
             (Chunk::Accounts { first_account, records }, Some(globals))

@@ -231,6 +231,10 @@ pub fn append_signature_checks(
                 append_check(approval.public_key, message.clone(), approval.signature);
             }
         }
-        Transaction::Seal { .. } => {}
+        Transaction::Readiness { report, signature } => {
+            append_check(report.node_key, report.create_signing_message(chain_id), *signature);
+        }
+        // A voter checks a handover's certificate with the committee that it already has.
+        Transaction::Seal { .. } | Transaction::Handover(_) => {}
     }
 }

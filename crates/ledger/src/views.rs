@@ -7,8 +7,8 @@ use bexley_types::{
 };
 
 use crate::{
-    BatchError, KeyRole, Ledger, ReplayPosition, UnsupportedRules, account_record::Credentials,
-    account_store::CredentialTable, ledger::Globals,
+    BatchError, KeyRole, Ledger, ReplayPosition, UnsupportedRules, ValidatorRegistry,
+    account_record::Credentials, account_store::CredentialTable, ledger::Globals,
 };
 
 /// A ledger's state outside its accounts, after one block. It shares the large parts.
@@ -30,6 +30,10 @@ impl LedgerHead {
 
     pub fn get_scheduled_set(&self) -> Option<&MatcherSet> {
         self.globals.epoch_registry.scheduled_set.as_ref()
+    }
+
+    pub fn get_validators(&self) -> &ValidatorRegistry {
+        &self.globals.extended.validators
     }
 
     pub fn get_replay_position(&self) -> ReplayPosition {

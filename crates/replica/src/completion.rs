@@ -6,13 +6,14 @@ use crate::{
     Caller,
     chain::{Application, ChainCompletion},
     matcher::{BatchesChecked, CertificateFormed, OrderLogApplication, RequestsChecked},
-    settlement::{CertificateChecked, SettlementApplication},
+    settlement::{CertificateChecked, SettlementApplication, TrackerCompletion},
     validator::SubmissionChecked,
 };
 
 pub(crate) enum Completion {
     Settlement(ChainCompletion<SettlementApplication>),
     OrderLog(ChainCompletion<OrderLogApplication>),
+    Tracker(TrackerCompletion),
     BalanceProofRead(Caller, Response),
     Validator(ValidatorCompletion),
     Matcher(MatcherCompletion),
@@ -21,6 +22,7 @@ pub(crate) enum Completion {
 pub(crate) enum ValidatorCompletion {
     CertificateChecked(CertificateChecked),
     SubmissionChecked(SubmissionChecked),
+    ScheduleVerified { governance_nonce: u64, is_valid: bool },
 }
 
 pub(crate) enum MatcherCompletion {
@@ -44,5 +46,11 @@ impl From<ValidatorCompletion> for Completion {
 impl From<MatcherCompletion> for Completion {
     fn from(completion: MatcherCompletion) -> Self {
         Self::Matcher(completion)
+    }
+}
+
+impl From<TrackerCompletion> for Completion {
+    fn from(completion: TrackerCompletion) -> Self {
+        Self::Tracker(completion)
     }
 }

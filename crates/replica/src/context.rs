@@ -48,6 +48,8 @@ pub(crate) struct Environment {
     pub synced_record_count: u64,
     /// The earliest time that a component asked to be polled, since the last poll began.
     pub deadline: MonotonicTime,
+    /// The peer that was last asked for handovers. It may answer once, even if it is unregistered.
+    pub handover_source: Option<NodeKey>,
     peers: BTreeMap<NodeKey, Peer>,
     /// Of the unregistered peers with an open link.
     sources: BTreeMap<NodeKey, IpAddr>,
@@ -70,6 +72,7 @@ impl Environment {
             appended_record_count: 0,
             synced_record_count: 0,
             deadline: MonotonicTime(0),
+            handover_source: None,
             peers: BTreeMap::new(),
             sources: BTreeMap::new(),
         }
@@ -206,6 +209,15 @@ impl<'a> Context<'a> {
         let address = address.to_owned();
         self.outputs.push(Output::AddPeer { peer, address: address.clone(), is_persistent });
         self.environment.peers.insert(peer, Peer { address, is_persistent, is_down });
+    }
+
+    /// Stops keeping the link to `peer` open. It stays registered.
+    pub fn release_peer(&mut self, peer: NodeKey) {
+        if let Some(known) = self.environment.peers.get_mut(&peer).filter(|it| it.is_persistent) {
+            known.is_persistent = false;
+            let address = known.address.clone();
+            self.outputs.push(Output::AddPeer { peer, address, is_persistent: false });
+        }
     }
 
     /// Skips this node itself.

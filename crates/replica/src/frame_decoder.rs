@@ -32,7 +32,9 @@ impl FrameDecoder {
         frame: &[u8],
     ) -> Option<PeerMessage> {
         let is_request = PeerMessage::is_request_frame(frame);
-        if !is_request && !context.environment.is_registered(&sender) {
+        let is_awaited = PeerMessage::is_handovers_frame(frame)
+            && context.environment.handover_source.take_if(|peer| *peer == sender).is_some();
+        if !is_request && !is_awaited && !context.environment.is_registered(&sender) {
             return None;
         }
         let is_metered = !is_request && frame.len() >= MIN_METERED_FRAME_BYTES;
@@ -62,7 +64,10 @@ fn count_items(message: &PeerMessage) -> usize {
         PeerMessage::ReceiptBatch(delivery) => count_receipts(&delivery.certified.batch),
         PeerMessage::Transactions(transactions) => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => count_actions(batch),
-        PeerMessage::Matcher(_) => 0,
+        PeerMessage::Handovers(handovers) => handovers.len(),
+        PeerMessage::Matcher(_)
+        | PeerMessage::GetHandovers { .. }
+        | PeerMessage::ValidatorEpoch(_) => 0,
     }
 }
 

@@ -1,11 +1,11 @@
 //! The messages between nodes. Each frame holds one Borsh `PeerMessage`.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bexley_types::{
     AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
     FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, Timestamp,
-    Transaction, View,
+    Transaction, ValidatorHandover, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,13 +20,27 @@ pub enum PeerMessage {
     /// To the settlement leader, or from a matcher to any validator.
     Transactions(#[borsh(deserialize_with = "decode_short_list")] Vec<Transaction>),
     Matcher(MatcherMessage),
+    /// Asks for the handovers that end validator epoch `first_epoch` and the later ones.
+    GetHandovers {
+        first_epoch: Epoch,
+    },
+    Handovers(#[borsh(deserialize_with = "decode_short_list")] Vec<Arc<ValidatorHandover>>),
+    /// From the settlement leader, for a node that knows none of the current validators.
+    ValidatorEpoch(Epoch),
 }
 
 impl PeerMessage {
+    pub fn is_handovers_frame(frame: &[u8]) -> bool {
+        matches!(frame, [6, ..])
+    }
+
     /// Returns whether `frame` starts with the tags of a request, which is all that an unregistered
     /// peer may send. Decoding any other message can hash its payloads.
     pub fn is_request_frame(frame: &[u8]) -> bool {
-        matches!(frame, [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13 | 15 | 17 | 19, ..] | [4, 2 | 7, ..])
+        matches!(
+            frame,
+            [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13 | 15 | 17 | 19, ..] | [4, 2 | 7, ..] | [5 | 7, ..]
+        )
     }
 }
 
@@ -108,6 +122,7 @@ pub enum ChainMessage<P> {
         nonce: Digest,
     },
     CurrentView {
+        epoch: Epoch,
         nonce: Digest,
         view: View,
     },

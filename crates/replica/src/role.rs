@@ -28,7 +28,7 @@ pub enum StartError {
     GenesisSnapshot,
     #[error("the genesis header's validators or matchers are invalid: {0}")]
     Committee(#[from] bexley_crypto::CommitteeError),
-    #[error("the key directory lacks the BLS key that the genesis header lists for this validator")]
+    #[error("the key directory lacks the BLS key that the chain lists for this validator")]
     ValidatorKey,
     #[error("the vote log holds a record of another format: {0}")]
     VoteRecord(#[from] bexley_types::DecodeError),
@@ -97,10 +97,12 @@ pub fn create_replica(
 ) -> Result<Box<dyn Replica>, StartError> {
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
     let (mut certificates, mut proven_epoch) = (Vec::new(), None);
+    let mut nonces = std::collections::BTreeMap::new();
     for bytes in std::mem::take(&mut setup.vote_records) {
         match decode_record(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
             Record::LogPrecedesEnd(epoch) => proven_epoch = Some(epoch),
+            Record::VoteLogNonce { epoch, nonce } => _ = nonces.insert(nonce, epoch),
             Record::OrderLog(record) => order_log_records.push(record),
             Record::BatchCertificate { header_digest, certificate } => {
                 certificates.push((header_digest, certificate));
@@ -117,7 +119,7 @@ pub fn create_replica(
     }
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
-        Role::Validator => Box::new(Validator::load(context, settlement_records)?),
+        Role::Validator => Box::new(Validator::load(context, settlement_records, nonces)?),
         Role::Matcher => {
             Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
         }

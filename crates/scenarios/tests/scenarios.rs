@@ -44,6 +44,16 @@ fn rotation_passes() {
 }
 
 #[test]
+fn rotate_validators_passes() {
+    assert_scenario_passes("rotate-validators");
+}
+
+#[test]
+fn upgrade_passes() {
+    assert_scenario_passes("upgrade");
+}
+
+#[test]
 fn forced_rotation_passes() {
     assert_scenario_passes("forced-rotation");
 }

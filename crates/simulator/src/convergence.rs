@@ -1,6 +1,5 @@
 //! Liveness: after the faults heal, the cluster must reach each goal in turn within a time limit.
 
-use bexley_replica::Role;
 use bexley_types::{BlockHeight, EpochStatus, SECOND_US, Tier, client_protocol::ChainStatus};
 
 use crate::{Promise, Violation, cluster::NodeId, report::CheckResult, simulation::Simulation};
@@ -114,7 +113,11 @@ impl Simulation {
         let is_active_matcher = last_epoch.status == EpochStatus::Active
             && last_epoch.matcher_set.find_member(&machine.key).is_some();
         let chains = [
-            (Tier::Settlement, Some(&status.settlement), machine.role == Role::Validator),
+            (
+                Tier::Settlement,
+                Some(&status.settlement),
+                self.checkers.get_validators().find_member(&machine.key).is_some(),
+            ),
             (Tier::OrderLog, status.order_log.as_ref(), is_active_matcher),
         ];
         for (tier, chain, is_member) in chains {

@@ -23,6 +23,9 @@ pub struct Options {
     /// Runs the clients only: no fault, Byzantine member, rotation or upgrade.
     #[arg(long)]
     pub no_faults: bool,
+    /// Changes the validators in every seed that reaches rules version 2, not only in a third.
+    #[arg(long)]
+    pub rotate_validators: bool,
     /// Prints faults, commits and log lines; twice, also every message.
     #[arg(long, short, action = clap::ArgAction::Count)]
     pub verbose: u8,
@@ -35,6 +38,7 @@ impl Options {
         for (flag, count) in [("validators", self.validators), ("matchers", self.matchers)] {
             command.extend(count.map(|count| format!(" --{flag} {count}")));
         }
+        command += if self.rotate_validators { " --rotate-validators" } else { "" };
         command + if self.no_faults { " --no-faults" } else { "" }
     }
 }
@@ -57,6 +61,7 @@ pub(crate) struct Scenario {
     pub rotation_count: u64,
     /// Whether matchers get the keys of later epochs in advance.
     pub has_prepared_keys: bool,
+    pub validator_rotation_count: u64,
     pub first_rules_version: RulesVersion,
     /// When the operator proposes the newest rules.
     pub upgrade_at_us: Option<u64>,
@@ -81,12 +86,17 @@ impl Scenario {
             has_prepared_keys: random.draw_bool(30),
             first_rules_version: RulesVersion::NEWEST,
             upgrade_at_us: None,
+            validator_rotation_count: 0,
         };
         // Of seven seeds, one stays at version 1 and two upgrade from it.
         if options.seed % 7 < 3 {
             scenario.first_rules_version = RulesVersion::V1;
             scenario.upgrade_at_us = (!options.seed.is_multiple_of(7) && !options.no_faults)
                 .then(|| random.draw_integer(0..scenario.healing_at_us * 3 / 4));
+        }
+        let has_validator_changes = options.seed % 3 == 1 || options.rotate_validators;
+        if has_validator_changes && !options.no_faults && !options.seed.is_multiple_of(7) {
+            scenario.validator_rotation_count = random.choose_weighted(&[(6, 1), (3, 2), (1, 4)]);
         }
         scenario.behaviors.truncate(random.choose_item(&[0, 0, 0, 1, 2, Behavior::ALL.len()]));
         if options.seed % 5 == 4 {

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AggregateCertificate, BlockHeight, BlockReference, BookGeneration, Digest, Epoch,
+    AggregateCertificate, BlockHeight, BlockReference, BookGeneration, Digest, Epoch, EpochEnd,
     ExecutedTransaction, GenesisHeader, HashDomain, LedgerTime, MemberIndex, ReceiptOutcome, Tier,
     Timestamp, View, hash_matcher_sets, hash_transactions, hash_value, wire_types,
 };
@@ -55,11 +55,6 @@ wire_types! {
         pub started_at: Timestamp,
     }
 
-    pub enum BlockContent {
-        Settlement(SettlementContent),
-        OrderLog(OrderLogContent),
-    }
-
     /// The certificates of a settlement block, and the results of executing it.
     pub struct SettlementContent {
         /// Splits `payload_digests` by epoch.
@@ -75,6 +70,10 @@ wire_types! {
         pub matcher_sets_digest: Digest,
         /// An older generation's receipts that are unresolved after this block are void.
         pub book_generation: BookGeneration,
+        /// `BlockContent` encodes it, so that all other headers keep the encoding of version 1.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub epoch_end: Option<EpochEnd>,
     }
 
     /// Consecutive batches of one epoch, with the certificate of the last one.
@@ -105,6 +104,44 @@ wire_types! {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BlockContent {
+    Settlement(SettlementContent),
+    OrderLog(OrderLogContent),
+}
+
+const SETTLEMENT_TAG: u8 = 0;
+const ORDER_LOG_TAG: u8 = 1;
+/// A `SettlementContent` that its `EpochEnd` follows.
+const EPOCH_END_TAG: u8 = 2;
+
+impl BorshSerialize for BlockContent {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Settlement(content) => match content.epoch_end {
+                None => (SETTLEMENT_TAG, content).serialize(writer),
+                Some(end) => (EPOCH_END_TAG, content, end).serialize(writer),
+            },
+            Self::OrderLog(content) => (ORDER_LOG_TAG, content).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for BlockContent {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            SETTLEMENT_TAG => SettlementContent::deserialize_reader(reader).map(Self::Settlement),
+            ORDER_LOG_TAG => OrderLogContent::deserialize_reader(reader).map(Self::OrderLog),
+            EPOCH_END_TAG => {
+                let (content, end) = BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self::Settlement(SettlementContent { epoch_end: Some(end), ..content }))
+            }
+            tag => Err(io::Error::other(format!("BlockContent has no variant {tag}"))),
+        }
+    }
+}
+
 impl BlockHeader {
     /// Returns the implicit settlement block at height 0.
     pub fn from_genesis(genesis: &GenesisHeader) -> Self {
@@ -116,6 +153,7 @@ impl BlockHeader {
             matcher_epoch: Epoch(0),
             matcher_sets_digest: hash_matcher_sets([&genesis.matchers]),
             book_generation: BookGeneration(0),
+            epoch_end: None,
         });
         let parent_digest = Digest(genesis.compute_chain_id().0);
         let mut header = Self::create_anchor(
@@ -196,8 +234,16 @@ impl BlockHeader {
         }
     }
 
+    pub fn get_epoch_end(&self) -> Option<EpochEnd> {
+        self.as_settlement()?.epoch_end
+    }
+
+    /// Returns whether the block is the last of its committee's epoch, or an empty descendant of it.
     pub fn ends_epoch(&self) -> bool {
-        self.as_order_log().is_some_and(|content| content.ends_epoch)
+        match &self.content {
+            BlockContent::Settlement(content) => content.epoch_end.is_some(),
+            BlockContent::OrderLog(content) => content.ends_epoch,
+        }
     }
 }
 

@@ -5,7 +5,8 @@
 use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ASSET_COUNT,
     MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_SYMBOL_BYTES,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, wire_types,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
+    MIN_COMMITTEE_SIZE, wire_types,
 };
 
 wire_types! {
@@ -90,5 +91,16 @@ wire_types! {
         MultiplierTooHigh,
         #[error("{MAX_ALLOWANCE_GRANT_COUNT} accounts already have a multiplier")]
         AllowanceLimitReached,
+        #[error("the change removes a node_key that is no validator's, or names one twice")]
+        InvalidValidatorChange,
+        #[error(
+            "the validators would not be {MIN_COMMITTEE_SIZE} to {MAX_VALIDATOR_COUNT}, or would \
+             repeat a bls_key, or an address is too long"
+        )]
+        InvalidValidatorSet,
+        #[error("the report is not the first of a member of the scheduled validator set")]
+        UnexpectedReport,
+        #[error("a handover can only open the block after the end of its validator epoch")]
+        UnexpectedHandover,
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, Asset, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch, EpochStatus,
     ErrorCode, FeeRates, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Timestamp, wire_types,
+    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Timestamp, ValidatorChange,
+    wire_types,
 };
 
 /// Precedes `expires_at` in the position of the operation's variant index, which never reaches it.
@@ -49,6 +50,8 @@ wire_types! {
         /// Multiplies the allowance of `account`, or with `None` of every account that has no
         /// multiplier of its own. A `multiplier` of 0 removes the setting.
         SetAllowance { account: Option<AccountId>, multiplier: u32 },
+        /// Sets or replaces the next validator set. An empty change cancels the schedule.
+        ScheduleValidators(ValidatorChange),
     }
 }
 

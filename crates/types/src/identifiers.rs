@@ -42,7 +42,7 @@ integer_types! {
     MarketId(u16);
     /// Chosen by the trader. With the account, it identifies an order.
     ClientOrderId(u64);
-    /// The term of one committee. Matcher epochs count from 0; the validators' epoch is always 0.
+    /// The term of one committee. Each tier counts its own, from 0.
     Epoch(u64);
     /// Counts forced epoch closures, each of which restarts the books and the fill sequences.
     BookGeneration(u32);

@@ -35,6 +35,7 @@ mod signing;
 mod store;
 mod time;
 mod transaction;
+mod validators;
 mod versions;
 
 pub use allowance::*;
@@ -63,4 +64,5 @@ pub use signing::*;
 pub use store::*;
 pub use time::*;
 pub use transaction::*;
+pub use validators::*;
 pub use versions::*;

@@ -18,6 +18,7 @@ pub enum SigningDomain {
     Proposal = 7,
     RecoveryResponse = 8,
     ProofOfPossession = 9,
+    Readiness = 10,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

@@ -2,8 +2,9 @@
 
 use crate::{
     AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
-    Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HashDomain, LedgerTime, MarketId,
-    RulesVersion, SECOND_US, SigningDomain, SigningMessage, Timestamp, hash_value, wire_types,
+    Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HandoverProof, HashDomain,
+    LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain, SigningMessage,
+    Timestamp, hash_value, wire_types,
 };
 
 pub const MAX_TRADING_KEYS_PER_ACCOUNT: usize = 16;
@@ -21,6 +22,9 @@ wire_types! {
         Owner { command: OwnerCommand, owner_key: Ed25519PublicKey, signature: Ed25519Signature },
         Governance { proposal: GovernanceProposal, approvals: Vec<Approval> },
         Seal { seal: EpochSeal, certificate: AggregateCertificate },
+        Readiness { report: ReadinessReport, signature: Ed25519Signature },
+        /// Opens the first block of a validator epoch. Only that block's proposer creates it.
+        Handover(Box<HandoverProof>),
     }
 
     /// Credits `available` of the account of `owner_key`, and opens it if there is none.
@@ -116,6 +120,7 @@ impl Transaction {
         match self {
             Self::Governance { proposal, .. } => proposal.get_required_rules_version(),
             Self::Deposit { .. } | Self::Owner { .. } | Self::Seal { .. } => RulesVersion::V1,
+            Self::Readiness { .. } | Self::Handover(_) => RulesVersion::V2,
         }
     }
 }

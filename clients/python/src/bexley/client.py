@@ -2,17 +2,24 @@
 
 import http.client
 import json
+import threading
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Callable, Collection
+from typing import Any, TypeVar
 
 from . import views
 from .actions import SignedRequest
 from .codec import decode_json, encode_borsh
-from .errors import BexleyError, GatewayError, ProofError, TransactionOutcomeUnknownError
+from .errors import (
+    BexleyError,
+    GatewayError,
+    ProofError,
+    TransactionOutcomeUnknownError,
+    UnknownValidatorEpochError,
+)
 from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import FillId
@@ -34,6 +41,8 @@ _MAX_RESPONSE_BYTES = 32 << 20
 _FAILURE_PROOF_TIMEOUT_S = 5
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
 
+_Verified = TypeVar("_Verified")
+
 
 class Client:
     """Reads wait for this client's earlier writes, and retry temporary errors for `timeout_s`."""
@@ -46,6 +55,7 @@ class Client:
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._genesis, self._verifier = genesis, Verifier(genesis)
+        self._handover_lock = threading.Lock()
         self.chain_id = self._verifier.chain_id
         if (chain_id := self.get_status().chain_id) != self.chain_id:
             message = f"the gateway has chain ID {chain_id.hex()}; expected {self.chain_id.hex()}"
@@ -107,7 +117,8 @@ class Client:
 
     def get_verified_fill(self, fill_id: FillId) -> VerifiedFill:
         """Waits until the fill is final, and verifies its proof against the genesis header."""
-        verified = self._verifier.verify_fill_proof(self.get_fill_proof(fill_id))
+        proof = self.get_fill_proof(fill_id)
+        verified = self._run_verifier(lambda: self._verifier.verify_fill_proof(proof))
         if verified.fill_id != fill_id:
             raise ProofError(f"the proof is of fill {verified.fill_id}; expected {fill_id}")
         return verified
@@ -135,6 +146,7 @@ class Client:
         """Returns once a verified block holds the transaction, which executes at most once."""
         if isinstance(transaction, SignedOwnerCommand):
             check_operation(transaction.command.operation, self._genesis)
+        known_epoch = self._verifier.get_validator_epoch()
         digest, refusal = compute_transaction_digest(transaction), None
         try:
             self._call_with_retries("/transactions", borsh=encode_borsh(transaction, Transaction))
@@ -145,6 +157,9 @@ class Client:
             verified = self._get_verified_transaction(digest, ["not_found"], timeout_s)
         except BexleyError as error:
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
+        if verified.validator_epoch < known_epoch:
+            message = f"the proof is of validator epoch {verified.validator_epoch}, which had ended"
+            raise TransactionOutcomeUnknownError(digest, ProofError(message))
         if reason := verified.failure_reason:
             detail = f" ({refusal})" if refusal else ""
             message = f"{reason} in block {verified.height}{detail}"
@@ -172,9 +187,25 @@ class Client:
     ) -> VerifiedTransaction:
         body = self._call_with_retries(f"/transactions/{digest.hex()}", extra_codes, timeout_s)
         proof = decode_json(views.TransactionLookup, body).proof
-        verified = self._verifier.verify_transaction_proof(digest, proof)
+        verified = self._run_verifier(
+            lambda: self._verifier.verify_transaction_proof(digest, proof)
+        )
         self._min_height = max(self._min_height, verified.height)
         return verified
+
+    def _run_verifier(self, verify: Callable[[], _Verified]) -> _Verified:
+        """Follows the validators to the proof's epoch, if that is new."""
+        try:
+            return verify()
+        except UnknownValidatorEpochError as error:
+            with self._handover_lock:
+                while (epoch := self._verifier.get_validator_epoch()) < error.epoch:
+                    body = self.get_json(f"/validators/handovers/{epoch}")
+                    if not (page := decode_json(list[views.Encoded], body)):
+                        raise
+                    for handover in page:
+                        self._verifier.add_handover(handover.borsh)
+        return verify()
 
     def _get_newest_cursor(self, topic: str) -> str | None:
         """Without a cursor, a disconnection before the first message would leave a gap."""

@@ -47,3 +47,11 @@ class ActionError(BexleyError):
     def __init__(self, reason: str, message: str) -> None:
         super().__init__(f"{reason}: {message}")
         self.reason = reason
+
+
+class UnknownValidatorEpochError(ProofError):
+    """The proof is of validators that `Verifier.add_handover` has not led to yet."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(f"validator epoch {epoch} is after the newest known one")
+        self.epoch = epoch

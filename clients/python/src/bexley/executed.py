@@ -11,6 +11,7 @@ from .certificates import AggregateCertificate
 from .codec import U8, U16, U32, U64, Bytes32, Bytes64
 from .genesis import MatcherSet
 from .transactions import SignedDeposit, SignedOwnerCommand
+from .validators import HandoverProof, ValidatorChange
 
 
 def _define_struct(name: str, *field_types: Any, **namespace: int) -> Any:
@@ -42,6 +43,7 @@ _OPERATIONS = _define_variants(
     ActivateRules=[U16, U64],
     ListAssetWithTerms=[*_ASSET, U64, U8],
     SetAllowance=[U32 | None, U32],
+    ScheduleValidators=[ValidatorChange],
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF
@@ -56,6 +58,8 @@ _GOVERNANCE = _define_struct(
 )
 _SEAL_FIELDS = [U64, Bytes32, U64, Bytes32, list[Bytes32], U64, Bytes32, AggregateCertificate]
 _SEAL = _define_struct("Seal", *_SEAL_FIELDS, VARIANT_INDEX=3)
+_READINESS = _define_struct("Readiness", Bytes32, U64, U64, Bytes64, VARIANT_INDEX=4)
+_HANDOVER = _define_struct("Handover", HandoverProof, VARIANT_INDEX=5)
 _EFFECTS = _define_variants(Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16])
 _ERRORS = _define_variants(
     InvalidSignature=[],
@@ -72,7 +76,9 @@ _ERRORS = _define_variants(
     Rejected=[U8],
 )
 
-AnyTransaction: Any = _define_union([SignedDeposit, SignedOwnerCommand, _GOVERNANCE, _SEAL])
+AnyTransaction: Any = _define_union(
+    [SignedDeposit, SignedOwnerCommand, _GOVERNANCE, _SEAL, _READINESS, _HANDOVER]
+)
 _Effect: Any = _define_union(_EFFECTS)
 _Error: Any = _define_union(_ERRORS)
 

@@ -7,23 +7,14 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .certificates import SETTLEMENT_TIER, verify_certificate, verify_genesis_members
-from .codec import U64, decode_borsh, decode_postcard, encode_borsh
+from .certificates import verify_certificate, verify_genesis_members
+from .codec import decode_borsh, decode_postcard, encode_borsh
 from .errors import CodecError, ProofError
 from .executed import AnyTransaction, ExecutedTransaction, Failure
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes, hash_value
-from .proofs import (
-    AggregateSignature,
-    BatchExtract,
-    BatchRun,
-    BlockExtract,
-    FillProof,
-    Finalize,
-    SettlementContent,
-    TransactionProof,
-    Vote,
-)
+from .headers import BatchRun, SettlementContent
+from .proofs import BatchExtract, BlockExtract, FillProof, TransactionProof
 from .receipts import (
     FeeRates,
     Fill,
@@ -36,6 +27,7 @@ from .receipts import (
     Settled,
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
+from .validators import ValidatorHandover, ValidatorHistory
 
 
 @dataclass(frozen=True)
@@ -50,6 +42,7 @@ class VerifiedFill:
     epoch: int
     signer_count: int
     validator_signer_count: int
+    validator_epoch: int
 
     @property
     def is_settled(self) -> bool:
@@ -64,6 +57,7 @@ class VerifiedTransaction:
     account: int | None
     digest: bytes
     failure_reason: str | None
+    validator_epoch: int
 
 
 def _require(condition: bool, message: str) -> None:
@@ -75,8 +69,20 @@ class Verifier:
     def __init__(self, genesis: GenesisHeader) -> None:
         """Raises `ProofError` if a member of `genesis` lacks a valid proof of possession."""
         verify_genesis_members(genesis)
-        self._validators = genesis.validators
+        self._validators = ValidatorHistory(genesis)
+        self._receipt_ttl_us = genesis.parameters.receipt_ttl_us
         self.chain_id = genesis.compute_chain_id()
+
+    def get_validator_epoch(self) -> int:
+        """Returns the newest epoch whose validators are known."""
+        return self._validators.get_epoch()
+
+    def add_handover(self, handover_bytes: bytes) -> None:
+        """Verifies the Borsh `ValidatorHandover` that ends that epoch, or raises `ProofError`."""
+        try:
+            self._validators.add_handover(decode_borsh(ValidatorHandover, handover_bytes))
+        except CodecError as error:
+            raise ProofError(str(error)) from error
 
     def verify_fill_proof(self, proof_bytes: bytes) -> VerifiedFill:
         """Verifies a Borsh `FillProof`, or raises `ProofError`. Check the result's `fill_id`."""
@@ -100,7 +106,13 @@ class Verifier:
             and run.matcher_set_digest == hash_value(HashDomain.MATCHER_SET, matchers),
             f"matcher_set is not the set of epoch {run.epoch}",
         )
-        validator_signer_count = self._verify_finality(block)
+        validator_signer_count = self._validators.verify_finality(block.header, block.proof)
+        last_clock = self._validators.find_last_clock(block.header.epoch)
+        deadline = block.batches[batch_index].header.deadline
+        _require(
+            last_clock is None or deadline <= last_clock + self._receipt_ttl_us,
+            f"the receipt is newer than the end of validator epoch {block.header.epoch}",
+        )
         payload = run.matcher_set_digest + last_digest
         message = create_message(SigningDomain.BATCH, self.chain_id, payload)
         return VerifiedFill(
@@ -112,6 +124,7 @@ class Verifier:
             epoch=run.epoch,
             signer_count=verify_certificate(matchers.members, message, run.certificate),
             validator_signer_count=validator_signer_count,
+            validator_epoch=block.header.epoch,
         )
 
     def verify_transaction_proof(self, digest: bytes, proof_bytes: bytes) -> VerifiedTransaction:
@@ -126,34 +139,17 @@ class Verifier:
             list_digest == block.header.transactions_digest,
             "the transactions differ from transactions_digest",
         )
-        self._verify_finality(block)
+        self._validators.verify_finality(block.header, block.proof)
         for executed in block.transactions:
             encoded, outcome = encode_borsh(executed.transaction, AnyTransaction), executed.outcome
             is_match = hash_bytes(HashDomain.TRANSACTION, encoded) == digest
             if is_match and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
                 account = executed.get_credited_account()
-                return VerifiedTransaction(block.header.height, account, digest, reason)
+                return VerifiedTransaction(
+                    block.header.height, account, digest, reason, block.header.epoch
+                )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
-
-    def _verify_finality(self, block: BlockExtract | TransactionProof) -> int:
-        """Step 1. Returns the count of validators that signed."""
-        digest = hash_value(HashDomain.BLOCK, block.header)
-        for header in block.proof.descendants:
-            _require(header.parent_digest == digest, f"block {header.height} is not a descendant")
-            digest = hash_value(HashDomain.BLOCK, header)
-        certificate = block.proof.certificate
-        vote = certificate.vote
-        _require(
-            isinstance(vote, Finalize) and vote.digest == digest,
-            f"the certificate does not finalize block digest {digest.hex()}",
-        )
-        _require(block.header.epoch == certificate.epoch == 0, "the validators' epoch is not 0")
-        if not isinstance(certificate.signature, AggregateSignature):
-            raise ProofError("the finality certificate is not an aggregate")
-        payload = SETTLEMENT_TIER + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
-        message = create_message(SigningDomain.VOTE, self.chain_id, payload)
-        return verify_certificate(self._validators, message, certificate.signature.certificate)
 
     def _assign_runs(
         self, block: BlockExtract, runs: list[BatchRun]

@@ -13,7 +13,7 @@ use bexley_client::{Client, Trader};
 use bexley_cluster::{
     Cluster, InitOptions, Launcher, NodeFilter, Signal,
     accounts::QUOTE_ASSET,
-    connect_client, init_cluster,
+    init_cluster,
     keys::{create_key_file, load_signer},
     manifest::get_issuer_key_path,
     reserve_ports, start_cluster, stop_cluster,
@@ -102,7 +102,7 @@ async fn run_demo(cluster: &Cluster, launcher: &Launcher, output: Output) -> Res
     let (matcher_count, validator_count) =
         (genesis.matchers.members.len(), genesis.validators.len());
     eprintln!("{matcher_count} matchers and {validator_count} validators are running");
-    let client = &connect_client((**genesis).clone()).await?;
+    let client = &cluster.connect_client().await?;
     let open_account = async |asset| {
         let deposits = [(asset, DEPOSIT_AMOUNT)];
         let trader = fund_trader(cluster, client, generate_signer()?, deposits).await?;
@@ -123,7 +123,7 @@ async fn run_demo(cluster: &Cluster, launcher: &Launcher, output: Output) -> Res
 
 /// Returns only with an error.
 async fn serve_visitors(cluster: &Cluster) -> Result<()> {
-    let client = &connect_client((*cluster.genesis).clone()).await?;
+    let client = &cluster.connect_client().await?;
     let fund_all_assets = |owner, Amount(atoms)| {
         let base_assets = (1..=cluster.manifest.market_count).map(AssetId);
         let base_deposits = base_assets.map(move |asset| (asset, Amount(atoms)));

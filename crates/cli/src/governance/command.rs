@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::get_wall_time;
-use bexley_cluster::{connect_client, keys::load_signer, operator::ProposalFile};
+use bexley_cluster::{keys::load_signer, operator::ProposalFile};
 use bexley_terminal::{
     files::{create_versioned_file, read_versioned_files},
     output::Output,
@@ -119,7 +119,7 @@ impl GovernanceCommand {
                 let file = ProposalFile::read(&proposal, &genesis)?;
                 let transaction =
                     file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
-                let client = connect_client(genesis).await?;
+                let client = self.chain.connect_client().await?;
                 let ledger = client.get_ledger().await?;
                 file.check_against_ledger(&ledger)?;
                 let result = client.submit_transaction(transaction).await?;

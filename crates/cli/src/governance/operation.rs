@@ -9,7 +9,7 @@ use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
     EpochStatus, FeeRates, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
     MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion,
+    RulesActivation, RulesVersion, ValidatorChange,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -44,6 +44,19 @@ pub enum OperationOptions {
         /// The records from `admin create-member --epoch`
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         members: Vec<PathBuf>,
+    },
+    /// Set or replace the next change of the validators. Without --add and --remove, cancel it
+    ScheduleValidators {
+        /// One more than the `validator_epoch` that `bexley ledger` shows
+        #[arg(long)]
+        epoch: Epoch,
+        /// The records from `admin create-member --epoch`. That of a current member replaces its
+        /// key and addresses
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        add: Vec<PathBuf>,
+        /// The node keys of the members that leave
+        #[arg(long, value_name = "HEX", num_args = 1.., value_parser = parse_public_key)]
+        remove: Vec<Ed25519PublicKey>,
     },
     /// Close an epoch by force. This discards the books, and voids later epochs and the schedule
     CloseEpoch {
@@ -191,6 +204,11 @@ impl OperationOptions {
             }
             Self::SetAllowance { account, multiplier } => {
                 GovernanceOperation::SetAllowance { account, multiplier }
+            }
+            Self::ScheduleValidators { epoch, add, remove } => {
+                let change =
+                    ValidatorChange { epoch, removed: remove, added: read_versioned_files(&add)? };
+                GovernanceOperation::ScheduleValidators(change)
             }
             Self::CloseEpoch { epoch, sealed, drain_period_ms } => {
                 GovernanceOperation::CloseEpoch {

@@ -22,8 +22,9 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
 
 use bexley_cluster::operator::{
-    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions, get_tier,
-    rotate_matchers, upgrade_rules, verify_genesis_files,
+    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
+    ValidatorRotationOptions, get_tier, rotate_matchers, rotate_validators, upgrade_rules,
+    verify_genesis_files,
 };
 
 #[derive(Subcommand)]
@@ -44,6 +45,14 @@ pub enum AdminCommand {
         directory: ClusterDirectory,
         #[command(flatten)]
         options: RotationOptions,
+    },
+    /// On a generated cluster: replace the first validators with the standbys. Return when the new
+    /// set has finalized a block
+    RotateValidators {
+        #[command(flatten)]
+        directory: ClusterDirectory,
+        #[command(flatten)]
+        options: ValidatorRotationOptions,
     },
     /// On a generated cluster: activate this binary's newest rules. Return when they are in force
     Upgrade {
@@ -87,7 +96,7 @@ pub struct CreateMember {
     /// Join the genesis of the chain with this name
     #[arg(long, required_unless_present = "epoch", conflicts_with = "epoch")]
     chain_name: Option<String>,
-    /// Join this later matcher epoch of the configured chain
+    /// Join this later epoch of the node's committee, on the configured chain
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     epoch: Option<u64>,
     /// Where other nodes reach this one
@@ -147,6 +156,8 @@ impl AdminCommand {
             Self::VerifyGenesis(command) => command.run_command(output),
             Self::RotateMatchers { directory, options } => output
                 .print_report(&block_on(rotate_matchers(&directory.open_cluster()?, &options))?),
+            Self::RotateValidators { directory, options } => output
+                .print_report(&block_on(rotate_validators(&directory.open_cluster()?, &options))?),
             Self::Upgrade { directory, options } => {
                 output.print_report(&block_on(upgrade_rules(&directory.open_cluster()?, &options))?)
             }
@@ -177,7 +188,7 @@ impl CreateMember {
         let registration_id = match &self.chain_name {
             Some(chain_name) => compute_genesis_registration_id(chain_name),
             None => {
-                ensure!(config.role == NodeRole::Matcher, "--epoch needs role = \"matcher\"");
+                ensure!(config.role != NodeRole::Gateway, "a gateway is in no committee");
                 read_genesis(&config.genesis_file)?.compute_chain_id()
             }
         };

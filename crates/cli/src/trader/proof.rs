@@ -1,15 +1,17 @@
 //! `bexley proof`: fetches a proof into a file, and verifies one offline.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bexley_client::{VerifiedBalance, VerifiedFill, Verifier};
 use bexley_terminal::{
     files::{create_json_file, read_json},
     output::Output,
     progress::create_spinner,
 };
-use bexley_types::{BalanceProof, BookGeneration, FillProof, MarketId};
+use bexley_types::{
+    BalanceProof, BookGeneration, Epoch, FillProof, MarketId, ValidatorHandover, encode_value,
+};
 use clap::{Args, Subcommand, value_parser};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +52,7 @@ enum ProofAction {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Verify a proof from the genesis header alone, without a network, and print what it proves
+    /// Verify a proof from the genesis header and the anchor file, without a network, and print what it proves
     Verify {
         /// The proof
         file: PathBuf,
@@ -62,6 +64,17 @@ enum ProofAction {
 pub enum ProofFile {
     Fill(Box<FillProof>),
     Balance(Box<BalanceProof>),
+}
+
+/// With a longer history of validators, a proof stays small and needs the anchor file instead.
+const MAX_EMBEDDED_HANDOVER_BYTES: usize = 16 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct ProofDocument {
+    #[serde(flatten)]
+    proof: ProofFile,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    validator_handovers: Vec<Arc<ValidatorHandover>>,
 }
 
 #[derive(Serialize)]
@@ -76,9 +89,19 @@ impl ProofCommand {
         let chain = &self.options.chain;
         let (client, proof, path) = match self.action {
             ProofAction::Verify { file } => {
-                let verifier = Verifier::new(&chain.read_genesis()?)?;
-                return output
-                    .print_report(&read_json::<ProofFile>(&file)?.verify_proof(&verifier)?);
+                let (anchor, file) = (chain.open_anchor()?, read_json::<ProofDocument>(&file)?);
+                let verifier = anchor.create_verifier()?;
+                verifier
+                    .add_handovers(&file.validator_handovers)
+                    .context("the proof is invalid")?;
+                let epoch = file.proof.get_validator_epoch();
+                ensure!(
+                    epoch <= verifier.get_validators().get_epoch(),
+                    "the proof is of validator epoch {epoch}, which {} does not reach; `bexley \
+                     ledger` updates that file from the network",
+                    anchor.path.display()
+                );
+                return output.print_report(&file.proof.verify_proof(&verifier)?);
             }
             ProofAction::Fill { market, fill_sequence, book_generation, output: path } => {
                 let (_spinner, client) =
@@ -97,12 +120,25 @@ impl ProofCommand {
             }
         };
         let verified_proof = proof.verify_proof(client.get_verifier())?;
-        create_json_file(&path, &proof)?;
+        chain.open_anchor()?.store_handovers(client.get_verifier());
+        let mut validator_handovers = client.get_verifier().get_handovers();
+        validator_handovers.truncate(proof.get_validator_epoch().0 as usize);
+        if encode_value(&validator_handovers).len() > MAX_EMBEDDED_HANDOVER_BYTES {
+            validator_handovers.clear();
+        }
+        create_json_file(&path, &ProofDocument { proof, validator_handovers })?;
         output.print_report(&verified_proof)
     }
 }
 
 impl ProofFile {
+    fn get_validator_epoch(&self) -> Epoch {
+        match self {
+            Self::Fill(proof) => proof.block.header.epoch,
+            Self::Balance(proof) => proof.header.epoch,
+        }
+    }
+
     pub fn verify_proof(&self, verifier: &Verifier) -> Result<VerifiedProof> {
         match self {
             Self::Fill(proof) => verifier.verify_fill_proof(proof).map(VerifiedProof::Fill),
@@ -138,6 +174,13 @@ impl fmt::Display for VerifiedProof {
                     formatter,
                     "  Block    height {height}, finalized by {validator_count} validators"
                 )?;
+                if proof.are_validators_retired {
+                    writeln!(
+                        formatter,
+                        "  Note     the proof rests on the keys of validator epoch {}, which has ended",
+                        proof.validator_epoch
+                    )?;
+                }
                 write!(formatter, "  Digest   {block_digest}")
             }
             Self::Balance(VerifiedBalance { height, account }) => {

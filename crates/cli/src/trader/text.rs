@@ -90,8 +90,17 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         next_epoch,
         next_governance_nonce,
         rules_version,
+        validator_epoch,
         ..
     } = ledger;
+    let scheduled_validators = (ledger.scheduled_validators)
+        .map(|next| {
+            format!(
+                " (the next needs {} ready members, and has {})",
+                next.required_count, next.ready_count
+            )
+        })
+        .unwrap_or_default();
     let scheduled_rules = (ledger.scheduled_rules)
         .map(|rules| format!(" ({} from height {})", rules.version, rules.height))
         .unwrap_or_default();
@@ -117,7 +126,8 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         format!(
             "height {height}, account_count {account_count}, book_generation {book_generation}, \
              next_epoch {next_epoch}, next_governance_nonce {next_governance_nonce}, \
-             rules_version {rules_version}{scheduled_rules}"
+             rules_version {rules_version}{scheduled_rules}, \
+             validator_epoch {validator_epoch}{scheduled_validators}"
         ),
         format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY"], assets),
         format_table(

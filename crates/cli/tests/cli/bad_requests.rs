@@ -1,7 +1,7 @@
 //! Malformed, oversized, unsigned and unfunded requests get typed errors and change nothing.
 
 use bexley_client::Trader;
-use bexley_cluster::{NodeEntry, connect_client};
+use bexley_cluster::NodeEntry;
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_network::connect_to_node;
 use bexley_terminal::block_on;
@@ -32,7 +32,7 @@ fn encode_request(request: SignedRequest) -> Vec<u8> {
 
 /// Each request would cancel the account's resting order if it executed.
 async fn send_bad_frames(test: &TestCluster) -> anyhow::Result<()> {
-    let client = connect_client((*test.cluster.genesis).clone()).await?;
+    let client = test.cluster.connect_client().await?;
     let (node, chain_id) = (test.cluster.find_node("matcher-0")?, *client.get_chain_id());
     let seed = derive_test_seed(test.cluster.manifest.account_seed, AccountId(0));
     let trader = Trader::new(client, AccountId(0), NativeCrypto.create_ed25519_signer(&seed));

@@ -18,3 +18,4 @@ mod rotation;
 mod support;
 mod trading;
 mod upgrade;
+mod validator_rotation;

@@ -124,6 +124,9 @@ impl ChainReader {
         if item.get_header().height != self.next_height {
             return Err(ClientError::UnexpectedResponse { expected: "the next height" });
         }
+        // An item that is not verified now may be later, without its node.
+        let node = self.subscriber.get_node();
+        self.client.directory.follow_validators(node, item.get_header().epoch).await?;
         if is_verified {
             self.client.verify_item(&item).await?;
         }

@@ -111,6 +111,7 @@ impl Client {
     fn create_fill_proof(&self, fill_id: FillId, extract: &BlockExtract) -> Option<FillProof> {
         let found =
             iter_final_receipts(extract).find(|found| found.find_fill(&fill_id).is_some())?;
+        self.get_verifier().check_batch_age(&extract.header, found.batch).ok()?;
         let mut block = extract.clone();
         let receipt = block.batches[found.batch_index].receipts.swap_remove(found.extract_index);
         block.batches.iter_mut().for_each(|batch| batch.receipts.clear());

@@ -16,8 +16,6 @@ use crate::{
 
 /// A subscription that is idle this long gets a status probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// The first validators are archives: at least this many, and more if their status says so.
-const MIN_ARCHIVE_COUNT: usize = 7;
 
 pub struct Subscriber {
     directory: Arc<Directory>,
@@ -78,6 +76,11 @@ impl Subscriber {
         }
     }
 
+    /// Returns the node that sent the last response.
+    pub fn get_node(&self) -> &NodeConnection {
+        &self.source.as_ref().expect("a response was received").node
+    }
+
     pub fn record_progress(&mut self) {
         self.failure_count = 0;
     }
@@ -91,7 +94,8 @@ impl Subscriber {
         tracing::debug!(%reason, "subscription fails over");
         self.unsubscribe();
         if self.uses_archive {
-            self.archive_index = (self.archive_index + 1) % self.directory.genesis.validators.len();
+            self.archive_index =
+                (self.archive_index + 1) % self.directory.list_archive_candidates().0.len();
             // If every archive is down, another node may still hold the height.
             if self.archive_index == 0 {
                 self.pruned_end = BlockHeight(0);
@@ -132,7 +136,8 @@ impl Subscriber {
     fn select_node(&self, subscription: &Subscription) -> NodeEndpoint {
         let group = match get_from_height(subscription) {
             Some(_) if self.uses_archive => {
-                return (&self.directory.genesis.validators[self.archive_index]).into();
+                let (candidates, _) = self.directory.list_archive_candidates();
+                return candidates[self.archive_index % candidates.len()].clone();
             }
             Some(_) => NodeGroup::MatchersThenValidators,
             None => NodeGroup::Matchers,
@@ -144,13 +149,13 @@ impl Subscriber {
         let node = NodeConnection::open(self.select_node(subscription), self.directory.chain_id);
         let timeout = self.directory.options.attempt_timeout;
         let status = node.run_with_timeout(timeout, node.get_status()).await?;
-        if self.uses_archive
-            && self.archive_index >= MIN_ARCHIVE_COUNT
-            && !status.settlement.is_archive
-        {
-            // This validator is past the last archive, so `fail_over` wraps to the first.
-            self.archive_index = self.directory.genesis.validators.len() - 1;
-            return Err(CallError::Pruned { first_height: self.pruned_end }.into());
+        if self.uses_archive && !status.settlement.is_archive {
+            let (candidates, default_count) = self.directory.list_archive_candidates();
+            if self.archive_index >= default_count {
+                // This validator is past the last archive, so `fail_over` wraps to the first.
+                self.archive_index = candidates.len() - 1;
+                return Err(CallError::Pruned { first_height: self.pruned_end }.into());
+            }
         }
         Ok(Source { responses: node.subscribe(subscription.clone()).await?, node })
     }

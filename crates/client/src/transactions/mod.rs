@@ -86,7 +86,8 @@ impl Client {
             Ok(Some(found)) => Some(found),
             Err(error) if sent_count.into_inner() == 0 => return Err(error),
             _ if refusals.iter().any(is_sequence_used) => {
-                self.search_outcome(&transaction, from_height).await
+                let found = self.search_outcome(&transaction, from_height).await;
+                found.filter(|(height, _)| self.is_credible(*height, from_height))
             }
             _ => None,
         };
@@ -118,13 +119,21 @@ impl Client {
                 let signatures = approvals.iter().map(|it| (it.public_key, it.signature));
                 (proposal.create_signing_message(chain_id), signatures.collect())
             }
-            Transaction::Seal { .. } => return Ok(()),
+            Transaction::Seal { .. } | Transaction::Readiness { .. } | Transaction::Handover(_) => {
+                return Ok(());
+            }
         };
         let is_valid = signatures.into_iter().all(|(public_key, signature)| {
             let message = message.clone();
             NativeCrypto.verify_ed25519(&Ed25519Check { public_key, message, signature })
         });
         is_valid.then_some(()).ok_or(TransactionError::InvalidSignature)
+    }
+
+    /// Retired validators can sign another block for any of their heights. So such a block counts only
+    /// from `from_height` on, where they were still the newest that this client knew.
+    fn is_credible(&self, height: BlockHeight, from_height: BlockHeight) -> bool {
+        height >= from_height || !self.get_verifier().is_retired_height(height)
     }
 
     /// Returns `None` once so many validators have refused that another is unlikely to accept.
@@ -147,12 +156,16 @@ impl Client {
             Response::Transaction { height: Some(height), .. } => {
                 let fetch = self.fetch_block(&node, height);
                 let block = node.run_with_timeout(options.attempt_timeout, fetch).await?;
-                find_outcome(transaction, &block).map(Some).ok_or(unproven)
+                let outcome = find_outcome(transaction, &block);
+                let outcome =
+                    outcome.filter(|(height, _)| self.is_credible(*height, min_height.next()));
+                outcome.map(Some).ok_or(unproven)
             }
             Response::Transaction { height: None, outcome: Err(error) } => {
                 let mut refusals = refusals.lock();
                 refusals.insert(node.get_endpoint().node_key, error);
-                let fault_limit = compute_fault_limit(self.get_genesis().validators.len());
+                let fault_limit =
+                    compute_fault_limit(self.directory.get_validators().get_members().len());
                 let has_honest_refusal = refusals.len() >= SAMPLE_SIZE.min(fault_limit + 1);
                 has_honest_refusal.then_some(None).ok_or(unproven)
             }
@@ -176,6 +189,7 @@ impl Client {
         let finalized = match_response!(response, Response::Block(block) => block)?;
         // Decoding has checked the transactions against this header.
         let (block, proof) = (finalized.block.clone(), finalized.proof.clone());
+        self.directory.follow_validators(node, block.get_header().epoch).await?;
         let final_header = FinalHeader { header: block.get_header().clone(), proof };
         let verify = move |verifier: &Verifier| verifier.verify_settlement_header(&final_header);
         self.run_verifier(verify).await?;

@@ -1,6 +1,7 @@
 //! Verification from the genesis header alone. It needs no connection and no runtime.
 //!
-//! The validators' keys come from the genesis header. A matcher set may come from anywhere,
+//! The validators' keys come from the genesis header and the handovers after it. A matcher
+//! set may come from anywhere,
 //! because it is used only if a finalized header holds its digest. Each call computes pairings for
 //! a few milliseconds, so asynchronous code should use `spawn_blocking`.
 
@@ -8,14 +9,17 @@ mod proofs;
 
 use std::{collections::HashMap, sync::Arc};
 
-use bexley_crypto::{CertificateError, Committee, CommitteeError, NativeCrypto, SharedCrypto};
+use bexley_crypto::{
+    CertificateError, Committee, CommitteeError, HandoverError, NativeCrypto, SharedCrypto,
+    ValidatorHistory,
+};
 use bexley_genesis::{GenesisError, verify_genesis, verify_genesis_cached};
 use bexley_types::{
     AccountId, BatchExtract, BatchHeader, BatchRun, BlockExtract, BlockHeader, BlockHeight,
     CertifiedExtract, Digest, Epoch, FillId, FinalHeader, FinalityProof, GenesisHeader, MatcherSet,
-    PROOF_FORMAT_VERSION, SettlementBlock, SettlementContent,
+    PROOF_FORMAT_VERSION, SettlementBlock, SettlementContent, ValidatorHandover,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 pub(crate) use proofs::{FinalReceipt, iter_final_receipts};
 pub use proofs::{VerifiedBalance, VerifiedFill};
 
@@ -29,6 +33,10 @@ pub enum VerificationError {
     InvalidGenesis(#[from] GenesisError),
     #[error("invalid committee: {0}")]
     InvalidCommittee(#[from] CommitteeError),
+    #[error("invalid handover to validator epoch {epoch}: {error}")]
+    InvalidHandover { epoch: Epoch, error: HandoverError },
+    #[error("the receipt is newer than the retirement of the validators of epoch {epoch}")]
+    RetiredValidators { epoch: Epoch },
     #[error("invalid finality proof: {0}")]
     InvalidFinality(CertificateError),
     #[error("invalid matcher certificate for epoch {epoch}: {error}")]
@@ -54,7 +62,7 @@ pub enum VerificationError {
 }
 
 pub struct Verifier {
-    validators: Committee,
+    validators: RwLock<Arc<ValidatorHistory>>,
     genesis: GenesisHeader,
     /// By set digest.
     matcher_committees: Mutex<HashMap<Digest, Arc<Committee>>>,
@@ -80,11 +88,67 @@ impl Verifier {
         crypto: SharedCrypto,
     ) -> Result<Self, VerificationError> {
         check_version(genesis.protocol_version)?;
-        let validators = Committee::for_validators(crypto, genesis)?;
+        let validators = RwLock::new(Arc::new(ValidatorHistory::new(crypto, genesis)?));
         let verifier =
             Self { validators, genesis: genesis.clone(), matcher_committees: Mutex::default() };
         verifier.load_committee(&genesis.matchers)?;
         Ok(verifier)
+    }
+
+    /// Returns the validators of the newest known epoch.
+    pub fn get_validators(&self) -> Arc<Committee> {
+        self.validators.read().get_newest().clone()
+    }
+
+    /// Returns the handovers from genesis to the newest known epoch.
+    pub fn get_handovers(&self) -> Vec<Arc<ValidatorHandover>> {
+        self.validators.read().get_handovers(Epoch(0)).to_vec()
+    }
+
+    /// Returns whether the block at `height` is of validators that have since been replaced.
+    pub fn is_retired_height(&self, height: BlockHeight) -> bool {
+        let validators = self.validators.read();
+        let previous = validators.get_newest().get_epoch().0.checked_sub(1);
+        previous
+            .and_then(|epoch| validators.get_last_height(Epoch(epoch)))
+            .is_some_and(|last| height <= last)
+    }
+
+    /// Refuses a batch that honest matchers certified after the validators of `header` had retired.
+    /// They derive its deadline from a ledger clock that those validators never reached.
+    pub(crate) fn check_batch_age(
+        &self,
+        header: &BlockHeader,
+        batch: &BatchHeader,
+    ) -> Result<(), VerificationError> {
+        let validators = self.validators.read();
+        let end = validators
+            .get_handovers(header.epoch)
+            .first()
+            .and_then(|it| it.proof.header.as_settlement());
+        let ttl_us = self.genesis.parameters.receipt_ttl_us;
+        match end.is_some_and(|end| batch.deadline > end.ledger_clock.add_us(ttl_us)) {
+            true => Err(VerificationError::RetiredValidators { epoch: header.epoch }),
+            false => Ok(()),
+        }
+    }
+
+    /// Verifies and adopts consecutive handovers. It skips those to an epoch that is known.
+    pub fn add_handovers(
+        &self,
+        handovers: &[Arc<ValidatorHandover>],
+    ) -> Result<(), VerificationError> {
+        for handover in handovers {
+            // Readers wait only for the replacement, not for the pairing.
+            let (current, epoch) = (self.validators.upgradable_read(), handover.change.epoch);
+            if epoch > current.get_newest().get_epoch() {
+                let mut history = ValidatorHistory::clone(&current);
+                (history.verify_handover(handover.clone()))
+                    .map_err(|error| VerificationError::InvalidHandover { epoch, error })?;
+                *RwLockUpgradableReadGuard::upgrade(current) = Arc::new(history);
+            }
+        }
+        Ok(())
     }
 
     /// Checks the finality proof, and each batch run's header chain and certificate.
@@ -149,9 +213,8 @@ impl Verifier {
         header: &'a BlockHeader,
         proof: &FinalityProof,
     ) -> Result<&'a SettlementContent, VerificationError> {
-        self.validators
-            .verify_finality(header, proof)
-            .map_err(VerificationError::InvalidFinality)?;
+        let validators = self.validators.read().clone();
+        validators.verify_finality(header, proof).map_err(VerificationError::InvalidFinality)?;
         Ok(header.as_settlement().expect("verify_finality checks the tier"))
     }
 
@@ -194,8 +257,8 @@ impl Verifier {
         epoch: Epoch,
         batches: &[&BatchHeader],
     ) -> Result<(), VerificationError> {
-        let chain_id = self.validators.get_chain_id();
-        let foreign = batches.iter().find(|b| b.epoch != epoch || b.chain_id != *chain_id);
+        let chain_id = *self.get_validators().get_chain_id();
+        let foreign = batches.iter().find(|b| b.epoch != epoch || b.chain_id != chain_id);
         let unlinked = batches.array_windows().find_map(|[parent, child]| {
             let is_linked = child.parent_digest == parent.compute_digest()
                 && child.batch_sequence.checked_sub(1) == Some(parent.batch_sequence);
@@ -223,7 +286,8 @@ impl Verifier {
         if committees.len() >= MAX_CACHED_COMMITTEE_COUNT {
             committees.clear();
         }
-        let (crypto, chain_id) = (self.validators.get_crypto(), self.validators.get_chain_id());
+        let validators = self.get_validators();
+        let (crypto, chain_id) = (validators.get_crypto(), validators.get_chain_id());
         let committee = Arc::new(Committee::for_matchers(crypto.clone(), *chain_id, set)?);
         committees.insert(digest, committee.clone());
         Ok(committee)

@@ -28,6 +28,10 @@ pub struct VerifiedFill {
     pub signer_count: usize,
     /// The validators that finalized the block.
     pub validator_signer_count: usize,
+    /// The epoch of those validators.
+    pub validator_epoch: Epoch,
+    /// If so, the proof also trusts that no quorum of their keys has signed since.
+    pub are_validators_retired: bool,
 }
 
 /// What a [`BalanceProof`] proves.
@@ -81,6 +85,7 @@ impl Verifier {
         let (fill, found) = iter_final_receipts(block)
             .find_map(|receipt| Some((receipt.find_fill(&fill_id)?, receipt)))
             .ok_or(VerificationError::MissingFill(fill_id))?;
+        self.check_batch_age(&block.header, found.batch)?;
         let run = &runs[runs.partition_point(|run| run.end_index <= found.batch_index)];
         self.verify_run(run, slice::from_ref(matcher_set))?;
         Ok(VerifiedFill {
@@ -94,6 +99,8 @@ impl Verifier {
             receipt_sequence: found.receipt.sequence,
             batch_sequence: found.batch.batch_sequence,
             signer_count: run.run.certificate.signers.count_signers(),
+            validator_epoch: block.header.epoch,
+            are_validators_retired: self.is_retired_height(block.header.height),
             validator_signer_count: block.proof.certificate.signature.get_signers().count_signers(),
         })
     }

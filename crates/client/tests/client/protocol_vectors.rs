@@ -90,7 +90,7 @@ fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value 
                 describe_signature(seed, proposal, proposal.create_signing_message(chain_id))
             })
             .collect(),
-        Transaction::Seal { .. } => Vec::new(),
+        _ => Vec::new(),
     };
     let digest = transaction.compute_digest();
     json!({ "transaction": describe_value(transaction), "digest": digest, "signatures": signatures })

@@ -231,3 +231,31 @@ async fn refuses_a_genesis_with_an_unproven_key() {
     assert!(matches!(error, VerificationError::InvalidGenesis(_)), "{error}");
     assert_eq!(bexley_client::Client::connect(genesis).await.err(), Some(error.into()));
 }
+
+#[test]
+fn retired_validators_cannot_finalize_a_later_fill() {
+    use bexley_ledger::fixtures::{create_fill, create_fills_receipt};
+    let crypto = bexley_crypto::FakeCrypto::new_shared();
+    let mut chain = TestChain::new(crypto.clone(), TestConfig::default());
+    let mut retired = TestChain::from_genesis(chain.genesis.clone());
+    let verifier = Verifier::with_crypto(&chain.genesis.header, crypto).unwrap();
+    chain.rotate_validators(4..8);
+    let fills = vec![create_fill(1, 2, 100, 1)];
+    let batch =
+        chain.create_batch(&[create_fills_receipt(MarketId(0), 0, Default::default(), fills)]);
+    let forged = retired.commit_block(1, &[], &[batch]).unwrap();
+    let proof = FillProof {
+        protocol_version: PROOF_FORMAT_VERSION,
+        fill_id: FillId {
+            book_generation: Default::default(),
+            market: MarketId(0),
+            fill_sequence: 1,
+        },
+        block: extract_block(&forged, Some(MarketId(0))),
+        matcher_set: chain.genesis.header.matchers.clone(),
+    };
+    assert!(verifier.verify_fill_proof(&proof).is_ok(), "a verifier without the handover");
+    verifier.add_handovers(chain.ledger.create_head().get_validators().get_handovers()).unwrap();
+    let error = VerificationError::RetiredValidators { epoch: Epoch(0) };
+    assert_eq!(verifier.verify_fill_proof(&proof), Err(error));
+}

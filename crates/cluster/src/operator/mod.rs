@@ -7,6 +7,7 @@ mod parameters;
 mod proposal;
 mod rotation;
 mod upgrade;
+mod validator_rotation;
 
 pub use genesis::{GenesisDraft, verify_genesis_files};
 pub use node_keys::{NodeKeys, get_tier};
@@ -17,5 +18,8 @@ pub use rotation::{
     wait_for_epoch,
 };
 pub use upgrade::{UpgradeOptions, UpgradeReport, upgrade_rules};
+pub use validator_rotation::{
+    ValidatorRotationOptions, ValidatorRotationReport, rotate_validators,
+};
 
 const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::sign_approval;
-use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, verify_members};
+use bexley_crypto::{
+    CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto, verify_members,
+    verify_new_validators,
+};
 use bexley_terminal::files::read_versioned_file;
 use bexley_types::{
     Approval, ChainId, Digest, Ed25519PublicKey, GenesisHeader, GovernanceOperation,
@@ -40,6 +43,11 @@ impl ProposalFile {
             "the proposal is for chain {actual}, but genesis is {expected}"
         );
         self.proposal.operation.check_arguments(&[])?;
+        if let GovernanceOperation::ScheduleValidators(change) = &self.proposal.operation {
+            verify_new_validators(&NativeCrypto, &self.chain_id, change).with_context(|| {
+                format!("the added records, counted from 0, are invalid for epoch {}", change.epoch)
+            })?;
+        }
         if let GovernanceOperation::ScheduleMatchers(set) = &self.proposal.operation {
             check_matcher_set(&self.chain_id, set)?;
         }

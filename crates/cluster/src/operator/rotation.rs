@@ -21,7 +21,7 @@ use serde::Serialize;
 
 use super::{NodeKeys, POLL_INTERVAL};
 use crate::{
-    Cluster, NodeEntry, connect_client,
+    Cluster, NodeEntry,
     hosts::is_local_host,
     initial_data::install_initial_data,
     keys::load_signer,
@@ -65,7 +65,7 @@ pub async fn rotate_matchers(
     cluster: &Cluster,
     options: &RotationOptions,
 ) -> Result<RotationReport> {
-    let client = connect_client((*cluster.genesis).clone()).await?;
+    let client = cluster.connect_client().await?;
     let ledger = client.get_ledger().await?;
     let current = ledger.epochs.last().context("the ledger reports no epoch")?;
     let nodes = match options.members.as_slice() {

@@ -12,7 +12,7 @@ use clap::Parser;
 use serde::Serialize;
 
 use super::{POLL_INTERVAL, execute_governance};
-use crate::{Cluster, connect_client, query_statuses};
+use crate::{Cluster, query_statuses};
 
 #[derive(Clone, Debug, Parser)]
 pub struct UpgradeOptions {
@@ -39,7 +39,7 @@ pub struct UpgradeReport {
 /// Returns once the ledger, and the order log of each matcher that accepts requests, execute
 /// under the newest rules. It can be repeated.
 pub async fn upgrade_rules(cluster: &Cluster, options: &UpgradeOptions) -> Result<UpgradeReport> {
-    let client = connect_client((*cluster.genesis).clone()).await?;
+    let client = cluster.connect_client().await?;
     let (version, previous_rules_version) =
         (RulesVersion::NEWEST, client.get_ledger().await?.rules_version);
     if previous_rules_version < version {

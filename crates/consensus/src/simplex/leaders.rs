@@ -53,7 +53,7 @@ pub struct LeaderSchedule {
 
 impl LeaderSchedule {
     pub fn new(committee: &Committee) -> Self {
-        let order = shuffle_members(committee, "bexley leader order");
+        let order = shuffle_members(committee, committee.get_epoch(), "bexley leader order");
         let max_term_blocks = match committee.get_tier() {
             Tier::Settlement => MAX_VALIDATOR_TERM_BLOCKS,
             Tier::OrderLog => MAX_MATCHER_TERM_BLOCKS,

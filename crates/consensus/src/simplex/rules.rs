@@ -6,7 +6,7 @@
 //! 3. Never both finalize and nullify one view.
 //!
 //! Recovery, at every start:
-//! 4. Sign nothing until rule 5 or 6 applies.
+//! 4. Sign nothing until rule 5 or 6 applies, unless this process is older than the epoch.
 //! 5. If a quorum of other, voting members answered a fresh nonce, with highest certified view
 //!    `c`, sign only above `c + 2`. An earlier signature in view `v` followed a certificate of
 //!    `v - 1`. One of its honest signers answered, and holds a certificate of at least `v - 2`.
@@ -78,6 +78,11 @@ impl VotingRules {
             binding_floor: View(0),
             floor: None,
         }
+    }
+
+    /// The exception to rule 4. The caller knows that no earlier process signed in this epoch.
+    pub fn skip_recovery(&mut self) {
+        self.floor = Some(View(0));
     }
 
     pub fn get_view(&self) -> View {

@@ -41,6 +41,9 @@ impl Voter {
             persisted_count: 0,
             synced_count: 0,
         };
+        if context.config.is_first_start {
+            voter.rules.skip_recovery();
+        }
         for record in records {
             match record {
                 VoteRecord::Vote(vote) => voter.record_vote(*vote),

@@ -6,7 +6,7 @@ use axum::{
 };
 use bexley_api::{Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Status, Uint64};
 use bexley_client::get_wall_time;
-use bexley_types::{BlockHeight, GENESIS_FORMAT_VERSION};
+use bexley_types::{BlockHeight, Epoch, GENESIS_FORMAT_VERSION, ValidatorSet};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -14,7 +14,7 @@ use super::{
     JsonResult,
     paging::{ListParameters, check_limit, select_range},
 };
-use crate::{index::PageRange, state::SharedState};
+use crate::{backend::list_handovers, index::PageRange, state::SharedState, state::query_follower};
 
 /// The chain ID, the server's time, heights and recent throughput
 #[utoipa::path(get, path = "/v1/status", tag = "chain", responses((status = OK, body = Status)))]
@@ -56,7 +56,7 @@ pub async fn get_genesis(State(state): State<SharedState>) -> Json<Encoded> {
     Json(Encoded::new(&*state.backend.get_genesis()))
 }
 
-/// The validators, in member order
+/// The current validators, in member order
 #[utoipa::path(
     get, path = "/v1/validators", tag = "chain", params(ListParameters),
     responses((status = OK, body = Vec<Member>))
@@ -65,8 +65,28 @@ pub async fn list_validators(
     State(state): State<SharedState>,
     Query(list): Query<ListParameters>,
 ) -> JsonResult<Vec<Member>> {
-    let genesis = state.backend.get_genesis();
-    Ok(Json(list.select_page(&genesis.validators)?.map(Member::from).collect()))
+    let mut set =
+        ValidatorSet { epoch: Epoch(0), members: state.backend.get_genesis().validators.clone() };
+    for handover in list_handovers(&*state.backend).await? {
+        handover.change.apply_to(&mut set).expect("the follower has verified it");
+    }
+    Ok(Json(list.select_page(&set.members)?.map(Member::from).collect()))
+}
+
+/// The next changes of the validator set, each with its proof, from the one that ends `epoch`. The
+/// list is empty for the current epoch
+#[utoipa::path(
+    get, path = "/v1/validators/handovers/{epoch}", tag = "chain", params(("epoch" = Uint64, Path)),
+    responses((status = OK, body = Vec<Encoded>))
+)]
+pub async fn list_validator_handovers(
+    State(state): State<SharedState>,
+    Path(Uint64(epoch)): Path<Uint64>,
+) -> JsonResult<Vec<Encoded>> {
+    use bexley_types::client_protocol::{Query, Response};
+    let query = Query::GetHandovers { first_epoch: Epoch(epoch) };
+    let page = query_follower!(state, query, Response::Handovers(page) => page);
+    Ok(Json(page.iter().map(Encoded::new).collect()))
 }
 
 /// Every matcher epoch that has been active, then the scheduled one

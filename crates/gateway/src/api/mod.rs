@@ -55,6 +55,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(chain::get_status))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::list_validators))
+        .routes(routes!(chain::list_validator_handovers))
         .routes(routes!(chain::list_epochs))
         .routes(routes!(chain::list_blocks))
         .routes(routes!(chain::get_block))

@@ -177,6 +177,7 @@ impl ClusterState {
                 position,
                 book: engine.get_order_book(market, max_level_count as usize).map(Box::new),
             },
+            Query::GetHandovers { .. } => Response::Handovers(Vec::new()),
             _ => Response::Error(CallError::Unsupported),
         }
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Asset, AssetId, ErrorCode, GovernanceOperation, RulesActivation, TransactionEffect,
+    Asset, AssetId, ErrorCode, GovernanceOperation, GovernanceProposal, RulesActivation,
+    TransactionEffect,
 };
 
 use super::transactions::Executor;
@@ -15,10 +16,10 @@ use crate::{
 impl Executor<'_> {
     pub(super) fn run_governance_operation(
         &mut self,
-        operation: &GovernanceOperation,
+        proposal: &GovernanceProposal,
     ) -> Result<TransactionEffect, Failure> {
         let parameters = &self.chain.genesis.parameters;
-        match *operation {
+        match proposal.operation {
             GovernanceOperation::ListAsset(ref asset) => {
                 return Ok(TransactionEffect::AssetListed { asset: self.list_asset(asset)? });
             }
@@ -60,6 +61,10 @@ impl Executor<'_> {
                 account.map(|account| self.get_lock(account)).transpose()?;
                 Arc::make_mut(&mut self.globals.extended.allowances)
                     .set_multiplier(account, multiplier)?;
+            }
+            GovernanceOperation::ScheduleValidators(ref change) => {
+                let validators = &mut self.globals.extended.validators;
+                validators.schedule_change(&self.chain.genesis, change, proposal.nonce)?;
             }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());

@@ -168,6 +168,7 @@ impl Ledger {
             matcher_epoch: registry.get_last_epoch().matcher_set.epoch,
             matcher_sets_digest: registry.matcher_sets_digest,
             book_generation: registry.book_generation,
+            epoch_end: self.globals.extended.validators.get_end(),
         };
         Ok(BlockResult { content, outcomes, fill_count })
     }
@@ -195,6 +196,7 @@ impl Ledger {
                 position,
             );
         }
+        globals.extended.validators.finish_block(globals.height);
         globals.account_count = self.accounts.get_count();
         let asset = globals.listings.find_supply_mismatch(self.accounts.get_asset_totals());
         assert_eq!(asset, None, "supply differs from the balances at height {}", globals.height);

@@ -52,6 +52,12 @@ impl Ledger {
                     _ => Ok(()),
                 }
             }
+            Transaction::Readiness { report, .. } => {
+                Ok(self.globals.extended.validators.check_report(report)?)
+            }
+            Transaction::Handover(proof) => {
+                Ok(self.globals.extended.validators.check_handover(proof)?)
+            }
             Transaction::Seal { seal, .. } => self
                 .globals
                 .epoch_registry
@@ -67,6 +73,9 @@ impl Ledger {
         if let Err(TransactionError::SequenceUsed { .. }) = self.check_transaction(transaction) {
             // It may have executed, so its own effect must not be the reason for a refusal.
             return Ok(());
+        }
+        if let Transaction::Handover(_) = transaction {
+            return Err(ErrorCode::UnexpectedHandover.into());
         }
         if let Transaction::Governance { proposal, .. } = transaction
             && let GovernanceOperation::ActivateRules(activation) = proposal.operation
@@ -99,6 +108,11 @@ impl Ledger {
         mut verifier: Option<&mut SignatureVerifier>,
         log: &mut WriteLog,
     ) -> Result<Vec<TransactionOutcome>, BlockError> {
+        if self.globals.extended.validators.get_end().is_some()
+            && !matches!(transactions.first(), Some(Transaction::Handover(_)))
+        {
+            return Err(BlockError::MissingHandover);
+        }
         let to_block_error = |(index, error)| BlockError::InvalidTransaction { index, error };
         if let Some(verifier) = verifier.as_deref_mut() {
             verifier.verify_signatures(self, transactions).map_err(to_block_error)?;
@@ -109,6 +123,9 @@ impl Ledger {
             self.check_required_rules(transaction)
                 .map_err(|error| to_block_error((index, error)))?;
             let admission = self.check_transaction(transaction);
+            if let (Transaction::Handover(_), Err(error)) = (transaction, &admission) {
+                return Err(to_block_error((index, error.clone())));
+            }
             // An earlier transaction may activate the set that certifies a seal.
             if let (Ok(()), Some(verifier)) = (&admission, verifier.as_deref_mut()) {
                 verifier
@@ -132,7 +149,7 @@ fn check_arguments(globals: &Globals, transaction: &Transaction) -> Result<(), E
         Transaction::Governance { proposal, .. } => {
             proposal.operation.check_arguments(&globals.listings.markets)
         }
-        Transaction::Deposit { .. } | Transaction::Seal { .. } => Ok(()),
+        _ => Ok(()),
     }
 }
 
@@ -168,7 +185,15 @@ impl Executor<'_> {
             Transaction::Governance { proposal, .. } => {
                 self.globals.next_governance_nonce += 1;
                 self.check_arguments(transaction)?;
-                self.run_governance_operation(&proposal.operation)
+                self.run_governance_operation(proposal)
+            }
+            Transaction::Readiness { report, .. } => {
+                self.globals.extended.validators.record_report(report);
+                Ok(TransactionEffect::Applied)
+            }
+            Transaction::Handover(proof) => {
+                self.globals.extended.validators.apply_handover(proof);
+                Ok(TransactionEffect::Applied)
             }
             Transaction::Seal { seal, .. } => {
                 let position = self.globals.replay_record.get_position();

@@ -43,7 +43,7 @@ fn bad_signature_invalidates_the_block_and_not_the_genuine_transaction() {
             }
             Transaction::Deposit { deposit, .. } => deposit.amount = Amount(2),
             Transaction::Owner { command, .. } => command.operation = create_withdrawal(QUOTE, 2),
-            Transaction::Seal { .. } => unreachable!(),
+            _ => unreachable!(),
         }
         let error = TransactionError::InvalidSignature;
         assert_eq!(chain.verifier.verify_transaction(&chain.ledger, &genuine[index]), Ok(()));

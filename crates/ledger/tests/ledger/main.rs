@@ -13,3 +13,4 @@ mod rules;
 mod snapshots;
 mod support;
 mod transactions;
+mod validators;

@@ -182,6 +182,7 @@ fn estimate_cost(query: &Query) -> usize {
         // A validator scans the writes of its speculative blocks for `GetAccount`.
         Query::GetAccount { .. }
         | Query::GetLedger { .. }
+        | Query::GetHandovers { .. }
         | Query::GetTradingAccount { .. }
         | Query::GetOrderBook { .. } => 16,
         // The response holds a snapshot chunk.

@@ -17,6 +17,7 @@ use crate::{
 
 pub(crate) type State<A> = <<A as Application>::Machine as StateMachine>::State;
 pub(crate) type Outcome<A> = <<A as Application>::Machine as StateMachine>::Outcome;
+pub(crate) type CommitteeLookup = Box<dyn Fn(Epoch) -> Option<Arc<Committee>> + Send>;
 pub(crate) type PayloadCheck<P> = Box<dyn Fn(&P) -> bool + Send>;
 
 /// A block with all its payloads.
@@ -94,6 +95,13 @@ pub(crate) trait Application: Sized + 'static {
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: Outcome<Self>);
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>>;
+
+    /// Returns `get_committee` for a job.
+    fn create_committee_lookup(&self) -> CommitteeLookup {
+        let committees: Vec<_> =
+            (0..).map_while(|epoch| self.get_committee(Epoch(epoch))).collect();
+        Box::new(move |epoch| committees.get(usize::try_from(epoch.0).ok()?).cloned())
+    }
 
     /// Returns whether `tip`, which its epoch's committee has finalized, may name the snapshot that
     /// replaces this node's state. Unlike a block, a snapshot need not extend the committed one.

@@ -251,16 +251,18 @@ impl<A: Application> Chain<A> {
     }
 
     /// Leaves any committee, and joins `committee` if this node is a member. The committed block is
-    /// in the committee's epoch, or is the one from which the epoch starts.
+    /// in the committee's epoch, or is the one from which the epoch starts. See
+    /// `ConsensusConfig` for `is_first_start`.
     pub fn start_voting(
         &mut self,
         context: &mut Context<'_>,
         application: &A,
         committee: &Arc<Committee>,
         key: EpochKey,
+        is_first_start: bool,
     ) {
         self.stop_voting();
-        let events = self.voter.start_voting(context, &self.state, committee, key);
+        let events = self.voter.start_voting(context, &self.state, committee, key, is_first_start);
         if let Some(neighbors) = self.voter.get_neighbors() {
             self.state.sync_peers = neighbors.to_vec();
         }

@@ -148,9 +148,12 @@ impl<A: Application> Server<A> {
                 let runs = held.into_iter().rev().take(MAX_HISTORY_BLOCK_COUNT);
                 Some(ChainMessage::StoredHeights(runs.collect()))
             }
-            ChainMessage::GetView { nonce } => (data.voter.get_view())
-                .filter(|_| data.voter.is_voting())
-                .map(|view| ChainMessage::CurrentView { nonce, view }),
+            ChainMessage::GetView { nonce } => (data
+                .voter
+                .get_committee()
+                .zip(data.voter.get_view()))
+            .filter(|_| data.voter.is_voting())
+            .map(|(set, view)| ChainMessage::CurrentView { epoch: set.get_epoch(), nonce, view }),
             ChainMessage::Subscribe { with_payloads } => {
                 return self.add_subscriber(context, peer, with_payloads);
             }

@@ -46,7 +46,7 @@ impl Chains {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut ledger)?,
         };
-        let validators = ledger.get_validators().clone();
+        let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
         Ok(Self { settlement, ledger, order_log, books })
@@ -58,8 +58,7 @@ impl Chains {
     }
 
     pub fn find_last_settlement_proposer(&self) -> Option<NodeKey> {
-        let proposer = self.settlement.get_committed().get_header().proposer;
-        self.ledger.get_validators().find_node_key(proposer)
+        self.ledger.find_proposer(self.settlement.get_committed().get_header())
     }
 
     /// Passes a final settlement block to the order log, as a payload.

@@ -48,6 +48,10 @@ impl Disseminator {
         }
     }
 
+    pub fn set_validators(&mut self, validators: &Arc<Committee>) {
+        self.routes = BatchRoutes::new(validators);
+    }
+
     /// Sends a batch that has just been certified, if it is this member's turn.
     pub fn send_new_batch(
         &mut self,

@@ -91,7 +91,13 @@ impl Membership {
         self.handover.handle_message(sender, message);
     }
 
-    pub fn handle_view(&mut self, chains: &Chains, sender: NodeKey, nonce: Digest, view: View) {
+    pub fn handle_view(
+        &mut self,
+        chains: &Chains,
+        sender: NodeKey,
+        nonce: Digest,
+        view: (Epoch, View),
+    ) {
         self.vote_log_proof.handle_view(&chains.ledger, sender, nonce, view);
     }
 
@@ -149,7 +155,7 @@ impl Membership {
         self.register_peers(context, chains);
     }
 
-    fn register_peers(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
+    pub fn register_peers(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
         let Chains { ledger, order_log, .. } = chains;
         let last_set = &ledger.get_last_epoch().matcher_set;
         context.set_gauge("matcher_epoch", last_set.epoch.0);
@@ -177,7 +183,11 @@ impl Membership {
         }
         order_log
             .set_epochs(ledger.get_epochs().iter().map(|view| view.start).collect(), history_peers);
-        for validator in ledger.get_validators().get_members().iter().filter(|_| is_member) {
+        let validators = ledger.get_validators();
+        let scheduled =
+            ledger.get_tracker().get_schedule().into_iter().flat_map(|it| &it.0.change.added);
+        let joining = scheduled.filter(|it| validators.find_member(&it.node_key).is_none());
+        for validator in validators.get_members().iter().chain(joining).filter(|_| is_member) {
             context.register_peer(validator.node_key, &validator.peer_address, true);
         }
         self.last_set_keys = last_set.members.iter().map(|member| member.node_key).collect();
@@ -242,7 +252,7 @@ impl Membership {
             && let Some(mut key) = context.load_epoch_key(committee)
         {
             key.has_complete_vote_log |= self.vote_log_proof.covers_epoch(context, epoch);
-            chains.order_log.start_voting(context, &chains.books, committee, key);
+            chains.order_log.start_voting(context, &chains.books, committee, key, false);
             self.voting_started_at = context.now;
         }
     }

@@ -134,6 +134,12 @@ impl Matcher {
     }
 
     fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
+        let Chains { settlement, ledger, books, .. } = &mut self.chains;
+        if ledger.get_tracker_mut().poll(context, settlement) {
+            books.set_validators(ledger.get_tracker().get_history().clone());
+            self.disseminator.set_validators(ledger.get_validators());
+            self.membership.register_peers(context, &mut self.chains);
+        }
         while let Some(event) = self.chains.ledger.take_event() {
             match event {
                 SettlementEvent::BlockFinalized(block) => {
@@ -156,9 +162,10 @@ impl Matcher {
 impl RoleLogic for Matcher {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         let Chains { settlement, ledger, order_log, books } = &mut self.chains;
+        ledger.get_tracker_mut().handle_message(context, settlement, sender, &message);
         match message {
-            PeerMessage::Settlement(ChainMessage::CurrentView { nonce, view }) => {
-                self.membership.handle_view(&self.chains, sender, nonce, view);
+            PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
+                self.membership.handle_view(&self.chains, sender, nonce, (epoch, view));
             }
             PeerMessage::Settlement(message) => {
                 settlement.handle_message(context, ledger, sender, message);
@@ -170,7 +177,7 @@ impl RoleLogic for Matcher {
                 order_log.handle_message(context, books, sender, message)
             }
             PeerMessage::Matcher(message) => self.handle_matcher_message(context, sender, message),
-            PeerMessage::ReceiptBatch(_) | PeerMessage::Transactions(_) => {}
+            _ => {}
         }
     }
 
@@ -196,6 +203,9 @@ impl RoleLogic for Matcher {
             Completion::Settlement(completion) => {
                 settlement.handle_completion(context, ledger, completion);
                 self.handle_ledger_events(context);
+            }
+            Completion::Tracker(completion) => {
+                ledger.get_tracker_mut().handle_completion(context, completion)
             }
             Completion::OrderLog(completion) => {
                 order_log.handle_completion(context, books, completion);

@@ -5,6 +5,7 @@
 //! a block of a later view than theirs is younger than this vote log. Matchers vote in an epoch
 //! only once the block that activates it is final, by a handover or after a forced closure. The
 //! vote log is thus complete for every epoch that such a younger block activates.
+//! Views restart with each validator epoch, so only the answers and blocks of one epoch count.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,7 @@ pub(super) struct VoteLogProof {
 
 struct ViewQuery {
     nonce: Digest,
+    validator_epoch: Epoch,
     /// Each validator's first answer.
     views: BTreeMap<NodeKey, View>,
     /// The least view that a quorum of `views` does not exceed.
@@ -58,7 +60,13 @@ impl VoteLogProof {
         {
             let (nonce, views) = (Digest(environment.rng.random()), BTreeMap::new());
             let next_attempt_at = context.now;
-            self.query = Some(ViewQuery { nonce, views, quorum_view: None, next_attempt_at });
+            self.query = Some(ViewQuery {
+                nonce,
+                validator_epoch: Epoch(0),
+                views,
+                quorum_view: None,
+                next_attempt_at,
+            });
         }
     }
 
@@ -67,10 +75,11 @@ impl VoteLogProof {
         ledger: &SettlementApplication,
         sender: NodeKey,
         nonce: Digest,
-        view: View,
+        (epoch, view): (Epoch, View),
     ) {
         let validators = ledger.get_validators();
         if let Some(query) = self.query.as_mut().filter(|query| query.nonce == nonce)
+            && [query.validator_epoch, validators.get_epoch()] == [epoch; 2]
             && validators.find_member(&sender).is_some()
             && !query.views.contains_key(&sender)
         {
@@ -83,8 +92,14 @@ impl VoteLogProof {
 
     pub fn poll(&mut self, context: &mut Context<'_>, ledger: &SettlementApplication) {
         let Some(query) = &mut self.query else { return };
-        let executed_view = ledger.get_view().finalized_block.get_header().view;
-        if query.quorum_view.is_some_and(|view| view <= executed_view) {
+        let validator_epoch = ledger.get_validators().get_epoch();
+        if std::mem::replace(&mut query.validator_epoch, validator_epoch) != validator_epoch {
+            (query.views, query.quorum_view) = Default::default();
+        }
+        let executed = ledger.get_view().finalized_block.get_header();
+        if executed.epoch == validator_epoch
+            && query.quorum_view.is_some_and(|view| view <= executed.view)
+        {
             let epoch = ledger.get_last_epoch().matcher_set.epoch;
             (self.epoch, self.query) = (Some(epoch), None);
             self.append_record(context);

@@ -23,6 +23,11 @@ pub enum Record {
     },
     /// This vote log was created before any later epoch was activated.
     LogPrecedesEnd(Epoch),
+    /// Precedes a `ReadinessReport` with this `vote_log_nonce`, for validator `epoch`.
+    VoteLogNonce {
+        epoch: Epoch,
+        nonce: u64,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -3,15 +3,17 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_crypto::{Committee, SharedCrypto};
+use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload, ReceiptBatch,
+    Block, BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload, ReceiptBatch,
     ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
 };
 
 use super::{
+    ValidatorTracker,
     batch_pool::BatchPool,
+    epoch_end,
     forwarder::Forwarder,
     machine::{
         BookStart, BuildInput, BuildKey, CheckedTransactions, FinalizedEffects, LedgerCommand,
@@ -21,8 +23,8 @@ use super::{
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
     chain::{
-        Application, Branch, Build, ChainCompletion, ChainMetricNames, CommitSource, CompleteBlock,
-        Verdict,
+        Application, Branch, Build, ChainCompletion, ChainMetricNames, CommitSource,
+        CommitteeLookup, CompleteBlock, Verdict,
     },
     completion::Completion,
     context::Context,
@@ -58,7 +60,7 @@ pub(crate) enum SettlementEvent {
 pub(crate) struct SettlementApplication {
     executor: Executor<LedgerMachine>,
     batches: BatchPool,
-    validators: Arc<Committee>,
+    tracker: ValidatorTracker,
     /// Caches the matchers' committees for the replica's thread.
     verifier: SignatureVerifier,
     /// Empty without `feeds_order_log`.
@@ -83,8 +85,7 @@ impl SettlementApplication {
         feeds_order_log: bool,
     ) -> Result<Self, StartError> {
         let environment = &context.environment;
-        let validators =
-            Committee::for_validators(environment.crypto.clone(), &environment.genesis)?;
+        let validators = ValidatorHistory::new(environment.crypto.clone(), &environment.genesis)?;
         let create_verifier =
             || SignatureVerifier::new(environment.crypto.clone(), environment.chain_id);
         let (machine, installed) =
@@ -94,7 +95,7 @@ impl SettlementApplication {
         let create_completion = || Completion::Settlement(ChainCompletion::ExecutorAdvanced);
         let mut application = Self {
             executor: Executor::new(machine, priority, create_completion),
-            validators: Arc::new(validators),
+            tracker: ValidatorTracker::new(validators),
             batches: BatchPool::new(),
             verifier: create_verifier(),
             keys: KeyDirectory::default(),
@@ -122,8 +123,23 @@ impl SettlementApplication {
         Some(start.ledger)
     }
 
+    /// Returns the newest validators that this node knows, which its ledger may not have reached.
     pub fn get_validators(&self) -> &Arc<Committee> {
-        &self.validators
+        self.tracker.get_history().get_newest()
+    }
+
+    /// Returns `None` for a block of retired validators.
+    pub fn find_proposer(&self, header: &BlockHeader) -> Option<NodeKey> {
+        let validators = self.get_validators();
+        validators.find_node_key(header.proposer).filter(|_| header.epoch == validators.get_epoch())
+    }
+
+    pub fn get_tracker(&self) -> &ValidatorTracker {
+        &self.tracker
+    }
+
+    pub fn get_tracker_mut(&mut self) -> &mut ValidatorTracker {
+        &mut self.tracker
     }
 
     pub fn get_batch_pool(&mut self) -> &mut BatchPool {
@@ -205,6 +221,7 @@ impl SettlementApplication {
             self.known_sets = (epochs.to_vec(), scheduled_set.cloned());
             self.events.push_back(SettlementEvent::EpochsChanged);
         }
+        self.tracker.observe_registry(self.executor.get_view().finalized.get_validators());
         self.batches.discard_resolved(self.get_next_batch_sequence());
         if let Some(start) = book_start {
             // Each holds a ledger, and only the newest books can still trade.
@@ -331,7 +348,16 @@ impl Application for SettlementApplication {
     }
 
     fn get_committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
-        (epoch == self.validators.get_epoch()).then(|| self.validators.clone())
+        self.tracker.get_history().get_committee(epoch)
+    }
+
+    fn create_committee_lookup(&self) -> CommitteeLookup {
+        let history = self.tracker.get_history().clone();
+        Box::new(move |epoch| history.get_committee(epoch))
+    }
+
+    fn is_trusted_tip(&self, tip: &Block) -> bool {
+        self.tracker.is_current(tip.get_header())
     }
 
     fn find_payload(&self, digest: &Digest) -> Option<ReceiptBatch> {
@@ -345,6 +371,12 @@ impl Application for SettlementApplication {
         header: BlockHeader,
         allows_empty: bool,
     ) -> Build<ReceiptBatch> {
+        let parent = branch.parent.get_header();
+        if epoch_end::is_after_end(parent, &header) {
+            return Build::Finished(epoch_end::create_empty_descendant(parent, header));
+        }
+        let handover = epoch_end::create_handover(self.tracker.get_history(), parent);
+        let allows_empty = allows_empty || handover.is_some();
         let key = (header.view, header.parent_digest);
         let state = self.build.as_ref().filter(|build| build.0 == key).map(|build| &build.1);
         let may_hold_transactions = match state {
@@ -368,7 +400,8 @@ impl Application for SettlementApplication {
         if !may_hold_transactions && run.is_none() && !allows_empty {
             return Build::Waiting;
         }
-        let input = Box::new(BuildInput { branch: branch.clone(), header, run, allows_empty });
+        let input =
+            Box::new(BuildInput { branch: branch.clone(), header, handover, run, allows_empty });
         self.executor.submit_commands(context, [Command::Run(LedgerCommand::Build(input))]);
         self.build = Some((key, BuildState::Running));
         Build::Running
@@ -380,11 +413,17 @@ impl Application for SettlementApplication {
         branch: &Branch<ReceiptBatch>,
         proposal: &CompleteBlock<ReceiptBatch>,
     ) -> Verdict {
+        let parent = branch.parent.get_header();
+        if epoch_end::is_after_end(parent, proposal.block.get_header()) {
+            return epoch_end::verify_empty_descendant(parent, &proposal.block);
+        }
         if let Execution::Finished { digest, result } = &self.execution
             && *digest == proposal.block.get_digest()
         {
-            return (result.as_ref())
-                .map_or_else(|error| Verdict::Invalid(error.to_string()), |()| Verdict::Valid);
+            return (result.as_ref()).map_or_else(
+                |error| Verdict::Invalid(error.to_string()),
+                |()| epoch_end::verify_handover(self.tracker.get_history(), &proposal.block),
+            );
         }
         self.start_execution(context, &branch.ancestors, Some(proposal));
         Verdict::Pending
@@ -400,6 +439,7 @@ impl Application for SettlementApplication {
             context.outputs.push(Output::Publish(Event::SettlementFinalized(finalized.clone())));
         }
         self.report_final_block(finalized.clone());
+        self.tracker.record_commit(finalized);
         vec![Command::Run(LedgerCommand::Finalize(finalized.clone(), source))]
     }
 

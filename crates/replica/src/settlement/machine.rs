@@ -31,6 +31,8 @@ pub(crate) enum LedgerCommand {
 pub(crate) struct BuildInput {
     pub branch: Branch<ReceiptBatch>,
     pub header: BlockHeader,
+    /// Opens an epoch, in place of the waiting transactions.
+    pub handover: Option<Transaction>,
     /// Its certificate is verified.
     pub run: Option<(BatchRun, Vec<ReceiptBatch>)>,
     pub allows_empty: bool,
@@ -213,10 +215,11 @@ impl LedgerMachine {
     /// result. Returns `None` if there is nothing to propose.
     fn build_block(
         &mut self,
-        BuildInput { branch, mut header, run, allows_empty }: BuildInput,
+        BuildInput { branch, mut header, handover, run, allows_empty }: BuildInput,
     ) -> Result<Option<CompleteBlock<ReceiptBatch>>, BlockError> {
         self.switch_to_branch(&branch.ancestors)?;
-        let mut transactions = self.transactions.select_transactions(&self.ledger);
+        let mut transactions = handover
+            .map_or_else(|| self.transactions.select_transactions(&self.ledger), |it| vec![it]);
         if transactions.is_empty() && run.is_none() && !allows_empty {
             return Ok(None);
         }

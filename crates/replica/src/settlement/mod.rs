@@ -3,6 +3,7 @@
 mod application;
 mod batch_pool;
 mod batch_puller;
+mod epoch_end;
 mod forwarder;
 mod machine;
 mod queries;
@@ -10,6 +11,7 @@ mod queries;
 mod tests;
 mod transaction_meter;
 mod transaction_pool;
+mod validators;
 
 pub(crate) use application::{SettlementApplication, SettlementEvent};
 pub(crate) use batch_pool::{BatchSource, CertificateChecked};
@@ -17,6 +19,7 @@ pub(crate) use batch_puller::BatchPuller;
 pub(crate) use machine::{BookStart, CheckedTransactions, is_invalid_signature};
 pub(crate) use queries::answer_ledger_query;
 pub(crate) use transaction_pool::{Submission, Submitter};
+pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
 
 use crate::{
     ChainRecord, StartError,
@@ -50,11 +53,8 @@ pub(crate) fn load_settlement_chain(
         }
     };
     let mut application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
-    for validator in &genesis.validators {
-        context.register_peer(validator.node_key, &validator.peer_address, false);
-    }
     let mut chain = Chain::new(context, config, &mut application, header, records);
-    chain.set_sync_peers(genesis.validators.iter().map(|validator| validator.node_key).collect());
+    application.get_tracker_mut().poll(context, &mut chain);
     if archived_generation.is_some() {
         chain.require_book_starts();
     }

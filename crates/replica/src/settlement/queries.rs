@@ -62,6 +62,10 @@ pub(crate) fn answer_ledger_query(
             Ok(None)
         }
         Query::GetFinalHeader { tier: Tier::Settlement } => chain.answer_header_query().map(Some),
+        Query::GetHandovers { first_epoch } => {
+            let page = ledger.get_tracker().get_history().get_handover_page(first_epoch);
+            Ok(Some(Response::Handovers(page)))
+        }
         _ => Err(CallError::Unsupported),
     }
 }

@@ -43,10 +43,11 @@ pub(crate) struct Submission {
     pub should_forward: bool,
 }
 
-/// The counter that orders a transaction. Seals and governance sort first.
+/// The counter that orders a transaction. Seals, reports and governance sort first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Counter {
     Seal,
+    Readiness(bexley_types::NodeKey),
     Governance,
     Deposits(bexley_types::AssetId),
     Account(bexley_types::AccountId),
@@ -57,6 +58,10 @@ type EntryKey = (Counter, u64, Digest);
 fn create_key(transaction: &Transaction) -> EntryKey {
     let (counter, sequence) = match transaction {
         Transaction::Seal { seal, .. } => (Counter::Seal, seal.epoch.0),
+        Transaction::Handover(proof) => (Counter::Seal, proof.header.epoch.0),
+        Transaction::Readiness { report, .. } => {
+            (Counter::Readiness(report.node_key), report.governance_nonce)
+        }
         Transaction::Governance { proposal, .. } => (Counter::Governance, proposal.nonce),
         Transaction::Deposit { deposit, .. } => {
             (Counter::Deposits(deposit.asset), deposit.deposit_sequence)
@@ -182,7 +187,7 @@ impl TransactionPool {
     fn compute_debt_us(&self, ledger: &Ledger, counter: Counter, lead: u64) -> u64 {
         match counter {
             Counter::Account(account) => self.meter.compute_debt_us(ledger, account, lead),
-            Counter::Seal | Counter::Governance | Counter::Deposits(_) => 0,
+            Counter::Seal | Counter::Readiness(_) | Counter::Governance | Counter::Deposits(_) => 0,
         }
     }
 

@@ -1,18 +1,19 @@
 //! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
 
+mod membership;
 mod submission_queue;
 mod submissions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_consensus::Grid;
 use bexley_types::{
-    CertifiedBatch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest,
+    CertifiedBatch, Epoch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest, Transaction,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
 pub(crate) use self::submissions::SubmissionChecked;
 use self::{
+    membership::Membership,
     submission_queue::SubmissionQueue,
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
@@ -34,8 +35,7 @@ const RELAYED_BYTES_PER_SECOND: u64 = 32 << 20;
 pub(crate) struct Validator {
     chain: SettlementChain,
     ledger: SettlementApplication,
-    /// The other members of this validator's grid row.
-    row: Vec<NodeKey>,
+    membership: Membership,
     matchers: BTreeSet<NodeKey>,
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
@@ -54,21 +54,15 @@ impl Validator {
     pub fn load(
         context: &mut Context<'_>,
         records: Vec<ChainRecord<ReceiptBatch>>,
+        vote_log_nonces: BTreeMap<u64, Epoch>,
     ) -> Result<Self, StartError> {
-        let (mut chain, ledger) = load_settlement_chain(context, false, None, records)?;
-        let committee = ledger.get_validators().clone();
-        let mut row = Vec::new();
-        if let Some(member) = committee.find_member(&context.environment.node_key) {
-            let key = context.load_epoch_key(&committee).ok_or(StartError::ValidatorKey)?;
-            let grid = Grid::new(&committee);
-            row.extend(grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)));
-            chain.start_voting(context, &ledger, &committee, key);
-        }
+        let (chain, ledger) = load_settlement_chain(context, false, None, records)?;
+        let membership = Membership::load(context, ledger.get_validators(), vote_log_nonces)?;
         let mut validator = Self {
             chain,
             ledger,
             current_matchers: Vec::new(),
-            row,
+            membership,
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             puller: BatchPuller::default(),
@@ -84,6 +78,8 @@ impl Validator {
     }
 
     fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
+        self.ledger.get_tracker_mut().poll(context, &mut self.chain);
+        self.membership.update_voting(context, &mut self.chain, &self.ledger);
         while let Some(event) = self.ledger.take_event() {
             match event {
                 SettlementEvent::EpochsChanged => self.refresh_matchers(context),
@@ -111,6 +107,29 @@ impl Validator {
         self.chain.set_proposal_subscribers(self.current_matchers.clone());
     }
 
+    /// A voter pools its own report. A standby gives it to two validators, which forward it.
+    fn send_report(&mut self, context: &mut Context<'_>, transaction: Transaction) {
+        if self.chain.get_voting_committee().is_some() {
+            let submitter = Submitter::Peer(context.environment.node_key);
+            let submission =
+                Submission { transaction, submitter, caller: None, should_forward: true };
+            return self.unchecked_transactions.push_back(submission);
+        }
+        let proposer = self.ledger.find_proposer(self.chain.get_committed().get_header());
+        let other = context.environment.choose_peer(self.chain.get_sync_peers());
+        context.send_message(
+            proposer.into_iter().chain(other),
+            &PeerMessage::Transactions(vec![transaction]),
+        );
+    }
+
+    /// Returns whether `transactions` is the report of `sender`, a member of the scheduled set.
+    fn is_own_report(&self, sender: &NodeKey, transactions: &[Transaction]) -> bool {
+        matches!(transactions, [Transaction::Readiness { report, .. }] if report.node_key == *sender)
+            && (self.ledger.get_tracker().get_schedule())
+                .is_some_and(|(_, set)| set.find_member(sender).is_some())
+    }
+
     fn is_committee_member(&self, node_key: &NodeKey) -> bool {
         self.matchers.contains(node_key)
             || self.ledger.get_validators().find_member(node_key).is_some()
@@ -136,7 +155,10 @@ impl Validator {
             let relayed = BatchDelivery { origin: sender, should_relay: false, ..delivery.clone() };
             let byte_count = borsh::object_length(&relayed).unwrap_or(usize::MAX);
             self.relayed_bytes.charge_sender(context.now, sender, byte_count);
-            context.send_message(self.row.iter().copied(), &PeerMessage::ReceiptBatch(relayed));
+            context.send_message(
+                self.membership.get_row().iter().copied(),
+                &PeerMessage::ReceiptBatch(relayed),
+            );
         }
         let duration_us = context.wall_time.get_us_since(delivery.sent_at);
         context.record_duration("stage_disseminate_seconds", duration_us);
@@ -160,15 +182,21 @@ impl Validator {
 
 impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
+        self.ledger.get_tracker_mut().handle_message(context, &mut self.chain, sender, &message);
         match message {
             PeerMessage::Settlement(message) => {
                 self.chain.handle_message(context, &self.ledger, sender, message)
             }
             PeerMessage::ReceiptBatch(delivery) => self.handle_delivery(context, sender, delivery),
-            PeerMessage::Transactions(transactions) if self.is_committee_member(&sender) => {
+            PeerMessage::Transactions(transactions)
+                if self.is_committee_member(&sender)
+                    || self.is_own_report(&sender, &transactions) =>
+            {
                 let capacity = self.unchecked_transactions.get_peer_capacity();
-                let (submitter, should_forward) =
-                    (Submitter::Peer(sender), self.matchers.contains(&sender));
+                let (submitter, should_forward) = (
+                    Submitter::Peer(sender),
+                    self.matchers.contains(&sender) || !self.is_committee_member(&sender),
+                );
                 for transaction in transactions.into_iter().take(capacity) {
                     let submission =
                         Submission { transaction, submitter, caller: None, should_forward };
@@ -208,6 +236,15 @@ impl RoleLogic for Validator {
             }
             Completion::Validator(ValidatorCompletion::SubmissionChecked(checked)) => {
                 self.finish_submission(context, checked);
+            }
+            Completion::Validator(ValidatorCompletion::ScheduleVerified {
+                governance_nonce,
+                is_valid,
+            }) => {
+                self.membership.finish_schedule_check(governance_nonce, is_valid);
+            }
+            Completion::Tracker(completion) => {
+                self.ledger.get_tracker_mut().handle_completion(context, completion)
             }
             _ => unreachable!("a validator starts no other job"),
         }
@@ -256,8 +293,16 @@ impl RoleLogic for Validator {
     fn poll(&mut self, context: &mut Context<'_>) {
         self.chain.poll(context, &mut self.ledger);
         self.handle_ledger_events(context);
+        if let Some(report) = self.membership.poll_report(context, &mut self.chain, &self.ledger) {
+            self.send_report(context, report);
+        }
         self.start_transaction_checks(context);
         if self.chain.is_leader() {
+            self.ledger.get_tracker_mut().announce_epoch(
+                context,
+                &self.chain,
+                &self.current_matchers,
+            );
             let missing_sequences = self.ledger.prepare_batches(context);
             self.puller.poll(context, missing_sequences, &self.last_set_keys);
         }
@@ -267,6 +312,7 @@ impl RoleLogic for Validator {
 
     fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.chain.reappend_records(context);
+        self.membership.reappend_records(context, self.chain.get_committed().get_header().epoch);
     }
 
     fn is_pruning_blocked(&self) -> bool {

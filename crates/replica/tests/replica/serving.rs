@@ -18,7 +18,9 @@ fn frame_tags_identify_exactly_the_requests() {
             continue;
         };
         let text = format!("{message:?}");
-        let is_request = text.contains("(Get") || text.contains("(Subscribe");
+        let is_request = ["Get", "Subscribe", "ValidatorEpoch"]
+            .iter()
+            .any(|name| text.starts_with(name) || text.contains(&format!("({name}")));
         assert_eq!(PeerMessage::is_request_frame(&bytes), is_request, "{text}");
     }
 }

@@ -199,7 +199,7 @@ impl Harness {
     pub async fn check_audit(&self, should_rematch: bool) -> Result<()> {
         self.check_processes()?;
         let audit = self.run_audit(should_rematch).await?;
-        let has_all = audit.validator_count == self.get_cluster().genesis.validators.len();
+        let has_all = audit.validator_count == self.list_nodes(NodeRole::Validator).len();
         self.report.check_claim(audit.passed && has_all, audit.to_string().trim_end());
         Ok(())
     }

@@ -64,6 +64,7 @@ fn record_batch(history: &mut History, batch: ReceiptBatch, outcome: ReceiptOutc
     let failure =
         ReceiptFailureRange { batch_index: 0, first_receipt_index: 0, receipt_count: 1, outcome };
     let content = SettlementContent {
+        epoch_end: None,
         batch_runs: vec![BatchRun {
             epoch,
             matcher_set_digest: Digest::ZERO,

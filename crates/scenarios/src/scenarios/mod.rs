@@ -3,6 +3,7 @@
 mod bad_receipts;
 mod flood;
 mod forced_rotation;
+mod governance;
 mod refund;
 mod replay;
 mod rotation;
@@ -25,6 +26,8 @@ enum Scenario {
     Replay,
     Refund,
     Flood,
+    RotateValidators,
+    Upgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -58,7 +61,7 @@ pub struct RunArguments {
     /// In `flood`, run only these floods [default: all]
     #[arg(long, value_delimiter = ',')]
     floods: Vec<flood::FloodKind>,
-    /// Run `rotation`, `bad-receipts` or `flood` on this generated cluster, which `bexley-scenario cluster
+    /// Run `rotation`, `rotate-validators`, `bad-receipts` or `flood` on this generated cluster, which `bexley-scenario cluster
     /// start` has started on each of its hosts
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -86,6 +89,8 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::Rotation => rotation::run_checks(harness, size).await?,
         Scenario::ForcedRotation => forced_rotation::run_checks(harness).await?,
         Scenario::BadReceipts => bad_receipts::run_checks(harness, size, !no_floods).await?,
+        Scenario::RotateValidators => governance::check_validator_rotation(harness).await?,
+        Scenario::Upgrade => governance::check_upgrade(harness).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
         Scenario::Flood => flood::run_checks(harness, size, &floods).await?,
@@ -100,8 +105,13 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
     let RunArguments { name, size, rate, validators, directory, keep_directory, .. } = arguments;
     let report = Report::new(size == Size::Full);
     let (deployment, account_count) = if let Some(directory) = directory {
-        let is_supported =
-            matches!(name, Scenario::Rotation | Scenario::BadReceipts | Scenario::Flood);
+        let is_supported = matches!(
+            name,
+            Scenario::RotateValidators
+                | Scenario::Rotation
+                | Scenario::BadReceipts
+                | Scenario::Flood
+        );
         ensure!(is_supported, "{name:?} kills nodes, so it cannot use --directory");
         (Deployment::open(&directory)?, u32::MAX)
     } else {
@@ -113,6 +123,12 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
                 options.standby_matchers = options.matchers
             }
             Scenario::BadReceipts => {}
+            Scenario::RotateValidators => {
+                options.standby_validators = (options.validators * 3).div_ceil(10)
+            }
+            Scenario::Upgrade => {
+                (options.parameters.rules_version, options.allowance_multiplier) = (Some(1), 1)
+            }
             Scenario::Replay => replay::configure_cluster(&mut options, size),
             Scenario::Refund => refund::configure_cluster(&mut options, size),
             Scenario::Flood => (options.gateways, options.allowance_multiplier) = (1, 1),

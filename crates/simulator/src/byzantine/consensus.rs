@@ -5,11 +5,12 @@ use bexley_consensus::{
     create_vote_message,
 };
 use bexley_crypto::Committee;
+use bexley_ledger::{BlockInput, SignatureVerifier};
 use bexley_replica::{ChainMessage, KeySource, MatcherMessage, PeerMessage};
 use bexley_types::{
-    AccountId, Action, Block, BlockContent, BlockHeader, Checkpoint, Digest, Epoch, MemberIndex,
-    NodeKey, QuorumSignature, RequestBatch, SECOND_US, Tier, Timestamp, View, Vote,
-    VoteCertificate, encode_value,
+    AccountId, Action, Block, BlockContent, BlockHeader, Checkpoint, Digest, Epoch, EpochEnd,
+    ExecutedTransaction, MemberIndex, NodeKey, QuorumSignature, RequestBatch, SECOND_US, Tier,
+    Timestamp, Transaction, View, Vote, VoteCertificate, encode_value,
 };
 
 use super::{Behavior, corrupt_share};
@@ -70,7 +71,11 @@ impl Simulation {
         let signature = match committee.get_tier() {
             Tier::OrderLog => VoteSignature::Ed25519(node.signer.sign_message(&message)),
             Tier::Settlement => {
-                let key = node.keys.load_epoch_key(Epoch(0)).expect("a validator has a key");
+                let member = committee.get_members().iter().find(|it| it.node_key == node.key);
+                let key = (0..=committee.get_epoch().0)
+                    .filter_map(|epoch| node.keys.load_epoch_key(Epoch(epoch)))
+                    .find(|key| member.is_some_and(|it| it.bls_key == key.signer.get_public_key()))
+                    .expect("a validator has its key");
                 VoteSignature::Bls(key.signer.sign_message(&message))
             }
         };
@@ -91,8 +96,13 @@ impl Simulation {
         let committee = self.checkers.get_committee(tier, header.epoch);
         let is_proposer = committee.find_member(&self.nodes[node].key) == Some(header.proposer);
         let mut transactions = original.block.get_transactions().to_vec();
+        let opens_epoch =
+            tier == Tier::Settlement && header.epoch.0 > 0 && header.parent_view.0 == 0;
         let path = match (behavior, tier) {
             _ if !is_proposer => None,
+            _ if opens_epoch && self.scenario.behaviors.contains(&Behavior::InvalidProposals) => {
+                self.forge_handover(&mut header, &mut transactions)
+            }
             // An epoch has few such proposals, so this behavior takes each of them.
             _ if header.parent_view == View(0)
                 && self.scenario.behaviors.contains(&Behavior::ForgedParent) =>
@@ -176,6 +186,25 @@ impl Simulation {
         }
     }
 
+    /// Makes the block one that is valid except for its handover's certificate.
+    fn forge_handover(
+        &self,
+        header: &mut BlockHeader,
+        transactions: &mut [ExecutedTransaction],
+    ) -> Option<&'static str> {
+        let transaction = &mut transactions.first_mut()?.transaction;
+        let Transaction::Handover(proof) = transaction else { return None };
+        corrupt_certificate(&mut proof.certificate, false);
+        let (timestamp, transactions) = (header.timestamp, std::slice::from_ref(&*transaction));
+        let input = BlockInput { timestamp, transactions, batch_runs: &[], batches: &[] };
+        let mut verifier =
+            SignatureVerifier::new(self.genesis.crypto.clone(), self.genesis.chain_id);
+        let result = self.checkers.ledger.clone().execute_block(input, &mut verifier).ok()?;
+        (header.content, header.payload_digests) =
+            (BlockContent::Settlement(result.content), Vec::new());
+        Some("byzantine.false_handover")
+    }
+
     fn invalidate_header(&mut self, header: &mut BlockHeader) {
         let digest = Digest(self.random.draw_bytes());
         match (self.random.draw_index(7), &mut header.content) {
@@ -189,6 +218,10 @@ impl Simulation {
             (4, BlockContent::OrderLog(content)) => content.settlement_height.0 += 1,
             (_, BlockContent::OrderLog(content)) => content.ends_epoch ^= true,
             (4, BlockContent::Settlement(content)) => content.ledger_clock.0 += 1,
+            (5, BlockContent::Settlement(content)) if digest.0[0] < 128 => {
+                content.epoch_end =
+                    Some(EpochEnd { last_height: header.height, next_set_digest: digest });
+            }
             (5, BlockContent::Settlement(content)) => content.state_digest = digest,
             (_, BlockContent::Settlement(content)) => {
                 content.batch_runs.iter_mut().for_each(|run| run.certificate.signature.0[1] ^= 1);

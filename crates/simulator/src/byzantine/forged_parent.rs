@@ -15,8 +15,8 @@ impl Simulation {
     /// Replaces `header` with that of the child. Returns the coverage path.
     pub(super) fn forge_parent(&mut self, node: NodeId, header: &mut BlockHeader) -> &'static str {
         let (parent, child) = match header.get_tier() {
-            Tier::Settlement => self.forge_deposit_block(),
-            Tier::OrderLog => {
+            Tier::Settlement if header.epoch.0 == 0 => self.forge_deposit_block(),
+            _ => {
                 let parent = Block::from_header(BlockHeader { view: View(0), ..header.clone() });
                 let height = header.height.next();
                 (parent, BlockHeader { height, payload_digests: Vec::new(), ..header.clone() })

@@ -159,7 +159,7 @@ impl BalanceModel {
             Transaction::Owner { command, .. } => {
                 (&mut self.accounts[command.account.0 as usize].next_nonce, command.nonce)
             }
-            Transaction::Governance { .. } | Transaction::Seal { .. } => return Ok(()),
+            _ => return Ok(()),
         };
         if *next_sequence != sequence {
             require!(

@@ -11,6 +11,7 @@ mod order_log;
 mod receipts;
 #[cfg(test)]
 mod tests;
+mod validators;
 mod votes;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -54,6 +55,7 @@ pub(crate) struct Checkers {
     pub certificate_holders: BTreeMap<u64, Vec<NodeId>>,
     genesis: TestGenesis,
     committees: Committees,
+    validator_schedule: Option<validators::Schedule>,
 }
 
 impl Checkers {
@@ -71,6 +73,7 @@ impl Checkers {
             calls: CallChecker::default(),
             certificate_holders: BTreeMap::new(),
             committees: [((Tier::Settlement, Epoch(0)), validators)].into(),
+            validator_schedule: None,
             genesis: genesis.clone(),
             ledger,
         };
@@ -178,6 +181,7 @@ impl Checkers {
                 });
             }
         }
+        self.check_validator_epoch(block, coverage)?;
         self.ledger.apply_finalized_block(block).map_err(|error| {
             create_violation!(Agreement, "the reference ledger refuses a final block: {error}")
         })?;

@@ -25,6 +25,7 @@ impl Simulation {
         self.archives.insert(Tier::OrderLog, order_log_archives);
         self.corrupt_members(&validators[1..], compute_fault_limit(validators.len()));
         self.corrupt_members(&matchers, compute_fault_limit(matchers.len()));
+        self.operator.validator_sets.push((Epoch(0), validators));
         self.operator.record_proposed_set(self.genesis.matchers.clone(), matchers);
         (0..self.nodes.len()).for_each(|node| self.deploy_node(node));
     }

@@ -31,10 +31,10 @@ impl Simulation {
                     < compute_fault_limit(members.len())
         };
         let tier = self.nodes[node].get_tier();
-        let validators: Vec<_> = (0..self.scenario.validator_count as usize).collect();
         let last_epoch = self.checkers.get_last_epoch().matcher_set.epoch;
         node != self.archives[&tier][0]
-            && has_spare_fault(Epoch(0), &validators)
+            && (self.operator.validator_sets.iter())
+                .all(|(epoch, members)| has_spare_fault(*epoch, members))
             && (self.operator.iter_proposed_sets())
                 .all(|(epoch, members)| epoch < last_epoch || has_spare_fault(epoch, members))
     }
@@ -66,6 +66,12 @@ impl Simulation {
         self.crash_node(node, true, until_us);
         let (machine, mut contents) = (&mut self.nodes[node], disk.lock_contents());
         machine.unrecovered_epochs.extend(machine.keys.list_epochs());
+        if machine.get_tier() == Tier::Settlement {
+            // A validator's key also serves later epochs.
+            machine
+                .unrecovered_epochs
+                .extend((0..=self.scenario.validator_rotation_count).map(Epoch));
+        }
         self.checkers.remove_certificate_holder(node);
         self.checkers.votes.record_disk_loss(node, fault == Fault::RolledBackDisk);
         Some(match (fault, &machine.backup) {

@@ -5,8 +5,8 @@
 mod disks;
 
 use bexley_consensus::Grid;
-use bexley_replica::{MatcherMessage, PeerMessage, Role};
-use bexley_types::{Epoch, Tier, Transaction};
+use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
+use bexley_types::{Tier, Transaction};
 
 use crate::{
     cluster::NodeId,
@@ -214,11 +214,12 @@ impl Simulation {
     }
 
     fn choose_grid_line(&mut self) -> Vec<NodeId> {
-        let grid = Grid::new(&self.checkers.get_committee(Tier::Settlement, Epoch(0)));
+        let grid = Grid::new(&self.checkers.get_validators());
         let member = self.random.choose_item(&grid.list_rows().concat());
         let is_row = self.random.draw_bool(50);
         let line = if is_row { grid.get_row(member).to_vec() } else { grid.list_column(member) };
-        line.into_iter().map(|member| usize::from(member.0)).collect()
+        let nodes = self.list_active_validators();
+        line.into_iter().map(|member| nodes[usize::from(member.0)]).collect()
     }
 
     fn partition_network(&mut self, until_us: u64) -> &'static str {
@@ -276,6 +277,17 @@ impl Simulation {
     /// Returns whether `message` is transmitted.
     pub fn apply_message_faults(&mut self, sender: NodeId, message: &PeerMessage) -> bool {
         let step = match message {
+            PeerMessage::Settlement(ChainMessage::Consensus { epoch, .. })
+                if *epoch > self.checkers.chains.get_tip(Tier::Settlement).epoch
+                    && self.conditions.crashing_handover_step.take().is_some()
+                    && !self.is_healed() =>
+            {
+                self.coverage.record_path("fault.crash_at_validator_handover");
+                let (targets, delay_us) =
+                    (self.choose_target_nodes(), self.random.draw_duration(0..50));
+                self.events.schedule_after(delay_us, Event::CrashNodes(targets));
+                return true;
+            }
             PeerMessage::ReceiptBatch(_) => {
                 return self.get_now_us() >= self.conditions.receipts_held_until_us;
             }

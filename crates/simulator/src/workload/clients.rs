@@ -74,8 +74,10 @@ impl Simulation {
         };
         let needs_member = role == Some(Role::Matcher) && self.random.draw_bool(90);
         let set = &self.checkers.get_last_epoch().matcher_set;
+        let validators = self.checkers.get_validators();
         let candidates = self.list_nodes(|node| {
             node.process.is_some()
+                && (role != Some(Role::Validator) || validators.find_member(&node.key).is_some())
                 && !node.is_byzantine
                 && role.is_none_or(|role| node.role == role)
                 && (!needs_member || set.find_member(&node.key).is_some())

@@ -9,8 +9,9 @@ pub use views::*;
 
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
-    ClientOrderId, Ed25519PublicKey, FinalHeader, MarketId, OrderLogBlock, RequestResult,
-    SettlementBlock, SignedRequest, Tier, Transaction, TransactionOutcome, wire_types,
+    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, RequestResult,
+    SettlementBlock, SignedRequest, Tier, Transaction, TransactionOutcome, ValidatorHandover,
+    wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -92,6 +93,11 @@ pub enum Query {
         signed: SignedRequest,
         predecessor_ids: Vec<u64>,
     },
+    /// The first handovers of those that end validator epoch `first_epoch` and the later ones.
+    /// Answered even while the node is syncing.
+    GetHandovers {
+        first_epoch: Epoch,
+    },
 }
 
 impl Query {
@@ -154,6 +160,7 @@ pub enum Response {
     CertifiedExtract(Arc<CertifiedExtract>),
     OrderLogBlock(Arc<OrderLogBlock>),
     FinalHeader(Box<FinalHeader>),
+    Handovers(Vec<Arc<ValidatorHandover>>),
 }
 
 wire_types! {

@@ -67,6 +67,16 @@ wire_types! {
         pub next_governance_nonce: u64,
         pub rules_version: RulesVersion,
         pub scheduled_rules: Option<RulesActivation>,
+        pub validator_epoch: Epoch,
+        pub scheduled_validators: Option<ValidatorScheduleView>,
+    }
+
+    #[derive(Copy)]
+    pub struct ValidatorScheduleView {
+        pub member_count: u32,
+        /// The set takes over once this reaches `required_count`.
+        pub ready_count: u32,
+        pub required_count: u32,
     }
 
     pub struct AssetView {

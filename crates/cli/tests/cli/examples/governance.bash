@@ -114,6 +114,20 @@ pass_proposals close
 check_json '.epochs[1].status == "draining" or .epochs[1].status == "closed"' ledger
 pass_proposals next
 
+mkdir machine-8
+cd machine-8
+node_index=8 node_role=validator
+bexley admin init-node --directory node --name gamma --role validator
+cp ../genesis.json ../genesis.snapshot node
+# include validators.md: create-member
+cp gamma.1.json ..
+bexley node --config node/config.toml 2>node.log &
+cd ..
+OLD_NODE_KEY=$(jq -r .node_key validators/3.json)
+# include validators.md: schedule-validators
+pass_proposals validators
+wait_until check_json '.validator_epoch == 1' ledger
+
 # include upgrades.md: activate-rules
 pass_proposals upgrade
 check_json '.rules_version == 2' ledger

@@ -95,6 +95,7 @@ impl Cluster {
         let [min_ms, idle_ms, timeout_ms] =
             if is_validator { [25, 200, 250] } else { [3, 100, 150] };
         ConsensusConfig {
+            is_first_start: false,
             committee: self.keys.committee.clone(),
             member_index: node.member,
             node_signer: self.keys.node_signers[member].clone(),

@@ -32,6 +32,7 @@ const SUSPENDED: Timestamp = Timestamp::MAX;
 ///
 /// Settlement checkpoints pause from the start of a book generation to its first batch. The new
 /// matchers start from the ledger after one exact block, which a later snapshot would skip.
+/// Nor does one start with the last block of a validator epoch, whose proof the next epoch needs.
 pub(crate) fn apply_checkpoint_suspension(
     parent: &BlockHeader,
     header: &BlockHeader,
@@ -44,6 +45,8 @@ pub(crate) fn apply_checkpoint_suspension(
         CheckpointState { started_at: SUSPENDED, ..parent.checkpoints }
     } else if parent.checkpoints.started_at == SUSPENDED && !after.batch_runs.is_empty() {
         CheckpointState { started_at: header.timestamp, ..parent.checkpoints }
+    } else if header.ends_epoch() && advanced.started_height == header.height {
+        parent.checkpoints
     } else {
         advanced
     }

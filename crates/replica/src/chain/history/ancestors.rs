@@ -5,21 +5,21 @@
 //! - Its height is in its epoch, and at a sealed height it is the block that the seal names.
 //! - Only in a closed generation, whose last height no chain records, may that child be absent.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use bexley_crypto::Committee;
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
     client_protocol::EpochStart, decode_value,
 };
 
-use crate::chain::{PayloadCheck, backlog::has_bounded_overhead, server::MAX_HISTORY_BLOCK_COUNT};
+use crate::chain::{
+    CommitteeLookup, PayloadCheck, backlog::has_bounded_overhead, server::MAX_HISTORY_BLOCK_COUNT,
+};
 
 pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,
     pub tier: Tier,
-    /// Both are indexed by epoch.
-    pub committees: Vec<Arc<Committee>>,
+    pub find_committee: CommitteeLookup,
     pub epoch_starts: Vec<EpochStart>,
     pub committed: (BlockHeight, Digest),
 }
@@ -79,7 +79,7 @@ impl<P: Payload> AncestorVerifier<P> {
     fn verify_block(&self, bytes: &[u8], height: BlockHeight) -> Option<BlockHeader> {
         let FinalizedBlock::<P> { block, proof, payloads } = decode_value(bytes).ok()?;
         let header = block.get_header();
-        let committee = self.committees.get(usize::try_from(header.epoch.0).ok()?)?;
+        let committee = (self.find_committee)(header.epoch)?;
         let is_valid = header.height == height
             && self.is_within_epoch(header)
             && committee.verify_finality(header, &proof).is_ok()

@@ -12,8 +12,8 @@ use std::{
 };
 
 use bexley_types::{
-    BlockHeight, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US,
-    client_protocol::EpochStart, compute_quorum_size,
+    BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, client_protocol::EpochStart,
+    compute_quorum_size,
 };
 use rand::seq::IndexedRandom;
 use rangemap::RangeSet;
@@ -248,11 +248,10 @@ impl Repairer {
     ) {
         let request = self.request.take_if(|it| (it.0, it.1.end) == (peer, end_height));
         let Some((_, heights, _)) = request else { return };
-        let committees = (0..).map_while(|epoch| application.get_committee(Epoch(epoch)));
         let verifier = AncestorVerifier {
             check_payload: application.create_payload_check(),
             tier: A::TIER,
-            committees: committees.collect(),
+            find_committee: application.create_committee_lookup(),
             epoch_starts: self.epoch_starts.clone(),
             committed: (state.get_height(), state.committed.get_digest()),
         };

@@ -33,6 +33,8 @@ pub(super) struct CatchUp {
     last_history_start: Option<BlockHeight>,
     is_urgent: bool,
     prefers_archive: bool,
+    /// A follower's sync peers may all have left their committee and stopped.
+    has_silent_publisher: bool,
 }
 
 impl CatchUp {
@@ -51,6 +53,10 @@ impl CatchUp {
 
     pub fn prefer_archive(&mut self) {
         self.prefers_archive = true;
+    }
+
+    pub fn record_silent_publisher(&mut self) {
+        self.has_silent_publisher = true;
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
@@ -95,7 +101,9 @@ impl CatchUp {
             .or(archive.filter(|_| self.prefers_archive))
             .or_else(|| context.environment.choose_peer(&state.sync_peers));
         // Alternating reaches the archives even if every sync peer is gone.
-        self.prefers_archive = !self.prefers_archive && state.lifecycle != Lifecycle::Ready;
+        let may_lack_peers =
+            std::mem::take(&mut self.has_silent_publisher) || state.lifecycle != Lifecycle::Ready;
+        self.prefers_archive = !self.prefers_archive && may_lack_peers;
         let config = &state.config;
         let interval_us =
             if expects_blocks { state.block_interval_us } else { config.idle_block_interval_us };

@@ -7,9 +7,9 @@ mod download;
 mod subscription;
 mod verification;
 
-use std::{collections::BTreeMap, marker::PhantomData};
+use std::marker::PhantomData;
 
-use bexley_types::{Block, BlockHeader, BlockHeight, NodeKey, SECOND_US, SnapshotId, Tier};
+use bexley_types::{Block, BlockHeader, BlockHeight, Epoch, NodeKey, SECOND_US, SnapshotId, Tier};
 
 #[cfg(test)]
 pub(super) use self::chunk_spool::ChunkSpool;
@@ -109,7 +109,9 @@ impl<A: Application> Synchronizer<A> {
 
     /// Only a node that is in no committee subscribes.
     pub fn poll_subscription(&mut self, context: &mut Context<'_>, state: &ChainState) {
-        self.subscription.poll::<A>(context, &state.sync_peers, self.subscribes_to_payloads);
+        if self.subscription.poll::<A>(context, &state.sync_peers, self.subscribes_to_payloads) {
+            self.catch_up.record_silent_publisher();
+        }
     }
 
     /// Asks for history if commits have stalled.
@@ -167,7 +169,10 @@ impl<A: Application> Synchronizer<A> {
         if backlog.complete_final_block(&block.block, payloads) {
             return;
         }
-        let Some(committee) = application.get_committee(header.epoch) else { return };
+        let epoch = Some(header.epoch).filter(|epoch| *epoch >= state.get_header().epoch);
+        let Some(committee) = epoch.and_then(|epoch| application.get_committee(epoch)) else {
+            return;
+        };
         if (payloads.is_empty() && self.announcements_in_flight.contains(block))
             || self.announcements_in_flight.len() >= MAX_ANNOUNCEMENTS_IN_FLIGHT
             || !self.invalid_proofs.has_allowance(context.now, &sender)
@@ -207,14 +212,17 @@ impl<A: Application> Synchronizer<A> {
         }
         let committed_epoch = state.get_header().epoch;
         let tip_epoch = tip.as_ref().map(|tip| tip.block.get_header().epoch);
-        let committees: BTreeMap<_, _> = [committed_epoch, committed_epoch.next()]
-            .into_iter()
-            .chain(tip_epoch)
-            .filter_map(|epoch| Some((epoch, application.get_committee(epoch)?)))
-            .collect();
+        let lookup = application.create_committee_lookup();
+        // A matcher also fetches old settlement blocks, which may be of earlier epochs.
+        let first_epoch =
+            if history.from_height <= state.get_height() { Epoch(0) } else { committed_epoch };
+        let find_committee = move |epoch| {
+            let is_expected = (first_epoch..=committed_epoch.next()).contains(&epoch);
+            (is_expected || Some(epoch) == tip_epoch).then(|| lookup(epoch))?
+        };
         self.catch_up.start_verification();
         context.run_job(JobPriority::Critical, move |_| {
-            let verified = verify_history(&committees, sender, history);
+            let verified = verify_history(find_committee, sender, history);
             ChainCompletion::<A>::BlocksVerified(Box::new(verified))
         });
     }

@@ -25,18 +25,22 @@ impl Subscription {
         }
     }
 
+    /// Returns whether it has just replaced a publisher that was silent or disconnected.
     pub fn poll<A: Application>(
         &mut self,
         context: &mut Context<'_>,
         members: &[NodeKey],
         with_payloads: bool,
-    ) {
+    ) -> bool {
         if !context.take_interval(&mut self.next_renewal_at, RENEWAL_INTERVAL_US) {
-            return;
+            return false;
         }
-        if !std::mem::take(&mut self.has_announcement_since_renewal) || self.publisher.is_none() {
+        let is_silent =
+            !std::mem::take(&mut self.has_announcement_since_renewal) || self.publisher.is_none();
+        if is_silent {
             self.publisher = context.environment.choose_peer(members);
         }
         A::send_message(context, self.publisher, ChainMessage::Subscribe { with_payloads });
+        is_silent
     }
 }

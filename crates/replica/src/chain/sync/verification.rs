@@ -1,6 +1,6 @@
 //! The jobs that verify received blocks, so that no unchecked certificate is stored or served.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bexley_crypto::Committee;
 use bexley_types::{BlockHeight, Epoch, FinalizedBlock, NodeKey, Payload, Timestamp, decode_value};
@@ -53,14 +53,14 @@ fn is_proof_valid(committee: &Committee, proven: &ProvenBlock) -> bool {
 
 /// Stops at the first block that is invalid, or whose committee is unknown.
 pub(super) fn verify_history<P: Payload>(
-    committees: &BTreeMap<Epoch, Arc<Committee>>,
+    find_committee: impl Fn(Epoch) -> Option<Arc<Committee>>,
     sender: NodeKey,
     ReceivedHistory { from_height, encoded_blocks, tip }: ReceivedHistory,
 ) -> VerifiedBlocks<P> {
     let mut has_invalid_proof = false;
     let mut verify_block = |proven: &ProvenBlock| {
-        committees.get(&proven.block.get_header().epoch).is_some_and(|committee| {
-            let is_valid = is_proof_valid(committee, proven);
+        find_committee(proven.block.get_header().epoch).is_some_and(|committee| {
+            let is_valid = is_proof_valid(&committee, proven);
             has_invalid_proof |= !is_valid;
             is_valid
         })

@@ -123,6 +123,7 @@ impl<A: Application> Voter<A> {
         state: &ChainState,
         committee: &Arc<Committee>,
         key: EpochKey,
+        is_first_start: bool,
     ) -> Vec<VoterEvent> {
         let Some(member_index) = committee.find_member(&context.environment.node_key) else {
             return Vec::new();
@@ -136,6 +137,7 @@ impl<A: Application> Voter<A> {
             bls_signer: key.signer,
             committed: state.get_header().clone(),
             has_complete_vote_log: key.has_complete_vote_log,
+            is_first_start,
             idle_block_interval_us: state.config.idle_block_interval_us,
             min_block_interval_us: state.config.min_block_interval_us,
             min_view_timeout_us: state.config.min_view_timeout_us,

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use bexley_crypto::{Committee, SharedCrypto};
+use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
@@ -65,7 +65,7 @@ pub(crate) struct OrderLogApplication {
     may_end_epoch: bool,
     /// The height of the last block that went to the executor.
     committed_height: BlockHeight,
-    validators: Arc<Committee>,
+    validators: Arc<ValidatorHistory>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
@@ -85,7 +85,7 @@ impl OrderLogApplication {
         context: &Context<'_>,
         header: &BlockHeader,
         engine: MatchingEngine,
-        validators: Arc<Committee>,
+        validators: Arc<ValidatorHistory>,
     ) -> Self {
         let records_events = context.environment.config.publishes_book_events;
         let machine = EngineMachine::new(header, engine, records_events);
@@ -111,6 +111,10 @@ impl OrderLogApplication {
 
     pub(super) fn get_request_pool(&mut self) -> &mut RequestPool {
         &mut self.requests
+    }
+
+    pub fn set_validators(&mut self, validators: Arc<ValidatorHistory>) {
+        self.validators = validators;
     }
 
     pub fn add_committee(&mut self, committee: Arc<Committee>) {

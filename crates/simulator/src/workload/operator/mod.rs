@@ -2,6 +2,7 @@
 //! stops nodes.
 
 mod proposals;
+mod validators;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -38,6 +39,11 @@ enum Step {
     /// Schedules the newest rules a few blocks ahead, so that they can start during later steps.
     ScheduleRules,
     WaitForRules,
+    ScheduleValidators {
+        is_deployed: bool,
+    },
+    WaitForValidators,
+    RetireValidators,
 }
 
 pub(crate) struct Operator {
@@ -50,6 +56,8 @@ pub(crate) struct Operator {
     /// Every set that was proposed, with its members' nodes.
     proposed_sets: Vec<(TestCommittee, Vec<NodeId>)>,
     destroyed_nodes: BTreeSet<NodeId>,
+    /// The nodes of every validator set that was proposed, and of that of genesis.
+    pub validator_sets: Vec<(Epoch, Vec<NodeId>)>,
 }
 
 impl Operator {
@@ -86,6 +94,7 @@ impl Operator {
             ]);
         }
         steps.extend(upgrade.map(|_| WaitForRules));
+        Self::insert_validator_steps(&mut steps, scenario, random);
         let (proposed_sets, destroyed_nodes, archive_followers) = Default::default();
         Self {
             progress_at_us: 0,
@@ -94,7 +103,38 @@ impl Operator {
             proposal: None,
             proposed_sets,
             destroyed_nodes,
+            validator_sets: Vec::new(),
         }
+    }
+
+    /// A change begins before or after the other steps, and its last one may overlap with them.
+    fn insert_validator_steps(
+        steps: &mut VecDeque<Step>,
+        scenario: &Scenario,
+        random: &mut Random,
+    ) {
+        use Step::*;
+        let mut own_steps = VecDeque::new();
+        for _ in 0..scenario.validator_rotation_count {
+            own_steps.push_back(WaitUntil {
+                time_us: random.draw_integer(0..scenario.healing_at_us * 3 / 4),
+            });
+            if random.draw_bool(15) {
+                own_steps.extend([ScheduleValidators { is_deployed: false }, WaitForProposal]);
+            }
+            own_steps.extend([
+                ScheduleValidators { is_deployed: true },
+                WaitForProposal,
+                WaitForValidators,
+                RetireValidators,
+            ]);
+        }
+        if !own_steps.is_empty() && scenario.upgrade_at_us.is_none() && random.draw_bool(70) {
+            let overlapping_steps = own_steps.split_off(own_steps.len() - 2);
+            own_steps.append(steps);
+            (*steps, own_steps) = (own_steps, overlapping_steps);
+        }
+        steps.extend(own_steps);
     }
 
     pub fn record_proposed_set(&mut self, committee: TestCommittee, members: Vec<NodeId>) {
@@ -215,6 +255,12 @@ impl Simulation {
                 return self.checkers.ledger.get_scheduled_set().is_none()
                     && self.checkers.get_last_epoch().status == EpochStatus::Active;
             }
+            Step::ScheduleValidators { is_deployed } => self.propose_validators(is_deployed),
+            Step::WaitForValidators => {
+                return self.checkers.ledger.get_view().scheduled_validators.is_none();
+            }
+            Step::RetireValidators if self.random.draw_bool(30) => {}
+            Step::RetireValidators => self.retire_inactive_validators(),
             Step::ScheduleRules => self.propose_rules(),
             Step::WaitForRules
                 if self.checkers.ledger.get_rules_version() < RulesVersion::NEWEST =>

@@ -1,0 +1,79 @@
+//! Validators join and leave a generated cluster while it trades.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::{
+    gateway::call_gateway,
+    support::{TestCluster, wait_until},
+};
+
+fn list_voters(test: &TestCluster) -> Vec<String> {
+    let status = test.call("cluster status");
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    let voters = nodes.filter(|node| node["role"] == "validator" && node["is_voting"] == true);
+    voters.map(|node| node["name"].as_str().unwrap()["validator-".len()..].to_owned()).collect()
+}
+
+fn copy_genesis(test: &TestCluster, directory: &str) -> String {
+    fs::create_dir(test.get_path(directory)).unwrap();
+    let path = format!("{directory}/genesis.json");
+    fs::copy(test.get_path("net/genesis.json"), test.get_path(&path)).unwrap();
+    format!("--genesis {path}")
+}
+
+#[test]
+fn replaces_every_validator_and_keeps_all_proofs_valid() {
+    let test =
+        TestCluster::start("--standby-validators 4 --gateways 1 --checkpoint-interval-ms 600");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    test.call("proof fill --market 0 --fill-sequence 1 --output old.json");
+    assert_eq!(test.call("admin rotate-validators")["validator_epoch"], 1);
+    assert_eq!(test.call("cluster status")["validator_epoch"], 1);
+    wait_until("only the new set votes", || list_voters(&test) == ["4", "5", "6", "7"]);
+    for index in 0..4 {
+        test.call(&format!("cluster stop --node validator-{index}"));
+    }
+    assert_eq!(test.buy_and_prove()["validator_epoch"], 1);
+    test.call("account transfer --account 0 --recipient 1 --asset 0 --amount 1");
+    let node_key = test.cluster.find_node("validator-4").unwrap().node_key;
+    assert_eq!(call_gateway(&test, "validators", None)[0]["node_key"], json!(node_key));
+
+    let stranger = copy_genesis(&test, "stranger");
+    test.run_json(&format!("proof fill --market 0 --fill-sequence 2 --output new.json {stranger}"));
+    for name in ["matcher-3", "validator-7"] {
+        test.call(&format!("cluster stop --node {name}"));
+        fs::remove_dir_all(test.get_path(&format!("net/nodes/{name}/data"))).unwrap();
+        test.start_nodes(Some(name));
+        wait_until("the node votes again", || test.get_node_status(name)["is_voting"] == true);
+    }
+    test.call("cluster stop");
+    let offline = copy_genesis(&test, "offline");
+    for (name, epoch) in [("old", 0), ("new", 1)] {
+        for chain in [&offline, "--directory net"] {
+            let proof = test.run_json(&format!("proof verify {name}.json {chain}"));
+            assert_eq!(proof["validator_epoch"], epoch);
+        }
+    }
+    test.start_nodes(None);
+    test.buy_and_prove();
+    assert_eq!(test.call("audit --rematch")["fill_count"], 3);
+}
+
+#[test]
+fn grows_and_shrinks_the_set_and_replaces_a_stuck_change() {
+    let test = TestCluster::start("--standby-validators 3");
+    test.assert_call_failure("admin rotate-validators --remove validator-0", "would not be 4 to");
+    for name in ["validator-5", "validator-6"] {
+        test.call(&format!("cluster stop --node {name}"));
+    }
+    test.assert_call_failure("admin rotate-validators --timeout-s 1", "of the 3 required members");
+    test.call("admin rotate-validators --add validator-4,validator-1");
+    wait_until("five validators vote", || list_voters(&test) == ["0", "1", "2", "3", "4"]);
+    assert_eq!(test.call("admin rotate-validators --remove validator-2")["validator_epoch"], 2);
+    wait_until("four validators vote", || list_voters(&test) == ["0", "1", "3", "4"]);
+    test.place_order(0, "sell", 1);
+    assert_eq!(test.buy_and_prove()["validator_epoch"], 2);
+}

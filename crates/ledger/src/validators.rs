@@ -1,0 +1,138 @@
+//! The life cycle of validator epochs.
+//!
+//! 1. Governance schedules a change. It can replace or cancel the schedule until step 3.
+//! 2. The members of the scheduled set report that they are ready.
+//! 3. The block that reaches `compute_readiness_threshold` ends the epoch.
+//! 4. The next block, the first of the new set, opens with the proof of that end. So the state
+//!    holds every handover, and any node can lead a client from genesis to the current set.
+//!
+//! The ledger checks no proof of possession of a validator, because 1,000 of them would stall a
+//! block. Each reporter has checked them, and more than `f` members report.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bexley_crypto::check_member_list;
+use bexley_types::{
+    BlockHeight, Epoch, EpochEnd, ErrorCode, GenesisHeader, HandoverProof, NodeKey,
+    ReadinessReport, Tier, ValidatorChange, ValidatorHandover, ValidatorSchedule, ValidatorSet,
+    client_protocol::ValidatorScheduleView, compute_readiness_threshold,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::extended_state::append_change;
+
+/// The `vote_log_nonce` of each member that has reported.
+type Reports = Arc<BTreeMap<NodeKey, u64>>;
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ValidatorRegistry {
+    /// Entry `e` ends epoch `e`.
+    handovers: Arc<Vec<Arc<ValidatorHandover>>>,
+    /// The reports with which the current epoch began.
+    active_reports: Reports,
+    schedule: Option<Arc<ValidatorSchedule>>,
+    scheduled_reports: Reports,
+    /// Set by the epoch's last block.
+    end: Option<EpochEnd>,
+}
+
+impl ValidatorRegistry {
+    /// Returns the epoch of the newest block.
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.handovers.len() as u64)
+    }
+
+    pub fn get_handovers(&self) -> &[Arc<ValidatorHandover>] {
+        &self.handovers
+    }
+
+    pub fn get_schedule(&self) -> Option<&Arc<ValidatorSchedule>> {
+        self.schedule.as_ref()
+    }
+
+    /// Returns `None` unless the newest block is the last of its epoch.
+    pub fn get_end(&self) -> Option<EpochEnd> {
+        self.end
+    }
+
+    pub(crate) fn create_schedule_view(&self) -> Option<ValidatorScheduleView> {
+        let member_count = self.schedule.as_ref()?.set.members.len();
+        Some(ValidatorScheduleView {
+            member_count: member_count as u32,
+            ready_count: self.scheduled_reports.len() as u32,
+            required_count: compute_readiness_threshold(member_count) as u32,
+        })
+    }
+
+    /// `epoch` is the current or the scheduled one.
+    pub fn find_vote_log_nonce(&self, epoch: Epoch, node_key: &NodeKey) -> Option<u64> {
+        let is_active = epoch == self.get_epoch();
+        let reports = if is_active { &self.active_reports } else { &self.scheduled_reports };
+        reports.get(node_key).copied().filter(|_| is_active || epoch == self.get_epoch().next())
+    }
+
+    pub(crate) fn schedule_change(
+        &mut self,
+        genesis: &GenesisHeader,
+        change: &ValidatorChange,
+        governance_nonce: u64,
+    ) -> Result<(), ErrorCode> {
+        let mut set = ValidatorSet { epoch: Epoch(0), members: genesis.validators.clone() };
+        let earlier_changes = self.handovers.iter().map(|handover| &handover.change);
+        earlier_changes.chain([change]).try_for_each(|change| change.apply_to(&mut set))?;
+        check_member_list(Tier::Settlement, &set.members)
+            .map_err(|_| ErrorCode::InvalidValidatorSet)?;
+        let schedule = ValidatorSchedule { change: change.clone(), set, governance_nonce };
+        self.schedule = (!change.is_empty()).then(|| Arc::new(schedule));
+        self.scheduled_reports = Reports::default();
+        Ok(())
+    }
+
+    pub(crate) fn check_report(&self, report: &ReadinessReport) -> Result<(), ErrorCode> {
+        let is_expected = self.schedule.as_ref().is_some_and(|schedule| {
+            schedule.governance_nonce == report.governance_nonce
+                && !self.scheduled_reports.contains_key(&report.node_key)
+                && schedule.set.find_member(&report.node_key).is_some()
+        });
+        is_expected.then_some(()).ok_or(ErrorCode::UnexpectedReport)
+    }
+
+    /// `report` has passed `check_report`.
+    pub(crate) fn record_report(&mut self, report: &ReadinessReport) {
+        Arc::make_mut(&mut self.scheduled_reports).insert(report.node_key, report.vote_log_nonce);
+    }
+
+    /// Runs after the block's transactions.
+    pub(crate) fn finish_block(&mut self, height: BlockHeight) {
+        let ready_count = self.scheduled_reports.len();
+        self.end = (self.schedule.as_ref().map(|schedule| &schedule.set))
+            .filter(|set| ready_count >= compute_readiness_threshold(set.members.len()))
+            .map(|set| EpochEnd { last_height: height, next_set_digest: set.compute_digest() });
+    }
+
+    /// It checks no signature.
+    pub(crate) fn check_handover(&self, proof: &HandoverProof) -> Result<(), ErrorCode> {
+        let header = &proof.header;
+        let is_expected = self.end.is_some()
+            && (header.epoch, header.get_epoch_end()) == (self.get_epoch(), self.end);
+        is_expected.then_some(()).ok_or(ErrorCode::UnexpectedHandover)
+    }
+
+    /// `proof` has passed `check_handover`.
+    pub(crate) fn apply_handover(&mut self, proof: &HandoverProof) {
+        let change = self.schedule.take().expect("the epoch has ended").change.clone();
+        let handover = ValidatorHandover { change, proof: proof.clone() };
+        Arc::make_mut(&mut self.handovers).push(Arc::new(handover));
+        (self.active_reports, self.end) = (std::mem::take(&mut self.scheduled_reports), None);
+    }
+
+    /// See `ExtendedState::append_changes`.
+    pub(crate) fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
+        let Self { handovers, active_reports, schedule, scheduled_reports, end } = self;
+        append_change(&handovers.last(), &parent.handovers.last(), bytes);
+        append_change(active_reports, &parent.active_reports, bytes);
+        append_change(schedule, &parent.schedule, bytes);
+        append_change(scheduled_reports, &parent.scheduled_reports, bytes);
+        append_change(end, &parent.end, bytes);
+    }
+}

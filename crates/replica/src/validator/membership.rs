@@ -1,0 +1,250 @@
+//! Decides in which validator epoch this node votes, and reports its readiness for the next one.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bexley_consensus::Grid;
+use bexley_crypto::{Committee, verify_new_validators};
+use bexley_types::{
+    Epoch, MILLISECOND_US, MonotonicTime, NodeKey, ReadinessReport, Transaction, ValidatorSchedule,
+};
+use rand::Rng;
+
+use crate::{
+    ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record, StartError,
+    completion::ValidatorCompletion,
+    context::Context,
+    settlement::{SettlementApplication, SettlementChain},
+};
+
+/// The operator may create a key after governance has scheduled the set.
+const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+const MIN_REPORT_INTERVAL_US: u64 = 500 * MILLISECOND_US;
+/// Spreads the reports of a large set over several blocks.
+const REPORT_INTERVAL_US_PER_MEMBER: u64 = 4 * MILLISECOND_US;
+/// The epochs in which a node that has no chain yet looks for a key.
+const MAX_SEARCHED_EPOCH: u64 = 4_096;
+
+/// This node's progress toward its report for one schedule.
+struct Candidacy {
+    governance_nonce: u64,
+    /// `None` while a job checks the proofs of possession.
+    is_set_valid: Option<bool>,
+    next_report_at: MonotonicTime,
+}
+
+/// The `vote_log_nonce` that this process reports for every schedule of `epoch`.
+struct ProcessNonce {
+    epoch: Epoch,
+    nonce: u64,
+    /// The vote log's length after its record.
+    record_count: u64,
+}
+
+pub(super) struct Membership {
+    /// The other members of this node's grid row.
+    row: Vec<NodeKey>,
+    /// Each `vote_log_nonce` in the vote log, with its epoch.
+    logged_nonces: BTreeMap<u64, Epoch>,
+    process_nonce: Option<ProcessNonce>,
+    candidacy: Option<Candidacy>,
+    next_key_retry_at: MonotonicTime,
+}
+
+/// A validator keeps its key until governance replaces it, so the key may be of any earlier epoch.
+fn load_key(context: &Context<'_>, committee: &Committee) -> Option<EpochKey> {
+    let index = committee.find_member(&context.environment.node_key)?;
+    let expected = committee.get_members()[usize::from(index.0)].bls_key;
+    (0..=committee.get_epoch().0)
+        .rev()
+        .filter_map(|epoch| context.environment.keys.load_epoch_key(Epoch(epoch)))
+        .find(|key| key.signer.get_public_key() == expected)
+}
+
+impl Membership {
+    pub fn load(
+        context: &Context<'_>,
+        validators: &Committee,
+        logged_nonces: BTreeMap<u64, Epoch>,
+    ) -> Result<Self, StartError> {
+        let has_key = |epoch| context.environment.keys.load_epoch_key(Epoch(epoch)).is_some();
+        // A node that has lost its disk may hold only the key of an epoch that it has not reached.
+        if validators.find_member(&context.environment.node_key).is_some()
+            && load_key(context, validators).is_none()
+            && !(validators.get_epoch().0 + 1..=MAX_SEARCHED_EPOCH).any(has_key)
+        {
+            return Err(StartError::ValidatorKey);
+        }
+        let (row, process_nonce, candidacy, next_key_retry_at) = Default::default();
+        Ok(Self { row, logged_nonces, process_nonce, candidacy, next_key_retry_at })
+    }
+
+    pub fn get_row(&self) -> &[NodeKey] {
+        &self.row
+    }
+
+    pub fn reappend_records(&mut self, context: &mut Context<'_>, committed_epoch: Epoch) {
+        self.logged_nonces.retain(|_, epoch| *epoch >= committed_epoch);
+        for (&nonce, &epoch) in &self.logged_nonces {
+            context.append_record(&Record::VoteLogNonce { epoch, nonce });
+        }
+    }
+
+    /// Votes in the newest epoch, once the ledger has reached the block from which it starts.
+    pub fn update_voting(
+        &mut self,
+        context: &mut Context<'_>,
+        chain: &mut SettlementChain,
+        ledger: &SettlementApplication,
+    ) {
+        let (committee, node_key) = (ledger.get_validators(), context.environment.node_key);
+        let epoch = committee.get_epoch();
+        match chain.get_voting_committee() {
+            Some(voting) if voting.get_epoch() == epoch => return,
+            Some(_) => self.leave_epoch(context, chain),
+            None => {}
+        }
+        let Some(member) = committee.find_member(&node_key) else { return };
+        let view = ledger.get_view();
+        if !ledger.get_tracker().is_current(view.finalized_block.get_header())
+            || !chain.can_vote_in(epoch)
+        {
+            return;
+        }
+        let Some(mut key) = self.retry_loading_key(context, committee) else { return };
+        let reported = view.finalized.get_validators().find_vote_log_nonce(epoch, &node_key);
+        key.has_complete_vote_log |=
+            reported.is_some_and(|it| self.logged_nonces.contains_key(&it));
+        let is_first_start = self.process_nonce.take_if(|it| Some(it.nonce) == reported).is_some();
+        let grid = Grid::new(committee);
+        self.row = grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)).collect();
+        if epoch > Epoch(0) {
+            // The previous validators may soon be gone, with their copies of their last block.
+            context.outputs.push(Output::SyncBlocks);
+        }
+        chain.start_voting(context, ledger, committee, key, is_first_start);
+    }
+
+    /// In a mesh, other members may still wait for a finalize vote that this node will not send.
+    fn leave_epoch(&mut self, context: &mut Context<'_>, chain: &mut SettlementChain) {
+        let (row, voting) = (std::mem::take(&mut self.row), chain.get_voting_committee());
+        let is_mesh = voting.is_some_and(|committee| committee.get_members().len() == row.len());
+        if let Some(block) = chain.get_tip().filter(|_| is_mesh).cloned() {
+            let (payloads, sent_at) = (Vec::new(), context.wall_time);
+            let announcement = ChainMessage::Announcement { block, payloads, sent_at };
+            context.send_message(row, &PeerMessage::Settlement(announcement));
+        }
+        chain.stop_voting();
+    }
+
+    fn retry_loading_key(
+        &mut self,
+        context: &mut Context<'_>,
+        committee: &Committee,
+    ) -> Option<EpochKey> {
+        let key = context.is_due(self.next_key_retry_at).then(|| load_key(context, committee))?;
+        if key.is_none() {
+            context.take_interval(&mut self.next_key_retry_at, KEY_RETRY_INTERVAL_US);
+        }
+        key
+    }
+
+    /// Returns this node's report for the scheduled set, at intervals until the ledger has one.
+    pub fn poll_report(
+        &mut self,
+        context: &mut Context<'_>,
+        chain: &mut SettlementChain,
+        ledger: &SettlementApplication,
+    ) -> Option<Transaction> {
+        let holds_history = retain_unarchived_blocks(context, chain, ledger);
+        let (schedule, committee) = ledger.get_tracker().get_schedule()?;
+        let (node_key, epoch) = (context.environment.node_key, committee.get_epoch());
+        let governance_nonce = schedule.governance_nonce;
+        committee.find_member(&node_key)?;
+        if self.candidacy.as_ref().is_none_or(|it| it.governance_nonce != governance_nonce) {
+            chain.is_ready().then(|| self.retry_loading_key(context, committee))??;
+            self.start_candidacy(context, ledger.get_validators(), schedule, committee);
+        }
+        let (candidacy, own) = self.candidacy.as_mut().zip(self.process_nonce.as_ref())?;
+        let registry = ledger.get_view().finalized.get_validators();
+        if candidacy.is_set_valid != Some(true)
+            || context.environment.synced_record_count < own.record_count
+            || !(chain.is_ready() && holds_history)
+            || registry.find_vote_log_nonce(epoch, &node_key).is_some()
+            || !context
+                .take_interval(&mut candidacy.next_report_at, compute_report_interval_us(committee))
+        {
+            return None;
+        }
+        let report = ReadinessReport { node_key, governance_nonce, vote_log_nonce: own.nonce };
+        let message = report.create_signing_message(&context.environment.chain_id);
+        let signature = context.environment.node_signer.sign_message(&message);
+        Some(Transaction::Readiness { report, signature })
+    }
+
+    /// Opens the links of the next epoch, logs a nonce for it, and starts to check its new keys.
+    fn start_candidacy(
+        &mut self,
+        context: &mut Context<'_>,
+        current: &Arc<Committee>,
+        schedule: &Arc<ValidatorSchedule>,
+        committee: &Committee,
+    ) {
+        let index = committee.find_member(&context.environment.node_key).expect("it is a member");
+        for neighbor in Grid::new(committee).list_neighbors(index) {
+            let member = &committee.get_members()[usize::from(neighbor.0)];
+            let known = current.find_member(&member.node_key);
+            let member = known.map_or(member, |it| &current.get_members()[usize::from(it.0)]);
+            context.register_peer(member.node_key, &member.peer_address, true);
+        }
+        let epoch = committee.get_epoch();
+        if self.process_nonce.as_ref().is_none_or(|own| own.epoch != epoch) {
+            let nonce = context.environment.rng.random();
+            self.logged_nonces.insert(nonce, epoch);
+            context.append_record(&Record::VoteLogNonce { epoch, nonce });
+            context.outputs.push(Output::SyncVoteLog);
+            let record_count = context.environment.appended_record_count;
+            self.process_nonce = Some(ProcessNonce { epoch, nonce, record_count });
+        }
+        let (current, schedule) = (current.clone(), schedule.clone());
+        let governance_nonce = schedule.governance_nonce;
+        context.run_job(JobPriority::Background, move |_| {
+            let result = verify_new_validators(
+                &**current.get_crypto(),
+                current.get_chain_id(),
+                &schedule.change,
+            )
+            .inspect_err(|error| tracing::error!(%error, "the scheduled validators are invalid"));
+            ValidatorCompletion::ScheduleVerified { governance_nonce, is_valid: result.is_ok() }
+        });
+        let spread_us = REPORT_INTERVAL_US_PER_MEMBER * committee.get_members().len() as u64;
+        let next_report_at = context.now.add_us(context.add_jitter(spread_us));
+        self.candidacy = Some(Candidacy { governance_nonce, is_set_valid: None, next_report_at });
+    }
+
+    pub fn finish_schedule_check(&mut self, governance_nonce: u64, is_valid: bool) {
+        if let Some(it) =
+            self.candidacy.as_mut().filter(|it| it.governance_nonce == governance_nonce)
+        {
+            it.is_set_valid = Some(is_valid);
+        }
+    }
+}
+
+/// A joining member fetches the blocks that the archives lack, which would otherwise be lost with the
+/// members that leave. Returns whether this node lacks none of them.
+fn retain_unarchived_blocks(
+    context: &mut Context<'_>,
+    chain: &mut SettlementChain,
+    ledger: &SettlementApplication,
+) -> bool {
+    let (current, node_key) = (ledger.get_validators(), &context.environment.node_key);
+    let is_joining = ledger.get_tracker().get_schedule().is_some_and(|(_, next)| {
+        next.find_member(node_key).is_some() && current.find_member(node_key).is_none()
+    });
+    let predecessors: Vec<_> = current.iter_node_keys().take_while(|_| is_joining).collect();
+    chain.retain_unarchived_blocks(context, &predecessors) || !is_joining
+}
+
+fn compute_report_interval_us(committee: &Committee) -> u64 {
+    MIN_REPORT_INTERVAL_US.max(REPORT_INTERVAL_US_PER_MEMBER * committee.get_members().len() as u64)
+}

@@ -1,0 +1,42 @@
+# Changing the validator set
+
+## Problem
+
+At `a800f50` the validators were those of genesis forever. A lost key or operator used up part of f for good. The
+released Python client parses block headers, so their encoding had to stay, and 1,000 validators cannot pause for long.
+
+## Decisions
+
+| Question | Option | Result |
+|---|---|---|
+| How a header names the next set | A new header field | Breaks the released client at once. |
+| | A new `BlockContent` tag, only in an epoch's last block (chosen) | That client works until the first change, after which it lacks the keys anyway. |
+| Readiness | Gossip, as the matchers do | Each voter would judge by its own view, and 1,000 members would send to 1,000. |
+| | A transaction from each member (chosen) | The end of the epoch is a function of the ledger. It costs 1,000 Ed25519 checks, spread over 4 s. |
+| Proofs of possession | In the block, as for matchers | 300 pairings on the execution thread of every validator: about 0.5 s of CPU each, at 1.6 ms a pairing. |
+| | By each member before it reports (chosen) | Off the block path. More than f members attest, and governors and the audit check too. |
+| Keys | A fresh key for every member and epoch | Every change would need 1,000 operators to act. |
+| | Members keep their key (chosen) | Votes sign their epoch, so nothing replays. The proposal lists only the difference. |
+| Where handovers live | In the archives' blocks | A node that has pruned could not lead a client or a new node. |
+| | In the ledger, as the first transaction of the new epoch (chosen) | About 0.7 KB plus 250 bytes for each added member. |
+| The grid | Shuffled by epoch | All links of every validator would change. |
+| | The same in each epoch, with stable indexes (chosen) | Only links to replaced members change, and they open in advance. |
+
+A kept key has a cost: the mark that a vote log is complete belongs to the key, so a member that once lost its disk
+would count against f at the start of every later epoch. Its report therefore carries a nonce that its vote log holds.
+If the ledger has that nonce, the log is older than the epoch. If the running process drew it, no earlier process can
+have voted, so the member also skips the recovery round, whose retry interval is 1 s at 1,000 members.
+
+## What the simulator found
+
+| Seeds that failed | Cause | Fix |
+|---|---|---|
+| 1 of 300 | A matcher that installed a snapshot could not verify the older settlement blocks that its order log still needed. | Old history is verified with the set of its own epoch. |
+| 6 of 2,500 | Archives that were down for two changes knew only validators that had stopped, and stranded every node that relied on them. | The leader tells archives and matchers the epoch every 2 s, and they fetch the handovers from it. |
+| 4 of 2,500 | A joining member that caught up slowly kept asking the previous set, which had stopped. | A follower whose publisher is silent asks the archives too, and an announcement of an unknown epoch makes it fetch the handovers. |
+
+## Not built
+
+Anchors do not expire. An expiry would stop a client that has only `genesis.json` from ever connecting to an old chain.
+A proof of an ended epoch still trusts that epoch's keys: removing that needs an accumulator of all block digests, and
+a path to it in each proof.
