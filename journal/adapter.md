@@ -56,4 +56,6 @@ Fields and codes were compared with `rest-api.md`, `errors.md`, `user-data-strea
 neither code -1013 nor `userDataStream.subscribe.signature`; both are checked only against ccxt.
 
 The Python package passed the protocol's vectors at its first run, with no change to `docs/protocol.md`. It
-took 0.7 to 1.1 s per fill proof with `py_ecc`, on the same loaded machine.
+took 0.7 to 1.1 s per fill proof with `py_ecc`, on the same loaded machine. It has since moved to a native library
+([client-trust.md](client-trust.md)). [adapter-conformance.md](adapter-conformance.md) has a second comparison with Binance's
+documents, and the changes that followed.

@@ -104,7 +104,8 @@ time for which the virtual CPUs waited for the host's during the script.
   baseline in none. In the other seven runs, 64% to 84% of the actions timed out. Fills/s exceeds
   actions/s in the `fill-heavy` ones, so orders executed after their clients' timeout.
 - In those seven runs the nodes and the load generator used only 23 to 26 cores, and `fill-heavy`
-  settled 38% to 51% of the offered rate. Throughput falls under overload; the cause was not measured.
+  settled 38% to 51% of the offered rate. Throughput falls under overload;
+  [matcher-throughput.md](matcher-throughput.md) later found the causes.
 - Only runs 5 to 7 repeat a configuration. Every other comparison is one pair with different seeds,
   so it establishes no gain. The candidate's final p50 is lower in all five such pairs with a result,
   and its p99 in four; run 2 is worse.

@@ -46,4 +46,5 @@ The first row understates a long run, because its last 4 s were signed ahead. Si
 
 On 1,795,861 fills and 2,000,000 accounts, checking the chain took 1.5 s in one run and 2.4 s in
 another, and `--rematch` 5.9 s more. That extrapolates to about 45 to 75 s, and 3 minutes more, for
-54 million fills. Neither that size nor 1,000 validators was measured.
+54 million fills. Neither that size nor 1,000 validators was timed. `bench` has since signed as many requests ahead as fit
+in an eighth of the memory ([matcher-throughput.md](matcher-throughput.md)).

@@ -116,7 +116,8 @@ and vote syncs waited behind them ([matcher-throughput.md](matcher-throughput.md
 
 A chain now has `snapshot_stride` and `snapshot_phase`, and `cluster init` sets a stride of up to 4 on such a disk.
 That leaves 12 or 13 of the 40 snapshots. A checkpoint's phase is its timestamp divided by the interval, modulo the
-stride. The counter of large validator sets starts at a random value, so it could not assure two nodes per checkpoint.
+stride. The counter that large validator sets used started at a random value, so it could not assure two nodes per checkpoint.
+It has since been [removed](executor-ownership.md#components).
 
 Alternately, on a 32-core AMD EPYC virtual machine that ran nothing else, in ms. Every audit passed, and nothing timed out.
 
@@ -144,7 +145,7 @@ A cluster of 28 processes, with 700,000 accounts, 500 actions/s and a 5 s interv
 snapshots, served five balance proofs, and passed its audit after a validator and a matcher lost their disks and all
 nodes were killed. The matcher downloaded both snapshots; the validator replayed blocks.
 
-The simulator's scenarios keep the default. In a scratch build with strides of 2 for settlement and 4 for the order
+The simulator's seeds then kept the default; [a third now set a stride](executor-ownership.md#components). In a scratch build with strides of 2 for settlement and 4 for the order
 log, which leaves fewer nodes per phase than `init` would, 9 of 300 seeds failed `Agreement`: it requires that some node
 has stored a checkpoint when it is published. A quorum that only hashed it can publish it, so a stride gives up that
 property. With the checker comparing only the roots that were stored, 2,000 seeds passed.

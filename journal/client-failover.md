@@ -44,4 +44,5 @@ as certified and then settled. Only the pause delayed a trade past 300 ms: its t
 
 A header did not commit to the active matcher set, and a view carried no proof of its height. So a
 Byzantine node could give a client a false set after epoch 0, or a false height that blocked its reads.
-[money-review.md](money-review.md) records the fix.
+[verified-heights.md](verified-heights.md) records the fix. Failover could also reorder an account's requests, until
+[account-order.md](account-order.md).

@@ -2,9 +2,9 @@
 
 ## Problem
 
-We wrote our own Simplex core because the design study measured 28 ms of CPU per validator and view for
-`commonware-consensus` at n = 1,000. That figure came from another harness, an older release and
-`opt-level = 2`. The target is 2 times less CPU than the peer at n = 1,000 in the same run, and the goal 5.
+We wrote our own Simplex core because a prototype, written before this project, measured 28 ms of CPU per validator and view
+for `commonware-consensus` at n = 1,000. It ran 1,000 engines of release 2026.9.0 in one process for three views, with in-memory
+channels, empty blocks, a journal on a RAM disk and `opt-level = 2`. The target is 2 times less CPU than the peer at n = 1,000 in the same run, and the goal 5.
 
 ## Method
 
@@ -56,7 +56,7 @@ n = 1,000: 3.83 against 23.36 ms, 3.37 against 17.17, and 3.82 against 21.27.
 
 ## What went wrong
 
-- The design study's 28 ms overstates the peer: this release and profile take 19 to 22 ms.
+- The prototype's 28 ms overstates the peer: this release and profile take 19 to 22 ms.
 - We assumed that BLS was the peer's best scheme. At n = 100, Ed25519 is.
 - The screening run shared one table of public keys among our validators, which helps the CPU caches. The
   other runs do not.
@@ -64,6 +64,6 @@ n = 1,000: 3.83 against 23.36 ms, 3.37 against 17.17, and 3.82 against 21.27.
   was ours: 3.30 ms, with 7.3 frames per block.
 - The peer compiles only if every commonware crate is at 2026.10.0, so our crypto crate accepts that release.
 
-Not measured: the peer behind a layer that routes its votes to one aggregator. The design study's figure for
-that is 9 to 11 ms, but such a layer is no configuration of the peer, and has no fallback for a faulty
+Not measured: the peer behind a layer that routes its votes to one aggregator. The prototype took
+9 to 11 ms that way, over four to five views, but such a layer is no configuration of the peer, and has no fallback for a faulty
 aggregator.

@@ -3,7 +3,8 @@
 ## Problem
 
 One core must order 300 views a second among 12 matchers and finalize among 1,000 validators that
-share about 250 cores. A pairing takes 1.6 ms (the design study's figure), so pairings bound latency.
+share about 250 cores. A pairing check took 1.6 ms in [a prototype benchmark](signature-scheme.md#options-that-were-not-built)
+of `blst` on one shared Zen 5 core, so pairings bound latency.
 A failed leader must cost well under a second, and nothing may open the 499,500 links of a full mesh.
 
 Unless marked as CPU time, the numbers below come from the crate's test harness: simulated time,
@@ -62,8 +63,7 @@ finalization resumed 110 ms after it healed. Losing the leader's row and column,
 
 A mesh halves the latency, because the root's pairing and the members' pairing are no longer serial, so
 small validator sets use it. The limit of 20 is a guess. Every validator does 2.00 pairings per view,
-and relays do no more than others. The design study measured 28 ms of CPU per validator and view for
-`commonware-consensus` at this size, in a different harness.
+and relays do no more than others. [consensus-peers.md](consensus-peers.md) compares that with `commonware-consensus`.
 
 What went wrong:
 
@@ -77,7 +77,7 @@ What went wrong:
   changed together with the fix above.
 
 Not measured by itself: the early sum at three quarters of a row. The harness has too little variance
-between nodes to show its effect.
+between nodes to show its effect. Sums at 70% and 85% later replaced it ([latency-under-load.md](latency-under-load.md)).
 
 ## Recovery
 
@@ -94,7 +94,7 @@ columns of row members, without dialing.
 A simultaneous start costs 12 to 15 ms of CPU per validator. Twelve matchers finalize within 15 ms of
 the last one's start, in each of 50 seeds.
 
-Two decisions go beyond the design study. An answer counts only when the node holds a certificate as
+Two further rules protect the floor of `c + 2`, where `c` is the highest certified view in the answers. An answer counts only when the node holds a certificate as
 high as its claim, so a false claim cannot push the floor out of reach. A node counts as voting only
 once its view is above its floor, since before that it does not hold the certificates that its
 forgotten votes imply.
@@ -114,4 +114,5 @@ each of five planted bugs:
 | The floor is one view lower | 181,018 |
 | A recovering node answers as voting | 475,129 |
 
-One sweep of 10,920 random fault schedules at 4 to 100 members found no violation and no stall.
+One sweep of 10,920 random fault schedules at 4 to 100 members found no violation and no stall. That model did not
+cover a disk that is rolled back only part of the way; [partial-rollback.md](partial-rollback.md) adds it.

@@ -7,7 +7,7 @@ simulator. It read only excerpts of the gateway, adapter, client, storage, netwo
 
 ## Problem
 
-The code was written in parallel, and three experiments (pipelined votes, two relays, chunked dissemination) had
+The review took place before release 0.1.0, and names the files of that time. The crates had been written in parallel, and three experiments (pipelined votes, two relays, chunked dissemination) had
 just been removed. Release measurements were under way, so no change could alter behavior, formats or speed.
 
 ## Method
@@ -44,6 +44,8 @@ had 7 lines, the 90th percentile 23, and the longest 56.
 ## Left as it is
 
 - `matcher/certifier.rs`, `chain/catch_up.rs` and `chain/mod.rs` have about 370 lines, but each has one job.
+  That judged files and missed the size of the objects, which [executor-ownership.md](executor-ownership.md) and
+  [consensus-components.md](consensus-components.md) later split.
 - The longest functions are `match` dispatches, constructors and tests.
 - `PeerMessage::is_request_frame` lists Borsh tags as numbers, to refuse a frame before it is decoded. Separate
   request and response enums would make that structural, but change the wire format. A test checks the list.

@@ -3,8 +3,8 @@
 ## Problem
 
 At 60,000 fills/s a batch holds 15 to 30 KB. A matcher sends it to one validator in each grid row, which
-relays it to about 31 others. The design study estimated 21 ms for that upload (30 KB at 355 Mbit/s), all
-on one relay's link. Chunks would spread it over several relays, and erasure coding would also remove the
+relays it to about 31 others. One TCP flow between two of the virtual machines had carried 355 Mbit/s in a prototype. At that
+rate, 31 copies of 30 KB take 21 ms, all on one relay's link. Chunks would spread it over several relays, and erasure coding would also remove the
 wait for the slowest of them.
 
 ## Options

@@ -1,19 +1,8 @@
 # Findings of the black-box fault test
 
 The test was written from the requirements and `docs/` alone, by a model that did not read `crates/`. All runs were on
-a shared 32-core machine at a load average of 100 to 170.
-
-## Design
-
-| Problem | Choice | Rejected |
-|---|---|---|
-| Knowing the right balances beside other load | List new assets and markets, and open new accounts | Genesis accounts: their balances depend on `--trace`, and their books mix with `bench` |
-| Knowing what a request without an ack did | Replay the recorded order log through a model of the rules, backpressure included | Comparing acks with each other, which cannot see a lost or doubled execution |
-| Partitions | A network namespace per node, and `ip rule ... blackhole` on the router between them | Port filters on loopback: a source port does not identify its node, and a killed test leaves rules behind |
-| The codec | Parse the types from `docs/protocol.md` | A written copy, which would have broken at each of that morning's wire changes |
-
-The first run without faults agreed with the product on every ack, fill, balance and certificate. So
-`protocol.md`, `ledger.md` and `trading-rules.md` suffice for an independent client and model.
+a shared 32-core machine at a load average of 100 to 170, unless a section says otherwise.
+[fault-test-design.md](fault-test-design.md) has its design.
 
 ## Product bugs
 
@@ -24,13 +13,13 @@ The first run without faults agreed with the product on every ack, fill, balance
 | 3 | `admin rotate-matchers` exited with 0 for an epoch that never finalized a block. | The run of bug 1 | Fixed. In the case of bug 6 it now exits with 1. |
 | 4 | On a full disk the replica thread panics while the storage thread exits with 74, so the exit status is a race. It was 74 in every run. | Node logs, `fill_disks` | Fixed: the replica thread waits for that exit. Seen twice, and in none of the three complete `full` runs |
 | 5 | An archive does not fetch a damaged block of a sealed segment again. It answers `Pruned` for that height, and `audit` passes without reporting it. | Trying the runbook | Fixed. `corrupt_archives` covers open segments only, because no run seals one. |
-| 6 | `rotate-matchers --force` onto more than f wiped members with prepared keys starts an epoch that never trades, and then advises `--force`. | Trying the runbook | Fixed; see [simulator-findings.md](simulator-findings.md) |
+| 6 | `rotate-matchers --force` onto more than f wiped members with prepared keys starts an epoch that never trades, and then advises `--force`. | Trying the runbook | Fixed; see [history-retention.md](history-retention.md#a-wiped-members-prepared-keys) |
 
 Bug 2 showed in only 3 of 86 and 1 of 1,967 `Expired` answers, because the request must be in a block at the moment
 of the fault. The `expiry` checker now also requires `log_time` to be a block's timestamp, which flagged 78 of
 those 86.
 
-## Gaps in the documentation
+## Gaps in the documentation at the time
 
 - Nothing said that more than f validators without vote logs halt the chain with no remedy. Two of four did.
 - `cluster start --node` returns before the node votes, which matters for a rolling restart.
@@ -76,9 +65,6 @@ accounts, and 5,000 actions/s from `bench` beside the recorder, for 190 s. The f
 
 All 20 checkers passed, and so did `audit` over 1,000 validators. Every node had recovered 30 s after the
 recording ended, which was about 35 s after the restart. No lock was refunded in this run.
-
-After a full disk, the replica thread could panic while the storage thread exited with 74. It now waits for
-that exit.
 
 ## Second review
 

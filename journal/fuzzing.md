@@ -98,5 +98,6 @@ and its clean run is weak evidence.
 
 ## Not solved
 
-- A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counts encoded bytes.
+- A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counted encoded bytes. It has since charged
+  the decoded size ([money-review.md](money-review.md), finding 13).
 - TLS records, HTTP and WebSocket framing, the gateway's stream to the adapter, and the adapter's order database are not fuzzed.

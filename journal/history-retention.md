@@ -49,8 +49,9 @@ effect on latency was not measured.
 
 ## A wiped member's prepared keys
 
-The member must know that its vote log is older than the epoch. A nonce in the order log shows that only for a
-handover. A nonce in `ScheduleMatchers` would change the member format and every tool that builds one. Instead, the
+The member must know that its vote log is older than the epoch. A fresh-nonce query to the old set would not show it: a
+member that had signed the seal, lost its disk and recovered could answer falsely. A nonce in the order log, the first fix, shows
+it only for a handover, because after a forced closure the next epoch can start while the old log still runs. A nonce in `ScheduleMatchers` would change the member format and every tool that builds one. Instead, the
 member asks the validators for their views under a fresh nonce. Only a voting validator answers, and a recovered one
 votes only above everything that it signed, so a quorum's views bound every block that was final by then. This covers
 both kinds of rotation, and replaces the nonce in the order log.

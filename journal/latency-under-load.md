@@ -5,7 +5,7 @@
 12 matchers on 4-core virtual machines, 993 validators on 125 two-core ones, 7 archives, 2,000,000
 accounts, `fill-heavy` at 60,000 actions/s. Every row is **one** run of 12 to 60 measured seconds on
 shared hosts, so differences under about 15% mean nothing. Rows 1 to 9 span no checkpoint under load.
-Other engineers' changes to the ledger and BLS arrived between rows 4 and 5
+Separate changes to the ledger and BLS arrived between rows 4 and 5
 ([state-machine-tuning.md](state-machine-tuning.md)), so row 5 does not isolate its own change.
 
 ## First series
@@ -144,14 +144,15 @@ were then 705, 1,109, 867, 457 and 616 ms. I have no trace of the one above a se
 | The code of `fd039e2`, with the scratch switches unset | 33 / 62, 187 / 418; 33 / 62, 184 / 338; 35 / 63, 188 / 358 |
 
 In the second row, one matcher's machine had an old binary during the first run, so 11 matchers ran, and the twelfth
-caught up during the second. `docs/performance.md` has the runs of the release build.
+caught up during the second. [release-0.1.0-runs.md](release-0.1.0-runs.md) has the runs of the release build.
 
 In the run with faults at 1,000 validators, I killed three matchers while an earlier victim was still catching up.
 Trading stalled for 18 s, as it must with four down. A restarted matcher needed 35 and 53 s to vote at peak load,
-probably because it fetches, verifies and executes history in turn.
+probably because it fetches, verifies and executes history in turn. A later profile found other causes
+([catch-up-under-load.md](catch-up-under-load.md)).
 
 ## Not tried
 
 Executing batches as they arrive, which could save about 10 ms per view but needs transactions to run after batches;
-one multi-pairing for two certificates; an AVX-512 pairing, for which no released library was found; sending an order
-log proposal before the leader's sync; fetching history ahead of its execution.
+one multi-pairing for two certificates; sending an order log proposal before the leader's sync; fetching history ahead of its
+execution. An AVX-512 pairing, for which no released library was found, came later ([vector-pairing.md](vector-pairing.md)).

@@ -10,7 +10,7 @@ snapshot, and a fill should cost about 0.5 µs.
 
 | Option | Result |
 |---|---|
-| A lock per order | Not built. The design study puts it at 60,000 signature checks a second on every validator, and a settlement round before each order. |
+| A lock per order | Not built. Each lock is a signed transaction, so 60,000 orders a second would cost every validator as many signature checks, and each order would wait for a settlement round. |
 | A lock per account, refunded by a sweep | Not built. A sweep either stalls one block or delays refunds, and needs an index by deadline. |
 | A lock per account, refunded lazily | Chosen. The block in which 2 million locks expire takes 0.1 ms or less, since it writes no account. |
 

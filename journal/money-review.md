@@ -8,47 +8,9 @@ measurements**. Each fix has a regression test unless its row says otherwise. On
 1 were also run with the fix removed, where three of them fail.
 
 No way was found to mint, overdraw, replay a receipt, or both settle and refund one. The serious
-findings were around the ledger: what a node or a client takes on trust.
-
-## Decision: evidence for the SDK's matcher set and heights
-
-One node's `GetLedger` answer gave the SDK its matcher set, and any reported height became the minimum
-of later reads.
-
-| Option | Verdict |
-|---|---|
-| f + 1 equal answers | 334 connections at 1,000 validators |
-| A Merkle proof from the published checkpoint | Up to 80 s behind a rotation |
-| A finality proof inside every response | Paid on every read, also when the height is known |
-| **`matcher_sets_digest` in each header, and `GetFinalHeader` on demand** | 32 bytes a block; a round trip and one certificate check per new height |
-
-Single acks have no proof, and are too many to prove. A client cannot tell a false acked height from
-matchers that are all behind it, so one of them has to give way: reads wait 4 s, then ignore that
-matcher's heights until the log reaches them. The test that demanded a failure in this case now uses
-`requires_ack_quorum`, and a second one demands it after a proven read.
-
-**Model review of that test change** (a language model that did not write it): **the old test was not wrong,
-and the new one is less strict.** The old one checked that a client with default options never reads a state
-older than its own ack, and that guarantee was removed. With mock matchers at height 0 after an ack at height
-77, `get_order` gave:
-
-| `requires_ack_quorum` | Result, with an `operation_timeout` of 10 s |
-|---|---|
-| `false` (the default) | `Ok`, no order, at height 0, after 4.0 s |
-| `true` | `Unavailable` with `Behind`, after 10 s |
-
-The reason for the change holds: an ack is one matcher's claim, and a false height must not block every later
-read. `docs/sdk.md` states the weaker rule, and no funds depend on it. But the fallback is silent, and also
-applies to an honest ack. `Trader::get_order` drops the position, so its caller cannot tell that an acked order
-is missing only because the answer is old, and may place it again. An option that was not tried keeps both
-properties: fail the one read that times out with a typed error, and then ignore that matcher's heights as
-now. A Byzantine matcher could then fail only the reads in progress, once per false height that the log reaches.
-
-A proof can be old, so the client asks other nodes while its header is 5 s from its clock. The first
-version treated a header from the future as recent; a test with a future genesis caught that.
-
-A balance proof now carries chunk 0 of its checkpoint for the ledger clock. The publishing header's clock
-would be wrong, because the lock may have been extended in between.
+findings were around the ledger: what a node or a client takes on trust. This entry lists the findings as they stood before
+release 0.1.0. [verified-heights.md](verified-heights.md) has the decision that followed for the SDK, and
+[client-trust.md](client-trust.md) the defects that this review missed.
 
 ## Fixed, most severe first
 
@@ -65,7 +27,7 @@ would be wrong, because the lock may have been extended in between.
 | 9 | About 10 validators | Forged batches took every certificate check; about 80 could evict every genuine batch | Matchers' copies go first; one failure drops a source's chain |
 | 10 | Anyone | Frames were decoded before the sender was checked (two hashes per 2-byte receipt), and each requested digest scanned all recent payloads | Requests only, by tag; a minimum receipt length; one scan |
 | 11 | One to three accounts | They could fill every block or the pool, and anyone could replay old transactions to exclude an account's next | Selection by depth and age; limits per nonce and on size |
-| 12 | One trader | 256 failing `fok` orders each walked the book | A per-account limit in each block. A global one would let one trader fail everyone's deep orders. |
+| 12 | One trader | 256 failing `fok` orders each walked the book | A per-account limit in each block. A global one would let one trader fail everyone's deep orders. [Rules version 2](fair-admission.md) combines both. |
 | 13 | One matcher | About 400 MB of decoded requests, or 100,000 entries visited per commit | Entries are charged by decoded size, at least 2 KiB |
 | 14 | Anyone | One host held all 256 unregistered peer slots | Slots are shared among source addresses |
 | 15 | Blocked pruning | Orders were admitted until the disk was full | `min_available_disk_bytes` |
@@ -73,36 +35,33 @@ would be wrong, because the lock may have been extended in between.
 
 ## Fixed in a second pass
 
-Each row has a test. The fixes were disabled together in one run, and each of 14 tests failed. The exception is the
+Most of these fixes were design decisions, and have their own entries: [verified-heights.md](verified-heights.md),
+[retired-key-blocks.md](retired-key-blocks.md) and [peer-budgets.md](peer-budgets.md). One more is below.
+
+Each has a test. The fixes were disabled together in one run, and each of 14 tests failed. The exception is the
 configured follower's test, which that run did not disable. The cost estimates are from reading; no flood was measured.
 
 | Finding | Fix | Rejected |
 |---|---|---|
-| A lagging node served reads from blocks that retired keys forged. A forged `ends_epoch` below the sealed height stalled it. | Reads, readiness and book events need the active epoch or the sealed block. Announcements of retired epochs are ignored. An early end is a divergence. | Linking back from the seal before the first commit: an archive would download an epoch twice, or hold 32 bytes a block. |
-| An idle client noticed a forced rotation only at its ledger read every 5 s | A status probe each second | Signing again after `OutcomeUnknown`: only clocks could show that the first request cannot have settled. |
-| Nodes that replay old headers kept a client on a retired set: it asked 4 nodes at connect, then one per 5 s, in a predictable order | 16 random validators and f + 1 matchers at once, while its header is old | Failing on an old header: cancels must work while the validators are down. Validators alone: an existing test, in which only matchers are honest, failed. |
 | The stored proof of an embedded settlement block could be invalid | A commit substitutes the node's own verified copy, or else checks the proof and fetches the payload again | A digest over the proof: honest nodes hold different proofs. No proof: a voter needs it when the proposer's announcement is lost. |
-| No budget for a member's decoding | 128 ns per receipt or action, and an eighth of the thread. Frames under 512 bytes bypass it. | A job per frame adds a thread hop to every order. Measured time would blame honest peers on a starved machine. |
-| New keys renewed an unknown peer's budget; one host took all subscriptions; many took all peer slots | Budgets and subscriptions by address; configured `followers` are registered | A fixed share per address would refuse the followers of a one-machine cluster. |
-| `GetCertificates` had no budget | Four certificates cost one request | |
-| One host could take every client connection | 12,000 per address | |
-| `GetAccount` weighed 1 | It weighs 16 | An index of speculative writes would slow every block. |
-| Invalid seal shares and replayed schedules cost pairings without limit | One search per member and epoch; one check per set | Jobs: the remaining work is bounded, and occurs once per rotation. |
 
-## Not fixed
+## Not fixed at the time
 
-`docs/guarantees.md` states the first four. The second review, below, returns to the first.
+`docs/guarantees.md` states what remains of the first four. The second review, below, returns to the first.
 
 - A lagging node still stores forged blocks of a retired epoch from a Byzantine active matcher or archive. It replaces its
   state when they contradict the seal, but not the stored blocks, which a block subscription can then return.
 - A node or client that reaches no honest validator keeps a retired set.
 - Many addresses can take the client connections and the unregistered slots. The decoding budgets of many Byzantine
-  members add up. Transactions are free, so they can fill blocks, also while low disk space stops new orders.
+  members add up. Transactions were free, so they could fill blocks, also while low disk space stopped new orders;
+  [allowances](fair-admission.md) have since limited each account.
 - Many accounts' `cancel_all` can delay one block. A limit would defer cancels, which must work under overload, and placing
-  the orders cost more than closing them. Each account also gets one full failed scan per block.
-- Transaction outcomes, views and refusals remain one node's claim.
+  the orders cost more than closing them. Each account also got one full failed scan per block, until
+  [rules version 2](fair-admission.md).
+- Views and refusals remain one node's claim. So did transaction outcomes, until [client-trust.md](client-trust.md).
 - A node in order log catch-up checks embedded proofs on the replica's thread: up to one pairing per settlement block.
-- In the chunked dissemination modes, the decoding budget counts a chunk's bytes but not its receipts.
+- In the chunked dissemination modes, the decoding budget counted a chunk's bytes but not its receipts. Those modes have
+  since been [removed](dissemination.md).
 
 ## Assumptions checked against the libraries' source
 
@@ -116,11 +75,6 @@ configured follower's test, which that run did not disable. The cost estimates a
 | | The batch seed is unpredictable | The documentation asks for fresh randomness. Bexley hashes the whole batch, which leaves about 2^-128 per offline attempt. |
 | rustls 0.23.49 | The handshake proves the pinned key; a peer must present one | Holds. A client without ALPN is not refused, which grants nothing. |
 | Linux (from knowledge of the calls; no source read) | New and renamed files need a directory sync; a failed sync must not be retried; `sync_file_range` consumes a writeback error | The block log and the vote log's committer handle each |
-
-## A read below an acked height now fails
-
-After the review above, the first read that gives up on an acked height returns `AckNotReached`, where it
-returned the older state. A caller can no longer take "no such order" for an answer without being told.
 
 # Second model review
 
@@ -139,16 +93,7 @@ compared only `parent_view` with the parent's view, so a forged parent of view 0
 first review missed it. It became a way to mint when validators stopped checking the signatures of notarized ancestors.
 That optimization is now reverted too. The simulator had no leader that forges a parent. It has one now, and a planted bug removes the check.
 
-## Decision: false blocks from retired keys
-
-| Option | Verdict |
-|---|---|
-| **Check the epoch's heights and the sealed digest at insertion** | 20 lines. An epoch's keys can still forge its other blocks. |
-| In a sealed epoch, insert only ancestors of the sealed block | It closes the gap for sealed epochs. But if the epoch's last blocks are destroyed, the archive could never take the earlier ones that survive. Not built. |
-| Replace a stored block that its child does not name | If the child is the forgery, this rewrites true history. It is safe only downward from a seal, which needs a durable cursor per epoch. Not built. |
-
-Both limits therefore remain. `docs/guarantees.md` understated them: it named only the last blocks of a closed generation,
-and omitted that an archive confirms false blocks, so that others may prune the true ones.
+[retired-key-blocks.md](retired-key-blocks.md) has the options for finding 18, and the limits that remain.
 
 ## No defect found
 

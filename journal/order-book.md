@@ -89,3 +89,4 @@ that profile (17%) is the tree of expiry times, which only good-till-time orders
 - `cancel_all`, a request or lock renewal of an account with due orders, and the reopening of a half-emptied
   market remove all the orders concerned in one block, at about 1 µs each.
 - A `fok` that the level totals admit, but that fails on own or due orders, walks the orders that it crosses.
+  Rules version 2 limits that search ([fair-admission.md](fair-admission.md)).

@@ -19,8 +19,8 @@ restart. These choices were made by reasoning before any code ran; only the last
 
 ## A checkpoint's root is published no earlier than a delay, not at a fixed height
 
-The design study puts the root of height `h` in exactly block `h + K`. That can deadlock the order log,
-which executes only final blocks. Let blocks `h` to `h + K - 1` each be notarized while their finalize
+The first plan put the root of height `h` in exactly block `h + K`. That can deadlock the order log,
+which then executed only final blocks. Let blocks `h` to `h + K - 1` each be notarized while their finalize
 votes fall short, which asynchrony allows. No node has executed `h`, so nobody can build `h + K`; and `h`
 becomes final only through a descendant. A slow snapshot would also stall the chain outright.
 

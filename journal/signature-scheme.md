@@ -5,7 +5,7 @@
 Three kinds of signature have three different costs. Every matcher checks every order (60,000 to
 400,000 a second). Every validator checks the matchers' certificates, within a budget of 0.2 core for
 all its work. And 1,000 validators vote twice per block. A pairing check takes over a millisecond, so
-one certificate per fill would take about 97 cores per validator (the design study's figure).
+one certificate per fill would take about 97 cores per validator: 60,000 checks a second at 1.6 ms each.
 
 ## Choice
 
@@ -16,7 +16,10 @@ one certificate per fill would take about 97 cores per validator (the design stu
 
 ## Options that were not built
 
-These figures are the design study's.
+These figures are from a prototype benchmark that was written before this project, and is not in the repository. It ran each
+library (`blst` 0.3.17 for BLS) on one thread of a shared AMD EPYC (Zen 5) virtual machine, in a release build. Each time is
+thread CPU time, and the median of nine runs that differed by about 30%. One BLS verification took 1.6 ms. The threshold row is
+derived from those times, and the `ed25519-dalek` row counts signatures with a small-order point added to `R`.
 
 | Option | Figure | Why not |
 |---|---|---|
@@ -71,11 +74,12 @@ Bulk addition by itself saves 44% of key aggregation, and subtracting absentees 
   possession, a group fails only because its key is at infinity, and that inference would report a
   valid share. The extra check costs one pairing.
 - **Loading a committee skips subgroup checks and proofs of possession.** They are checked once, at
-  registration; repeating them would cost each of 1,000 processes 1,000 pairings at every start. A
-  client therefore trusts the keys in its genesis header, as it trusts the rest of that header.
+  registration; repeating them would cost each of 1,000 processes 1,000 pairings at every start. **For genesis, that was
+  wrong:** in release 0.1.0 no node or client checked its proofs, so one member could sign for all. See
+  [client-trust.md](client-trust.md).
 
 ## Risk
 
 The Ed25519 library is marked alpha. Its version is pinned, and the tests compare its single and batch
 results with `ed25519-zebra` on torsion points, all 196 small-order encodings, unreduced scalars and
-flipped bits. Its fallback for CPUs without IFMA was not measured.
+flipped bits. Its fallback for CPUs without IFMA later proved too slow ([matcher-throughput.md](matcher-throughput.md)).

@@ -1,23 +1,6 @@
 # What the simulator found
 
-## Problem
-
-The replica was written in one pass. It ran the demo, but no fault had reached it. Its recovery,
-handover and catch-up paths interact, and a test of each path alone would not show that.
-
-## Design
-
-- **The production replicas, behind the driver's interface.** Byzantine members run the same code,
-  and an adversary rewrites their frames. No lying code enters the product.
-- **A random subset of faults per seed**, instead of all at once. Most seeds have no Byzantine
-  member, because `f` of them leave no room for a lost disk.
-- **Checks from outside.** The first stored copy of a block defines it. The quorum formula and the
-  balance model are written again, so that a bug in the product's versions cannot hide itself.
-- **Cost.** The first version required 100 *settlement* views, and took 0.2 to 0.3 s per seed on
-  a busy machine. Most of that was an idle chain after healing. Counting the views of both chains,
-  link-time optimization and `MIMALLOC_PURGE_DELAY=-1` gave 0.10 s of CPU (200 seeds, 249 views
-  each). The profile is flat: BLAKE3 has 9%, and allocating the fixed shard tables of snapshots
-  about 20%. The aim was tens of milliseconds, and is missed.
+[simulator-design.md](simulator-design.md) has the design of the simulator.
 
 ## Bugs
 
@@ -48,31 +31,7 @@ and of the "sealed" reports from the code, not from a trace; the failures went a
 
 No seed has shown two conflicting final blocks, a wrong balance or a receipt settled twice.
 
-### Seed 70125192: a recovered node stopped voting again
-
-Two of four validators got old disks, and settlement halted. The first guess, that the simulator exceeded `f`, was wrong.
-
-| Time | Event |
-|--:|---|
-| 2.18 s | Node 3 is rolled back to height 10, and loses its votes of the next views. |
-| 3.90 s | The other three crash at view 20, and so forget its newest vote. |
-| 6.85 s | All have restarted, and views stall. Node 3 resumes from its log and nullifies view 20, above every lost vote. Packet loss has kept it 8 blocks behind. |
-| 6.90 s | Node 1 is rolled back. It is the only faulty node. |
-| 7.03 s | Node 3 catches up, finds its own lost vote in a finality proof, and stops voting. Each of the two now needs the other for a quorum of answers. |
-
-The product had two defects:
-
-- **It resumed from the log before it had seen the proofs that its peers held.** A lag of 16 views was allowed. That
-  is harmless above a floor from a voting quorum, but a node that relies on its log now commits every known final block first.
-- **Evidence was compared with the last vote of the same kind only.** A lost finalize vote thus stopped a node that had
-  nullified a later view. A lost nullify vote could stop it thousands of views and a restart later, even if it had
-  recovered through a voting quorum. Now a signature below the last signed view is no evidence. An unbroken log never
-  lacks one, because a node's votes never decrease in view, so no old disk goes undetected before it signs.
-
-The second fix alone makes the seed pass. The first alone would leave the halt to any delayed certificate. I rejected
-counting such a node against `f` for longer in the simulator, because no operator could tell when that ends. The cost:
-a node that has resumed from an undetected old log, and is still below its last lost vote, is no longer stopped by
-an older one of another kind. It already counts against `f` then.
+Seed 70125192, in which a recovered node stopped voting again, has its own entry: [rollback-evidence.md](rollback-evidence.md).
 
 ### Found by reading, with no seed
 
@@ -99,10 +58,8 @@ The first two and the last four have direct tests. The other three have none.
 | The leader of an epoch's first block can name an unnotarized parent. | No leader changed a parent. | `ForgedParent` proposes a valid child of a block that it serves on request. Without the check, 13 of seeds 0 to 299 fail `Liveness`, first seed 9. |
 | Retired keys can name a forged snapshot. | The adversary used retired keys only for batches. | It also signs tips with them. |
 
-For the prepared keys I considered a fresh-nonce query to the old set. A member that had signed
-the seal, lost its disk and recovered could answer it falsely. A nonce in the order log needs no
-new message and no such assumption. It does not help after a forced closure, whose epoch can start
-while the old log still runs, so a query to the validators has since replaced it.
+[history-retention.md](history-retention.md#a-wiped-members-prepared-keys) has the options for the prepared keys. A query to the
+validators has since replaced the logged nonce.
 
 ## Changes to the checks
 
@@ -119,8 +76,8 @@ while the old log still runs, so a query to the validators has since replaced it
 - The lost backlog rule now ignores only a holder that lost its disk. No seed is known to reach it, so two scripted
   tests do: one where a restarted archive holds the certificates, and one where nobody does.
 - The test of seed 10024970 asserted that the seed damages a disk, which stopped being true when the schedule moved.
-  A scripted test replaces it, and fails with `NoConflict` when `can_vote_in` is disabled. Nobody else has reviewed
-  these three changes.
+  A scripted test replaces it, and fails with `NoConflict` when `can_vote_in` is disabled. A [second model review](money-review.md#changed-fault-checks)
+  found these three changes at least as strict, with one exception that it names.
 
 ### Model review of the first two changes
 
@@ -156,7 +113,8 @@ One of four matchers loses its disk, and then every node loses power. The order 
 the block logs end at 4. `find_next_final_block` requests no block that is more than
 `MAX_PARENT_FETCH_DISTANCE` (16) ahead, and history requests serve only committed blocks. So a final block that
 is only in a peer's vote log is never fetched, and trading does not resume. Without the distance condition,
-seeds 0 to 1,999 pass. The review did not commit that change or measure its cost during catch-up.
+seeds 0 to 1,999 pass. The review did not commit that change or measure its cost during catch-up. The table
+of bugs above has the later fix.
 
 ## Runs
 

@@ -9,13 +9,14 @@ snapshot, and a client a balance. All of it must fit a budget of about 0.5 µs a
 
 | Option | Cost per fill | Result |
 |---|--:|---|
-| A Merkle tree updated in each block | 5 to 11 µs (the design study's) | Not built: above a validator's whole CPU budget |
+| A Merkle tree updated in each block | 5 to 11 µs, measured in a prototype on a shared AMD EPYC (Zen 5) virtual machine | Not built: above a validator's whole CPU budget |
 | A hash of the sorted, deduplicated write set | Not measured | Not built: the sort adds nothing, since execution order is deterministic |
 | A hash of the writes in execution order, and a Merkle root of the whole state about once a minute | At most 90 bytes hashed | Chosen |
 
 With the undo log and this hash, a fill costs 0.49 to 0.64 µs in total. At 2 million accounts, the clone
 for a snapshot takes 2.0 to 4.1 ms, and encoding and hashing its 240 MiB takes 0.59 to 0.88 s off the
-critical path. For the next second, page copies raise a fill to 0.8 to 1.2 µs.
+critical path. For the next second, page copies raise a fill to 0.8 to 1.2 µs. Those are the first version's
+figures; [state-machine-tuning.md](state-machine-tuning.md) and [checkpoint-pacing.md](checkpoint-pacing.md) lowered them.
 
 ## Covering every change
 

@@ -21,7 +21,8 @@ hundred bytes and on the latency path. Any key may connect.
 | Resident memory per endpoint, without kernel buffers | 10.9 KB | 10.9 KB | 10.9 KB |
 
 The fan-out figure is a lower bound, because its receivers do not read and so are never woken. One link carries
-1.2 to 1.6 GB/s, about 30 times the design study's rate for one flow between machines, so the copies through the
+1.2 to 1.6 GB/s, about 30 times the 355 Mbit/s that a prototype measured for one TCP flow between two virtual machines,
+so the copies through the
 buffered rustls API were left in place. 75 links take 0.8 MB.
 
 mio rounds its timeout up to a millisecond, a third of the order log's block interval. The timer costs one system

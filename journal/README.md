@@ -1,0 +1,113 @@
+# Design journal
+
+Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice. The last
+group lists what tests and reviews found instead.
+
+An entry describes the code and the figures of the time when it was written. The [manual](../README.md#documentation) describes the
+present, [Performance](../docs/performance.md) has the current figures, and the [glossary](../docs/glossary.md) defines the terms.
+
+## Funds and settlement
+
+| Entry | Subject |
+|---|---|
+| [lock-model](lock-model.md) | Why funds are locked per account and refunded lazily, and how accounts are laid out |
+| [ledger-clock](ledger-clock.md) | Why deadlines use a clock that pauses with the validators |
+| [replay-record](replay-record.md) | How 10 billion receipts are kept from settling twice |
+| [bad-receipt-isolation](bad-receipt-isolation.md) | How one forged batch is kept from delaying the others |
+| [state-commitment](state-commitment.md) | What a block header hashes, and why not a Merkle tree |
+| [dissemination](dissemination.md) | Whole batches against chunks and erasure coding |
+
+## Matching
+
+| Entry | Subject |
+|---|---|
+| [order-book](order-book.md) | The structure of the books, and a comparison with `orderbook-rs` |
+| [retry-record](retry-record.md) | How a retry gets its first result |
+| [account-order](account-order.md) | How an account's requests keep their order |
+| [fair-admission](fair-admission.md) | Allowances, and who is refused under overload |
+
+## Consensus and cryptography
+
+| Entry | Subject |
+|---|---|
+| [consensus-protocol](consensus-protocol.md) | Leader terms, the grid and recovery |
+| [consensus-peers](consensus-peers.md) | CPU time against commonware Simplex |
+| [vote-routing-and-pipelining](vote-routing-and-pipelining.md) | Two variants that were built and removed |
+| [timeout-memory](timeout-memory.md) | How timeouts return to normal after a slow period |
+| [clock-errors](clock-errors.md) | What happens when system clocks jump |
+| [rollback-evidence](rollback-evidence.md) | When a lost vote should stop a node; partly replaced by the next entry |
+| [partial-rollback](partial-rollback.md) | A lost vote that is shown after the node has voted again |
+| [signature-scheme](signature-scheme.md) | BLS for certificates, and Ed25519 for orders |
+| [vector-pairing](vector-pairing.md) | A pairing with AVX-512 IFMA |
+
+## Changing a running network
+
+| Entry | Subject |
+|---|---|
+| [epoch-seal](epoch-seal.md) | How the matchers rotate with receipts in flight |
+| [retired-key-blocks](retired-key-blocks.md) | Order log blocks that retired keys forged |
+| [fixed-validator-set](fixed-validator-set.md) | Why release 0.1.0 could not change its validators |
+| [validator-changes](validator-changes.md) | How the validator set changes |
+| [rules-versions](rules-versions.md) | How the rules change on a running chain |
+| [history-retention](history-retention.md) | How archives keep every block |
+
+## Inside a node
+
+| Entry | Subject |
+|---|---|
+| [replica-design](replica-design.md) | One chain engine for matchers and validators |
+| [executor-ownership](executor-ownership.md) | Which thread owns each chain's state |
+| [consensus-components](consensus-components.md) | How the consensus core is divided |
+| [storage-layout](storage-layout.md) | The vote log, block segments and disk syncs |
+| [transport](transport.md) | TLS connections between nodes |
+| [client-service](client-service.md) | How responses leave the replica thread |
+| [peer-budgets](peer-budgets.md) | Limits on the work that one peer or host can cause |
+| [read-limits](read-limits.md) | How reads are kept from delaying trading |
+
+## Speed
+
+| Entry | Subject |
+|---|---|
+| [benchmark-method](benchmark-method.md) | How load is generated and measured |
+| [baseline](baseline.md) | The first working version, as a baseline |
+| [latency-under-load](latency-under-load.md) | Order-to-final latency with 1,000 validators |
+| [matcher-throughput](matcher-throughput.md) | Signature cost and overload on the matchers |
+| [state-machine-tuning](state-machine-tuning.md) | CPU time of the ledger and the matching engine |
+| [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
+| [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
+| [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |
+
+## Clients and interfaces
+
+| Entry | Subject |
+|---|---|
+| [client-failover](client-failover.md) | How the SDK leaves a silent matcher |
+| [client-connections](client-connections.md) | 10,000 connections from one process |
+| [verified-heights](verified-heights.md) | How a client verifies the matcher set and a node's height |
+| [client-trust](client-trust.md) | What a client may take on one node's word |
+| [repeatable-payments](repeatable-payments.md) | How commands that move funds are safe to repeat |
+| [gateway-index](gateway-index.md) | The gateway's index and feeds |
+| [stale-data](stale-data.md) | Stale reads, closed candles and streamed books |
+| [adapter](adapter.md) | Orders and fills in the Binance adapter |
+| [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
+| [web-outcomes](web-outcomes.md) | What the trading page may claim |
+
+## Testing and tooling
+
+| Entry | Subject |
+|---|---|
+| [simulator-design](simulator-design.md) | The deterministic simulator |
+| [fault-test-design](fault-test-design.md) | The black-box fault test |
+| [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
+| [defaults-and-formats](defaults-and-formats.md) | Safe defaults, and fixtures of released formats |
+| [examples-and-deployment](examples-and-deployment.md) | Running the documented commands in tests |
+| [cluster-tooling](cluster-tooling.md) | 1,000 node processes on one machine |
+
+## Findings and reviews
+
+| Entry | Subject |
+|---|---|
+| [simulator-findings](simulator-findings.md) | Bugs that the simulator found or missed |
+| [fault-findings](fault-findings.md) | Bugs that the black-box fault test found |
+| [money-review](money-review.md) | Two model reviews of the code that guards money |
+| [design-review](design-review.md) | A model review of layout, names and duplication |
