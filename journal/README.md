@@ -22,6 +22,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | Entry | Subject |
 |---|---|
 | [order-book](order-book.md) | The structure of the books, and a comparison with `orderbook-rs` |
+| [speculative-matching](speculative-matching.md) | How a matcher executes a block before it is final |
 | [retry-record](retry-record.md) | How a retry gets its first result |
 | [account-order](account-order.md) | How an account's requests keep their order |
 | [fair-admission](fair-admission.md) | Allowances, and who is refused under overload |
@@ -33,6 +34,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [consensus-protocol](consensus-protocol.md) | Leader terms, the grid and recovery |
 | [consensus-peers](consensus-peers.md) | CPU time against commonware Simplex |
 | [vote-routing-and-pipelining](vote-routing-and-pipelining.md) | Two variants that were built and removed |
+| [dead-leaders-and-relays](dead-leaders-and-relays.md) | How a round gets around failed leaders and relays |
 | [timeout-memory](timeout-memory.md) | How timeouts return to normal after a slow period |
 | [clock-errors](clock-errors.md) | What happens when system clocks jump |
 | [rollback-evidence](rollback-evidence.md) | When a lost vote should stop a node; partly replaced by the next entry |
