@@ -4,7 +4,7 @@ use std::{collections::HashMap, fmt, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use bexley_terminal::progress::create_progress_bar;
-use bexley_types::{AccountId, MAX_ACTIONS_PER_REQUEST};
+use bexley_types::{AccountId, MAX_ACTIONS_PER_REQUEST, SECOND_US};
 use bexley_workload::trace::{TraceReader, TraceRow};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,8 @@ impl fmt::Display for Shard {
 pub struct TraceSummary {
     /// The shard's rows.
     pub row_count: u64,
+    /// The shard's rows in its busiest second.
+    pub peak_rate: u64,
     /// The time of the last row of any shard.
     pub duration_us: u64,
     /// Indexed by `AccountId`: whether the shard has a row of the account.
@@ -59,7 +61,8 @@ pub fn summarize_trace(path: &Path, shard: Shard, account_count: u32) -> Result<
     let mut reader = TraceReader::open(path)?;
     let progress = create_progress_bar("Checking the trace", reader.get_byte_count());
     let is_active = vec![false; account_count as usize];
-    let mut summary = TraceSummary { row_count: 0, duration_us: 0, is_active };
+    let mut summary = TraceSummary { row_count: 0, peak_rate: 0, duration_us: 0, is_active };
+    let mut second_row_count = 0;
     while let Some(TraceRow { time_us, account, .. }) = reader.read_row()? {
         let is_active = summary.is_active.get_mut(account.0 as usize).with_context(|| {
             let position = reader.describe_position();
@@ -67,6 +70,11 @@ pub fn summarize_trace(path: &Path, shard: Shard, account_count: u32) -> Result<
         })?;
         *is_active = shard.contains(account);
         summary.row_count += u64::from(*is_active);
+        if time_us / SECOND_US != summary.duration_us / SECOND_US {
+            second_row_count = 0;
+        }
+        second_row_count += u64::from(*is_active);
+        summary.peak_rate = summary.peak_rate.max(second_row_count);
         summary.duration_us = time_us;
         if summary.row_count % (1 << 16) == 1 {
             progress.set_position(reader.get_byte_offset());

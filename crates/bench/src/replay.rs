@@ -116,7 +116,7 @@ fn connect_clients(
     options: &BenchOptions,
     history: Option<&History>,
 ) -> Result<(Runtime, ClientPool)> {
-    let rate = summary.row_count / summary.duration_us.div_ceil(SECOND_US).max(1);
+    let rate = summary.peak_rate;
     let client_count =
         options.clients.map_or(rate.div_ceil(RATE_PER_CLIENT).clamp(1, 16) as usize, usize::from);
     let worker_count = (2 * client_count).min(rayon::current_num_threads());

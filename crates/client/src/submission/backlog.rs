@@ -20,7 +20,7 @@ const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Queue {
     /// Oldest first.
-    requests: VecDeque<PendingRequest>,
+    requests: VecDeque<Box<PendingRequest>>,
     nonempty_since: Option<Instant>,
 }
 
@@ -57,7 +57,7 @@ impl Backlogs {
     }
 
     /// `link_index` must equal that of `find_link_index`, if there is one.
-    pub fn push_request(&mut self, link_index: usize, pending: PendingRequest) {
+    pub fn push_request(&mut self, link_index: usize, pending: Box<PendingRequest>) {
         self.accounts.entry(pending.get_account()).or_insert((link_index, 0)).1 += 1;
         self.conflicts.add_request(&pending.request.request);
         self.queues[link_index].requests.push_back(pending);
@@ -68,8 +68,8 @@ impl Backlogs {
         &mut self,
         link_index: usize,
         predicate: impl FnOnce(&mut PendingRequest) -> bool,
-    ) -> Option<PendingRequest> {
-        let pending = self.queues[link_index].requests.pop_front_if(predicate)?;
+    ) -> Option<Box<PendingRequest>> {
+        let pending = self.queues[link_index].requests.pop_front_if(|oldest| predicate(oldest))?;
         self.conflicts.remove_request(&pending.request.request);
         if let Entry::Occupied(mut account) = self.accounts.entry(pending.get_account()) {
             account.get_mut().1 -= 1;
@@ -86,7 +86,7 @@ impl Backlogs {
         link_index: usize,
         max_burst: Duration,
         now: Instant,
-    ) -> Option<PendingRequest> {
+    ) -> Option<Box<PendingRequest>> {
         let queue = &mut self.queues[link_index];
         if queue.requests.is_empty() {
             queue.nonempty_since = None;
@@ -102,11 +102,11 @@ impl Backlogs {
     }
 
     /// Empties every queue, and returns the requests in submission order.
-    pub fn take_requests(&mut self) -> Vec<PendingRequest> {
+    pub fn take_requests(&mut self) -> VecDeque<Box<PendingRequest>> {
         (self.accounts, self.conflicts) = Default::default();
         let queues = self.queues.iter_mut();
         let mut unsent: Vec<_> = queues.flat_map(|queue| queue.requests.drain(..)).collect();
         unsent.sort_by_key(|pending| pending.submitted_at);
-        unsent
+        unsent.into()
     }
 }

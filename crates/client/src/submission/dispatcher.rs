@@ -30,6 +30,8 @@ use crate::{
 
 /// The limit on a cancel's wait behind orders that the matchers refuse.
 const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
+/// A scan takes up to 0.5 µs per pending request, so this interval limits scans to 5% of the task.
+const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 
 /// What a response means for its request and its link.
 enum Answer {
@@ -68,8 +70,10 @@ pub struct Dispatcher<'a> {
     events: EventSender,
     free_slot_count: &'a AtomicUsize,
     /// By `call_id`, which is the order of execution, apart from cancels that run ahead.
-    requests: BTreeMap<u64, PendingRequest>,
+    requests: BTreeMap<u64, Box<PendingRequest>>,
     last_call_id: u64,
+    /// When `requests` were last scanned for timeouts.
+    scanned_at: Instant,
     sequencer: Sequencer,
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
@@ -81,11 +85,21 @@ impl<'a> Dispatcher<'a> {
         events: EventSender,
         free_slot_count: &'a AtomicUsize,
     ) -> Self {
-        let router = Router::new(directory, &events, Instant::now());
+        let scanned_at = Instant::now();
+        let router = Router::new(directory, &events, scanned_at);
         let (requests, last_call_id) = (BTreeMap::new(), PROBE_CALL_ID);
         let (sequencer, mut backlogs) = (Sequencer::default(), Backlogs::default());
         backlogs.set_link_count(router.links.len());
-        Self { router, events, free_slot_count, requests, last_call_id, sequencer, backlogs }
+        Self {
+            router,
+            events,
+            free_slot_count,
+            requests,
+            last_call_id,
+            scanned_at,
+            sequencer,
+            backlogs,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -95,14 +109,14 @@ impl<'a> Dispatcher<'a> {
     pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
         let wall_time = get_wall_time();
         for submission in submissions {
-            let pending = PendingRequest::new(submission, wall_time, now);
+            let pending = Box::new(PendingRequest::new(submission, wall_time, now));
             self.router.retain_route(&pending);
             self.route_request(pending, now);
         }
     }
 
     /// Sends a request that has had no attempt, or appends it to its link's backlog.
-    fn route_request(&mut self, mut pending: PendingRequest, now: Instant) {
+    fn route_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
         let (signed, account) = (&pending.request, pending.get_account());
         if !self.backlogs.permits_overtaking(&signed.request)
             && let Some(index) =
@@ -116,7 +130,7 @@ impl<'a> Dispatcher<'a> {
         self.start_request(pending, now);
     }
 
-    fn start_request(&mut self, mut pending: PendingRequest, now: Instant) {
+    fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
         self.last_call_id += 1;
         pending.started_at = now;
         self.sequencer.add_request(self.last_call_id, &mut pending);
@@ -171,6 +185,24 @@ impl<'a> Dispatcher<'a> {
             let is_link_busy = may_fail_over || (is_busy && link.needs_probes());
             link.poll(directory, &self.events, is_link_busy, now);
         }
+        let is_scan_due =
+            now >= self.scanned_at + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
+        if is_scan_due {
+            self.apply_timeouts(now);
+        }
+        self.unblock_cancels(now);
+        match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
+            true => self.resend_requests(now),
+            false => self.resend_held_requests(now),
+        }
+        self.drain_backlogs(now);
+        if is_busy && !self.router.links.iter().any(|link| link.is_usable) {
+            directory.refresh_signal.notify_one();
+        }
+    }
+
+    fn apply_timeouts(&mut self, now: Instant) {
+        self.scanned_at = now;
         let mut expired_call_ids = Vec::new();
         for (call_id, pending) in &self.requests {
             if now >= pending.deadline || pending.has_waited_too_long(now) {
@@ -183,19 +215,14 @@ impl<'a> Dispatcher<'a> {
         for call_id in expired_call_ids {
             self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()));
         }
-        self.unblock_cancels(now);
-        self.resend_requests(now);
-        self.drain_backlogs(now);
-        if is_busy && !self.router.links.iter().any(|link| link.is_usable) {
-            directory.refresh_signal.notify_one();
-        }
     }
 
     /// Refuses the orders that matchers keep refusing ahead of a cancel that may not pass them.
     fn unblock_cancels(&mut self, now: Instant) {
         let mut blocked_accounts = foldhash::HashSet::default();
         let mut refusals = Vec::new();
-        for (call_id, pending) in self.requests.iter().rev() {
+        for call_id in self.sequencer.list_held_call_ids().iter().rev() {
+            let pending = &self.requests[call_id];
             let account = pending.get_account();
             let Some(reason) = self.sequencer.get_refusal(account) else { continue };
             if pending.is_cancel_only() {
@@ -347,11 +374,8 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn resend_requests(&mut self, now: Instant) {
-        self.router.links.iter_mut().for_each(Link::reopen_window);
         self.requests.values_mut().for_each(|pending| self.router.abandon_attempts(pending));
-        for account in self.sequencer.start_resend(self.requests.values()) {
-            self.router.advance_route(account);
-        }
+        self.start_resend(&self.sequencer.list_held_call_ids());
         for (call_id, pending) in &mut self.requests {
             self.router.offer_request(&mut self.sequencer, *call_id, pending, now);
         }
@@ -367,13 +391,32 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// While no link changes, a request that lacks its first attempt has its account on hold.
+    fn resend_held_requests(&mut self, now: Instant) {
+        let call_ids = self.sequencer.list_held_call_ids();
+        self.start_resend(&call_ids);
+        for call_id in call_ids {
+            let pending = self.requests.get_mut(&call_id).expect("the request is pending");
+            self.router.offer_request(&mut self.sequencer, call_id, pending, now);
+        }
+        self.sequencer.finish_resend();
+    }
+
+    fn start_resend(&mut self, held_call_ids: &[u64]) {
+        self.router.links.iter_mut().for_each(Link::reopen_window);
+        let held_requests = held_call_ids.iter().map(|call_id| &*self.requests[call_id]);
+        for account in self.sequencer.start_resend(held_requests) {
+            self.router.advance_route(account);
+        }
+    }
+
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
         self.sequencer.remove_request(call_id, &pending);
         self.report_outcome(pending, outcome);
     }
 
-    fn report_outcome(&mut self, pending: PendingRequest, outcome: RequestOutcome) {
+    fn report_outcome(&mut self, pending: Box<PendingRequest>, outcome: RequestOutcome) {
         let directory = self.router.directory;
         match &outcome {
             Ok(ack) if directory.options.requires_ack_quorum => {

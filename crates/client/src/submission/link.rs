@@ -29,8 +29,9 @@ const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that is silent this long is replaced, because its packets may be dropped.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The windows equal a matcher's own limits, beyond which it would answer `Overloaded`.
-const WINDOW_REQUEST_COUNT: usize = 4_096;
+/// The windows are within a matcher's limit for one connection. A burst waits better there than
+/// here, because the matcher lets a cancel take the order that it names past the queue.
+const WINDOW_REQUEST_COUNT: usize = 12_288;
 const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
 const MIN_WINDOW_REQUEST_COUNT: usize = 16;
 /// An overloaded matcher refuses about one request for this many acks.

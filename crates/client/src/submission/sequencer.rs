@@ -108,6 +108,15 @@ impl Sequencer {
         self.holds.contains_key(&account)
     }
 
+    /// Returns the started requests of the accounts on hold, in ascending order.
+    pub fn list_held_call_ids(&self) -> Vec<u64> {
+        let accounts = self.holds.keys();
+        let mut call_ids: Vec<_> =
+            accounts.flat_map(|account| self.iter_earlier(*account, u64::MAX)).collect();
+        call_ids.sort_unstable();
+        call_ids
+    }
+
     pub fn get_refusal(&self, account: AccountId) -> Option<&RefusalReason> {
         self.holds.get(&account)?.1.as_ref()
     }
@@ -127,15 +136,13 @@ impl Sequencer {
         }
     }
 
-    /// Precedes a resend of `requests` in order. Returns the accounts that have finished draining.
+    /// Precedes a resend in order. `requests` are those of the accounts on hold. Returns the accounts
+    /// that have finished draining.
     pub fn start_resend<'a>(
         &mut self,
         requests: impl Iterator<Item = &'a PendingRequest>,
     ) -> Vec<AccountId> {
         let mut drained_accounts = Vec::new();
-        if self.holds.is_empty() {
-            return drained_accounts;
-        }
         for pending in requests.filter(|p| !p.may_run_ahead && !p.attempts.is_empty()) {
             if let Some((Hold::Draining { has_attempts }, _)) =
                 self.holds.get_mut(&pending.get_account())

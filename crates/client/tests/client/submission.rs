@@ -131,9 +131,9 @@ async fn moves_a_backlog_of_orders_in_order() {
 
 #[tokio::test]
 async fn refuses_orders_under_sustained_overload_long_before_they_expire() {
-    // Request 4,096 exceeds the window.
+    // Request 12,288 exceeds the window.
     for (fault, index) in
-        [(Fault::RefusesRequests(RequestError::Overloaded), 0), (Fault::IgnoresCalls, 4_096)]
+        [(Fault::RefusesRequests(RequestError::Overloaded), 0), (Fault::IgnoresCalls, 12_288)]
     {
         let cluster = MockCluster::start().await;
         let max_burst_duration = Duration::from_millis(100);
