@@ -31,8 +31,8 @@ fn measure_ed25519() {
     let mut checks: Vec<_> = (0..1_024).map(sign).collect();
     let signer = NativeCrypto.create_ed25519_signer(&create_seed(0));
     measure_operation("ed25519 sign", 1, || signer.sign_message(&checks[0].message));
-    for size in [1, 6, 8, 32, 128, 256, 1_024] {
-        for backend in Ed25519Backend::ALL {
+    for size in [1, 3, 8, 32, 128, 256, 1_024] {
+        for backend in Ed25519Backend::iter_available() {
             let is_valid = |batch| backend.find_invalid_signatures(batch).is_empty();
             let name = format!("ed25519 verify, {backend:?}, batches of {size}");
             measure_operation(&name, 1_024, || assert!(checks.chunks(size).all(is_valid)));

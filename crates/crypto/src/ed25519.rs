@@ -13,19 +13,23 @@ use commonware_parallel::Sequential;
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
+#[cfg(target_arch = "x86_64")]
+use crate::ed25519_vector::InstructionSet;
 use crate::{Ed25519Check, Ed25519Signer, SecretSeed};
 
 const NAMESPACE: &[u8] = b"";
 /// A failed batch is split into batches of the next size, and finally verified singly.
 const BATCH_SIZES: [usize; 2] = [1_024, 32];
 
-/// The batch verifier. Both give the same result for any input.
+/// The batch verifier. All give the same result for any input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ed25519Backend {
-    /// Uses AVX-512 IFMA or NEON, and is slow without them.
+    /// The library, which uses NEON on Arm.
     Commonware,
     #[cfg(target_arch = "x86_64")]
     Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Ifma,
 }
 
 pub struct Signer(SigningKey);
@@ -82,23 +86,32 @@ pub fn verify_signature(check: &Ed25519Check) -> bool {
 }
 
 impl Ed25519Backend {
-    pub const ALL: &[Self] = &[
-        Self::Commonware,
-        #[cfg(target_arch = "x86_64")]
-        Self::Avx2,
-    ];
+    /// Yields the backends that this processor supports, the fastest first.
+    pub fn iter_available() -> impl Iterator<Item = Self> {
+        [
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Ifma.is_available().then_some(Self::Ifma),
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx2.is_available().then_some(Self::Avx2),
+            Some(Self::Commonware),
+        ]
+        .into_iter()
+        .flatten()
+    }
 
     pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
-            return Self::Avx2;
-        }
-        Self::Commonware
+        Self::iter_available().next().expect("the library is always available")
     }
 
     /// Smaller batches are slower than single verification.
     fn get_min_batch_size(self) -> usize {
-        if self == Self::Commonware { 6 } else { 10 }
+        match self {
+            Self::Commonware => 6,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => 10,
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma => 3,
+        }
     }
 
     /// Returns the ascending indexes of the invalid checks.
@@ -114,7 +127,9 @@ impl Ed25519Backend {
         match self {
             Self::Commonware => verify_with_commonware(checks, rng),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => crate::ed25519_avx2::verify_batch(checks, rng),
+            Self::Avx2 => InstructionSet::Avx2.verify_batch(checks, rng),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma => InstructionSet::Ifma.verify_batch(checks, rng),
         }
     }
 }

@@ -9,7 +9,7 @@ mod bls;
 mod committee;
 mod ed25519;
 #[cfg(target_arch = "x86_64")]
-mod ed25519_avx2;
+mod ed25519_vector;
 #[cfg(feature = "test-crypto")]
 mod fake;
 mod native;

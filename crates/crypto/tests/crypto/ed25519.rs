@@ -44,7 +44,7 @@ fn count_valid_checks(checks: &[Ed25519Check]) -> usize {
         assert_eq!(NativeCrypto.verify_ed25519(check), is_valid_for_oracle(check), "check {index}");
         invalid_indexes.extend((!is_valid_for_oracle(check)).then_some(index));
     }
-    for backend in Ed25519Backend::ALL {
+    for backend in Ed25519Backend::iter_available() {
         assert_eq!(backend.find_invalid_signatures(checks), invalid_indexes, "{backend:?}");
         // The single checks after a failed batch would hide a false rejection.
         assert_eq!(backend.verify_batch(checks), invalid_indexes.is_empty(), "{backend:?}");
@@ -115,7 +115,7 @@ fn batches_of_each_window_width_merge_repeated_keys() {
             (signer.get_public_key(), signer.sign_message(&check.message));
     }
     for length in [2, 3, 30, 100, 300, 600] {
-        for backend in Ed25519Backend::ALL {
+        for backend in Ed25519Backend::iter_available() {
             assert!(backend.verify_batch(&checks[..length]), "{backend:?}, length {length}");
             add_to_s(&mut checks[length / 2], Scalar::ONE);
             assert!(!backend.verify_batch(&checks[..length]), "{backend:?}, length {length}");

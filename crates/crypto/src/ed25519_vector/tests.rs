@@ -10,20 +10,19 @@ use rand_chacha::{
     rand_core::{Rng, SeedableRng},
 };
 
-use super::{Term, has_small_order_sum};
+use super::{InstructionSet, Term};
 
 fn decompress_point(encoding: [u8; 32]) -> Option<EdwardsPoint> {
     CompressedEdwardsY(encoding).decompress()
 }
 
-/// Without AVX2 there is nothing to compare.
+/// Compares each backend whose instructions the processor has.
 #[track_caller]
 fn assert_verdict(terms: &[Term], expected: bool) {
-    if is_x86_feature_detected!("avx2") {
-        #[allow(unsafe_code)]
-        // SAFETY: the CPU has the only feature that the function enables.
-        let actual = unsafe { has_small_order_sum(terms) };
-        assert_eq!(actual, expected, "{} terms, the first {:?}", terms.len(), terms[0]);
+    let sets = [InstructionSet::Avx2, InstructionSet::Ifma];
+    for set in sets.into_iter().filter(|set| set.is_available()) {
+        let actual = set.has_small_order_sum(terms);
+        assert_eq!(actual, expected, "{set:?}: {} terms, the first {:?}", terms.len(), terms[0]);
     }
 }
 
@@ -68,7 +67,7 @@ fn sums_extreme_terms_at_each_window_width() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);
     let mut encodings = list_encodings(rng);
     encodings.retain(|encoding| decompress_point(*encoding).is_some());
-    for term_count in (1..40).chain([98, 99, 298, 299, 798, 799, 2_048]) {
+    for term_count in (1..40).chain([98, 99, 298, 299, 798, 799, 1_198, 1_199, 2_048]) {
         let draw_term = |index: usize| {
             let encoding = encodings[rng.next_u32() as usize % encodings.len()];
             let scalar = Scalar::from_bytes_mod_order(draw_extreme_bytes(rng));
