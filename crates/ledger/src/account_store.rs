@@ -47,11 +47,14 @@ pub(crate) enum Write {
 }
 
 impl Write {
-    pub fn modifies_account(&self, expected: AccountId) -> bool {
-        matches!(self,
+    /// Returns the existing account that it modifies.
+    pub fn get_account(&self) -> Option<AccountId> {
+        match *self {
             Self::Balance { account, .. }
             | Self::Lock { account, .. }
-            | Self::Credentials { account, .. } if *account == expected)
+            | Self::Credentials { account, .. } => Some(account),
+            Self::OpenAccount { .. } | Self::RemoveLastAccount => None,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The ledger's state and its queries.
 //!
 //! `globals` and `accounts` hold the newest state. The finalized state is that state with every
-//! undo frame applied, newest first.
+//! undo frame applied, newest first. `accounts` also holds the writes of the pre-executed batches.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -19,6 +19,7 @@ use crate::{
     account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
+    execution::PreexecutedBatches,
     extended_state::ExtendedState,
     listings::Listings,
     write_set::SpareBuffers,
@@ -32,6 +33,7 @@ pub struct Ledger {
     pub(crate) accounts: AccountStore,
     /// One per speculative block, oldest first.
     pub(crate) undo_frames: VecDeque<UndoFrame>,
+    pub(crate) preexecuted: PreexecutedBatches,
     pub(crate) spare_buffers: SpareBuffers,
 }
 
@@ -150,9 +152,9 @@ impl Ledger {
         };
         let account = account.filter(|account| account.0 < globals.account_count)?;
         let mut record = AccountRecord::from(self.accounts.get_record(account)?);
-        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log).rev();
-        undo_writes
-            .filter(|write| write.modifies_account(account))
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
+        (undo_writes.chain(self.preexecuted.get_undo_log()).rev())
+            .filter(|write| write.get_account() == Some(account))
             .for_each(|write| record.apply_write(write));
         Some(record.into_view(account, globals.clock))
     }

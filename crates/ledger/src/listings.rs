@@ -99,9 +99,12 @@ impl Listings {
     }
 
     /// Returns the first asset whose supply differs from the sum of its balances.
-    pub fn find_supply_mismatch(&self, asset_totals: &[u128]) -> Option<AssetId> {
+    pub fn find_supply_mismatch(
+        &self,
+        asset_totals: impl IntoIterator<Item = u128>,
+    ) -> Option<AssetId> {
         let is_mismatch =
-            |(listed, total): (&AssetRecord, &u128)| u128::from(listed.supply.0) != *total;
+            |(listed, total): (&AssetRecord, u128)| u128::from(listed.supply.0) != total;
         self.assets
             .iter()
             .zip(asset_totals)

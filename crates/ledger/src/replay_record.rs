@@ -45,6 +45,10 @@ impl ReplayRecord {
         self.next_sequences.push(0);
     }
 
+    pub(crate) fn copy_receipt_sequences(&mut self, source: &Self) {
+        self.next_sequences.copy_from_slice(&source.next_sequences);
+    }
+
     /// Accepts the next batch, and any later one, whose parent cannot be checked yet.
     pub fn check_batch(&self, header: &BatchHeader) -> Result<(), BatchError> {
         let ReplayPosition { next_batch_sequence: expected, last_header_digest } = self.position;

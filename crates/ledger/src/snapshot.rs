@@ -100,7 +100,7 @@ impl Ledger {
     /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,
     /// and no block may be executed, reverted or finalized.
     pub fn discard_accounts(&mut self) {
-        self.accounts = AccountStore::new();
+        (self.accounts, self.preexecuted) = (AccountStore::new(), Default::default());
     }
 
     fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -305,8 +305,8 @@ impl LedgerRestorer {
         require_state(globals.epoch_registry.is_well_formed(), || {
             "the matcher epochs do not count from 0".to_owned()
         })?;
-        if let Some(asset) = globals.listings.find_supply_mismatch(self.accounts.get_asset_totals())
-        {
+        let asset_totals = self.accounts.get_asset_totals().iter().copied();
+        if let Some(asset) = globals.listings.find_supply_mismatch(asset_totals) {
             let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");
             return Err(SnapshotError::InvalidState { reason });
         }
@@ -318,6 +318,7 @@ impl LedgerRestorer {
             globals,
             accounts: self.accounts,
             undo_frames: VecDeque::new(),
+            preexecuted: Default::default(),
             spare_buffers: Default::default(),
         })
     }

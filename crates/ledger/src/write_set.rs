@@ -3,6 +3,8 @@
 //! Execution changes accounts only through this type, so `state_digest` and the undo log cover
 //! every change. Writes that were rolled back leave no trace in either.
 
+use std::ops::{Add, Sub};
+
 use bexley_types::{AccountId, Amount, AssetId};
 use borsh::BorshSerialize;
 
@@ -13,14 +15,70 @@ const MAX_SPARE_UNDO_LOG_COUNT: usize = 3;
 
 pub(crate) struct WriteSet<'a> {
     accounts: &'a mut AccountStore,
-    encoded_writes: &'a mut Vec<u8>,
-    undo_log: &'a mut Vec<Write>,
+    log: &'a mut WriteLog,
 }
 
 /// The buffers that a block's `WriteSet` fills.
+#[derive(Clone, Default)]
 pub(crate) struct WriteLog {
     pub encoded_writes: Vec<u8>,
     pub undo_log: Vec<Write>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogLength {
+    byte_count: usize,
+    pub write_count: usize,
+}
+
+impl Add for LogLength {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            byte_count: self.byte_count + other.byte_count,
+            write_count: self.write_count + other.write_count,
+        }
+    }
+}
+
+impl Sub for LogLength {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            byte_count: self.byte_count - other.byte_count,
+            write_count: self.write_count - other.write_count,
+        }
+    }
+}
+
+impl WriteLog {
+    pub fn get_length(&self) -> LogLength {
+        LogLength { byte_count: self.encoded_writes.len(), write_count: self.undo_log.len() }
+    }
+
+    /// Rolls back the writes after `length`.
+    pub fn revert_to_length(&mut self, accounts: &mut AccountStore, length: LogLength) {
+        self.encoded_writes.truncate(length.byte_count);
+        for write in self.undo_log.drain(length.write_count..).rev() {
+            accounts.apply_write(write);
+        }
+    }
+
+    /// Moves the first `length` of `source` to the end of this log.
+    pub fn append_prefix(&mut self, source: &mut Self, length: LogLength) {
+        append_prefix(&mut self.encoded_writes, &mut source.encoded_writes, length.byte_count);
+        append_prefix(&mut self.undo_log, &mut source.undo_log, length.write_count);
+    }
+}
+
+/// It swaps the buffers, because `target` is usually empty and the prefix is most of `source`.
+fn append_prefix<T>(target: &mut Vec<T>, source: &mut Vec<T>, prefix_length: usize) {
+    let final_length = target.len() + prefix_length;
+    std::mem::swap(target, source);
+    target.splice(..0, source.drain(..));
+    source.extend(target.drain(final_length..));
 }
 
 /// Empty buffers for later blocks, whose pages are already mapped.
@@ -51,7 +109,7 @@ impl SpareBuffers {
 
 impl<'a> WriteSet<'a> {
     pub fn new(accounts: &'a mut AccountStore, log: &'a mut WriteLog) -> Self {
-        Self { accounts, encoded_writes: &mut log.encoded_writes, undo_log: &mut log.undo_log }
+        Self { accounts, log }
     }
 
     pub fn get_accounts(&self) -> &AccountStore {
@@ -59,8 +117,8 @@ impl<'a> WriteSet<'a> {
     }
 
     pub fn apply_write(&mut self, write: Write) {
-        write.serialize(self.encoded_writes).expect("writing to a Vec cannot fail");
-        self.undo_log.push(self.accounts.apply_write(write));
+        write.serialize(&mut self.log.encoded_writes).expect("writing to a Vec cannot fail");
+        self.log.undo_log.push(self.accounts.apply_write(write));
     }
 
     /// Returns `None`, changing nothing, if the balance is below `amount`.
@@ -94,13 +152,8 @@ impl<'a> WriteSet<'a> {
         &mut self,
         operation: impl FnOnce(&mut Self) -> Result<T, E>,
     ) -> Result<T, E> {
-        let (byte_count, write_count) = (self.encoded_writes.len(), self.undo_log.len());
-        operation(self).inspect_err(|_| {
-            self.encoded_writes.truncate(byte_count);
-            for write in self.undo_log.drain(write_count..).rev() {
-                self.accounts.apply_write(write);
-            }
-        })
+        let length = self.log.get_length();
+        operation(self).inspect_err(|_| self.log.revert_to_length(self.accounts, length))
     }
 
     #[inline(always)]
@@ -113,8 +166,10 @@ impl<'a> WriteSet<'a> {
     ) -> Option<()> {
         let (old_amount, amount) = self.accounts.update_balance(kind, account, asset, update)?;
         if amount != old_amount {
-            self.encoded_writes.extend_from_slice(&encode_balance(kind, account, asset, amount));
-            self.undo_log.push(Write::Balance { kind, account, asset, amount: old_amount });
+            self.log
+                .encoded_writes
+                .extend_from_slice(&encode_balance(kind, account, asset, amount));
+            self.log.undo_log.push(Write::Balance { kind, account, asset, amount: old_amount });
         }
         Some(())
     }

@@ -5,6 +5,7 @@
 
 mod batches;
 mod governance;
+mod preexecution;
 mod receipts;
 mod transactions;
 
@@ -17,6 +18,7 @@ use bexley_types::{
 };
 use borsh::BorshSerialize;
 
+pub(crate) use self::preexecution::PreexecutedBatches;
 use crate::{
     BlockError, Ledger, SignatureVerifier,
     ledger::{Globals, UndoFrame},
@@ -62,8 +64,9 @@ impl Ledger {
         self.reexecute_block(block, batches, Some(verifier))
     }
 
-    /// Drops the newest speculative block, which must exist.
+    /// Drops the newest speculative block, which must exist, and the pre-executed batches.
     pub fn revert_block(&mut self) {
+        self.truncate_preexecuted_batches(0);
         let frame = self.undo_frames.pop_back().expect("there is a speculative block");
         self.globals = frame.parent_globals;
         for write in frame.undo_log.into_iter().rev() {
@@ -125,6 +128,7 @@ impl Ledger {
     }
 
     pub(crate) fn revert_speculative_blocks(&mut self) {
+        self.truncate_preexecuted_batches(0);
         while !self.undo_frames.is_empty() {
             self.revert_block();
         }
@@ -153,6 +157,7 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
         self.globals.extended.activate_due_rules(self.globals.height)?;
+        self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
@@ -198,7 +203,9 @@ impl Ledger {
         }
         globals.extended.validators.finish_block(globals.height);
         globals.account_count = self.accounts.get_count();
-        let asset = globals.listings.find_supply_mismatch(self.accounts.get_asset_totals());
+        let totals = (self.accounts.get_asset_totals().iter().enumerate())
+            .map(|(index, total)| total + self.preexecuted.sum_pending_fees(index));
+        let asset = globals.listings.find_supply_mismatch(totals);
         assert_eq!(asset, None, "supply differs from the balances at height {}", globals.height);
     }
 }

@@ -13,9 +13,9 @@ use bexley_types::{
 };
 
 use crate::{
-    Ledger,
+    Ledger, ReplayRecord,
     account_store::BalanceKind::{Available, Locked},
-    ledger::Globals,
+    listings::Listings,
     write_set::{WriteLog, WriteSet},
 };
 
@@ -43,34 +43,86 @@ impl Ledger {
         batches: &[ReceiptBatch],
         log: &mut WriteLog,
     ) -> (Vec<ReceiptFailureRange>, u64) {
-        let mut settlement = Settlement {
-            parameters: &self.chain.genesis.parameters,
-            fee_totals: vec![0; self.globals.listings.assets.len()],
-            globals: &mut self.globals,
-            writes: WriteSet::new(&mut self.accounts, log),
-            failures: Vec::new(),
-            fill_count: 0,
-        };
-        let mut group = ReceiptGroup::default();
-        for (batch, batch_index) in batches.iter().zip(0..) {
-            settlement.settle_batch(batch, batch_index, &mut group);
-        }
+        let (preexecuted_count, totals) = self.take_preexecuted_batches(batches.len(), log);
+        let mut settlement = Settlement::new(
+            (&self.chain.genesis.parameters, &self.globals.listings, self.globals.clock),
+            &mut self.globals.replay_record,
+            WriteSet::new(&mut self.accounts, log),
+        );
+        settlement.totals = totals;
+        settlement.settle_batches(batches.iter().zip(0..).skip(preexecuted_count));
         settlement.credit_fees();
-        (settlement.failures, settlement.fill_count)
+        (settlement.failures, settlement.totals.fill_count)
     }
 }
 
-struct Settlement<'a> {
-    parameters: &'a ChainParameters,
-    globals: &'a mut Globals,
-    writes: WriteSet<'a>,
+#[derive(Clone)]
+pub(super) struct SettlementTotals {
     /// Indexed by asset. No receipt reads an available amount, so they are credited once per block.
-    fee_totals: Vec<u64>,
-    failures: Vec<ReceiptFailureRange>,
+    pub fees: Vec<u64>,
     fill_count: u64,
 }
 
+impl SettlementTotals {
+    pub fn new(listings: &Listings) -> Self {
+        Self { fees: vec![0; listings.assets.len()], fill_count: 0 }
+    }
+
+    pub fn add_totals(&mut self, other: &Self) {
+        self.fees.iter_mut().zip(&other.fees).for_each(|(total, fee)| *total += fee);
+        self.fill_count += other.fill_count;
+    }
+}
+
+pub(super) struct Settlement<'a> {
+    parameters: &'a ChainParameters,
+    listings: &'a Listings,
+    clock: LedgerTime,
+    replay_record: &'a mut ReplayRecord,
+    writes: WriteSet<'a>,
+    totals: SettlementTotals,
+    failures: Vec<ReceiptFailureRange>,
+    /// Whether an unlock read an account without writing to it, or paid the fee account.
+    has_order_dependent_unlock: bool,
+}
+
+impl<'a> Settlement<'a> {
+    pub fn new(
+        (parameters, listings, clock): (&'a ChainParameters, &'a Listings, LedgerTime),
+        replay_record: &'a mut ReplayRecord,
+        writes: WriteSet<'a>,
+    ) -> Self {
+        Self {
+            parameters,
+            listings,
+            clock,
+            replay_record,
+            writes,
+            totals: SettlementTotals::new(listings),
+            failures: Vec::new(),
+            has_order_dependent_unlock: false,
+        }
+    }
+}
+
 impl Settlement<'_> {
+    /// Each batch comes with its index in the block.
+    pub fn settle_batches<'a>(
+        &mut self,
+        batches: impl IntoIterator<Item = (&'a ReceiptBatch, u32)>,
+    ) {
+        let mut group = ReceiptGroup::default();
+        for (batch, batch_index) in batches {
+            self.settle_batch(batch, batch_index, &mut group);
+        }
+    }
+
+    /// Returns `None` unless the writes name every account that was read, and commute with
+    /// `credit_fees`. A settled fill debits both of its accounts, because lot sizes are positive.
+    pub fn into_reorderable_totals(self) -> Option<SettlementTotals> {
+        (self.failures.is_empty() && !self.has_order_dependent_unlock).then_some(self.totals)
+    }
+
     fn settle_batch<'a>(
         &mut self,
         batch: &'a ReceiptBatch,
@@ -120,7 +172,7 @@ impl Settlement<'_> {
     }
 
     fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
-        let (accounts, markets) = (self.writes.get_accounts(), &self.globals.listings.markets);
+        let (accounts, markets) = (self.writes.get_accounts(), &self.listings.markets);
         for fill in &group.fills {
             accounts.prefetch_overlay_lock(fill.maker_account);
             accounts.prefetch_overlay_lock(fill.taker_account);
@@ -139,7 +191,7 @@ impl Settlement<'_> {
 
     fn credit_fees(&mut self) {
         let account = self.parameters.fee_account;
-        for (total, asset) in self.fee_totals.iter().zip(0..).filter(|(total, _)| **total > 0) {
+        for (total, asset) in self.totals.fees.iter().zip(0..).filter(|(total, _)| **total > 0) {
             self.writes.credit_balance(Available, account, AssetId(asset), Amount(*total));
         }
     }
@@ -170,11 +222,11 @@ impl Settlement<'_> {
         let id = receipt.as_ref().map(|receipt| (receipt.market, receipt.sequence));
         let (market, sequence) =
             id.or_else(|| Receipt::decode_id(bytes)).ok_or(RejectionReason::Malformed)?;
-        self.globals.replay_record.consume_receipt(market, sequence)?;
+        self.replay_record.consume_receipt(market, sequence)?;
         let receipt =
-            (receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.globals)))
+            (receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.listings)))
                 .ok_or(RejectionReason::Malformed)?;
-        if self.globals.clock > deadline {
+        if self.clock > deadline {
             return Ok(ReceiptOutcome::Expired);
         }
         match receipt.body {
@@ -182,6 +234,8 @@ impl Settlement<'_> {
                 self.settle_fills(market, fee_rates, fills, deadline)?;
             }
             ReceiptBody::Unlock { account, asset, atoms } => {
+                self.has_order_dependent_unlock |=
+                    atoms == 0 || account == self.parameters.fee_account;
                 check_lock(&self.writes, account, deadline)?;
                 debit_locked(&mut self.writes, account, asset, Amount(atoms))?;
                 self.writes.credit_balance(Available, account, asset, Amount(atoms));
@@ -200,7 +254,7 @@ impl Settlement<'_> {
         if fee_rates.maker_ppm.max(fee_rates.taker_ppm) > self.parameters.max_fee_rate_ppm {
             return Err(RejectionReason::FeeRateTooHigh);
         }
-        let market = &self.globals.listings.markets[usize::from(market.0)];
+        let market = &self.listings.markets[usize::from(market.0)];
         let [base_fee, quote_fee] = self.writes.run_atomically(|writes| {
             fills.iter().try_fold([0, 0], |[base_total, quote_total], fill| {
                 let [base_fee, quote_fee] =
@@ -209,14 +263,14 @@ impl Settlement<'_> {
                 Ok([base_total + base_fee.0, quote_total + quote_fee.0])
             })
         })?;
-        self.fee_totals[usize::from(market.base_asset.0)] += base_fee;
-        self.fee_totals[usize::from(market.quote_asset.0)] += quote_fee;
-        self.fill_count += fills.len() as u64;
+        self.totals.fees[usize::from(market.base_asset.0)] += base_fee;
+        self.totals.fees[usize::from(market.quote_asset.0)] += quote_fee;
+        self.totals.fill_count += fills.len() as u64;
         Ok(())
     }
 }
 
-fn is_well_formed(receipt: &Receipt, fills: &[Fill], globals: &Globals) -> bool {
+fn is_well_formed(receipt: &Receipt, fills: &[Fill], listings: &Listings) -> bool {
     match &receipt.body {
         ReceiptBody::Fills { .. } => {
             receipt.market != MarketId::UNLOCK
@@ -224,7 +278,7 @@ fn is_well_formed(receipt: &Receipt, fills: &[Fill], globals: &Globals) -> bool 
                 && fills.iter().all(|fill| fill.price_ticks > 0 && fill.quantity_lots > 0)
         }
         ReceiptBody::Unlock { asset, .. } => {
-            receipt.market == MarketId::UNLOCK && globals.listings.get_asset(*asset).is_ok()
+            receipt.market == MarketId::UNLOCK && listings.get_asset(*asset).is_ok()
         }
     }
 }

@@ -5,6 +5,7 @@ mod closure;
 mod forgeries;
 mod governance;
 mod model;
+mod preexecution;
 mod properties;
 mod races;
 mod receipts;

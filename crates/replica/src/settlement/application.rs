@@ -19,6 +19,7 @@ use super::{
         BookStart, BuildInput, BuildKey, CheckedTransactions, FinalizedEffects, LedgerCommand,
         LedgerMachine, LedgerOutcome, SettlementView,
     },
+    preexecutor::Preexecutor,
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -72,6 +73,7 @@ pub(crate) struct SettlementApplication {
     execution: Execution,
     build: Option<(BuildKey, BuildState)>,
     forwarder: Forwarder,
+    preexecutor: Preexecutor,
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
@@ -105,6 +107,7 @@ impl SettlementApplication {
             execution: Execution::Idle,
             build: None,
             forwarder: Forwarder::default(),
+            preexecutor: Preexecutor::new(),
         };
         application.apply_outcome(context, installed);
         Ok(application)
@@ -203,6 +206,17 @@ impl SettlementApplication {
         self.batches.list_missing_sequences(tip)
     }
 
+    /// A voter's work between proposals.
+    pub fn preexecute_batches(&mut self, context: &mut Context<'_>) {
+        let view = self.executor.get_view();
+        let position = view.preexecuted_position;
+        if let Some(batch) =
+            self.preexecutor.select_batch(context.now, &self.batches, &view.tip, position)
+        {
+            self.executor.submit_task(context, move |machine| machine.preexecute_batch(&batch));
+        }
+    }
+
     pub fn forward_transactions(&mut self, context: &mut Context<'_>, leader: Option<NodeKey>) {
         self.forwarder.poll(context, &self.executor, leader);
     }
@@ -248,10 +262,11 @@ impl SettlementApplication {
             self.keys.apply_changes(changes);
         }
         context.send_responses(effects.responses);
+        let (header, next_sequence) = (effects.block.get_header(), self.get_next_batch_sequence());
+        self.preexecutor.resolve_attempts(context.now, &header.payload_digests, next_sequence);
         if effects.source == CommitSource::Replay {
             return;
         }
-        let header = effects.block.get_header();
         context.increment_counter("pairing_checks_total", effects.pairing_count);
         context.increment_counter("fills_applied_total", effects.fill_count);
         for range in header.as_settlement().iter().flat_map(|content| &content.receipt_failures) {
@@ -333,10 +348,15 @@ impl Application for SettlementApplication {
             LedgerOutcome::Finalized(effects) => self.apply_finalized_effects(context, *effects),
             LedgerOutcome::Installed { book_start, keys } => {
                 (self.execution, self.build) = (Execution::Idle, None);
+                self.preexecutor.forget_attempts();
                 self.keys = keys.unwrap_or_default();
                 self.observe_finalized_state(context, book_start);
             }
             LedgerOutcome::AccountsDiscarded => {}
+            LedgerOutcome::Preexecuted { is_kept } => {
+                self.preexecutor.finish_attempt();
+                context.increment_counter("batches_preexecuted_total", is_kept.into());
+            }
             LedgerOutcome::TransactionsChecked(checked) => {
                 self.events.push_back(SettlementEvent::TransactionsChecked(checked));
             }

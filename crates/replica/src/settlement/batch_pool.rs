@@ -99,6 +99,16 @@ impl BatchPool {
         (found == digest).then(|| &self.candidates[key].batch)
     }
 
+    /// Lists the candidates for `sequence`, direct ones first, with whether each is verified.
+    pub fn list_candidates(
+        &self,
+        sequence: u64,
+    ) -> impl Iterator<Item = (BatchSource, &ReceiptBatch, bool)> {
+        (self.candidates.range((sequence, FIRST_SOURCE)..))
+            .take_while(move |(key, _)| key.0 == sequence)
+            .map(|(key, candidate)| (key.1, &candidate.batch, candidate.is_verified))
+    }
+
     /// Replaces the source's unverified candidate for the same sequence. A source whose certificate
     /// has just failed is ignored.
     pub fn insert_batch(

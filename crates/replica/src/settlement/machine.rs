@@ -4,7 +4,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_ledger::{
-    BlockError, BlockInput, KeyChanges, KeyDirectory, Ledger, LedgerHead, SignatureVerifier,
+    BlockError, BlockInput, KeyChanges, KeyDirectory, Ledger, LedgerHead, ReplayPosition,
+    SignatureVerifier,
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
@@ -57,6 +58,9 @@ pub(crate) enum LedgerOutcome {
         keys: Option<KeyDirectory>,
     },
     AccountsDiscarded,
+    Preexecuted {
+        is_kept: bool,
+    },
     TransactionsChecked(CheckedTransactions),
     TransactionsForwarded {
         leader: Option<NodeKey>,
@@ -96,6 +100,8 @@ pub(crate) struct SettlementView {
     /// The state after the block `tip_digest`, which may be speculative.
     pub tip: LedgerHead,
     pub tip_digest: Digest,
+    /// Follows the batches that are pre-executed on `tip`.
+    pub preexecuted_position: ReplayPosition,
     pub has_transactions: bool,
     pub has_unforwarded_transaction: bool,
 }
@@ -134,6 +140,10 @@ impl LedgerMachine {
 
     pub fn get_ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    pub fn preexecute_batch(&mut self, batch: &ReceiptBatch) -> LedgerOutcome {
+        LedgerOutcome::Preexecuted { is_kept: self.ledger.preexecute_batch(batch) }
     }
 
     /// Adds `submissions` to the pool in order, up to the first with an invalid signature.
@@ -342,6 +352,7 @@ impl StateMachine for LedgerMachine {
             finalized_block: self.finalized_block.clone(),
             tip: self.ledger.create_head(),
             tip_digest: self.get_tip_digest(),
+            preexecuted_position: self.ledger.get_preexecuted_position(),
             has_transactions: !self.transactions.is_empty(),
             has_unforwarded_transaction: self.transactions.has_unforwarded_entry(),
         }

@@ -6,6 +6,7 @@ mod batch_puller;
 mod epoch_end;
 mod forwarder;
 mod machine;
+mod preexecutor;
 mod queries;
 #[cfg(test)]
 mod tests;

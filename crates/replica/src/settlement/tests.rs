@@ -9,7 +9,8 @@ use bexley_types::{
 };
 
 use super::{
-    BatchSource, Submission, Submitter, batch_pool::BatchPool, transaction_pool::TransactionPool,
+    BatchSource, Submission, Submitter, batch_pool::BatchPool, preexecutor::Preexecutor,
+    transaction_pool::TransactionPool,
 };
 use crate::{
     Caller,
@@ -345,4 +346,45 @@ fn lists_neither_a_waiting_batch_nor_a_long_gap_as_missing() {
         chain[sequences].iter().for_each(|batch| pools.add_batch(1, batch, batch));
         assert_eq!(pools.batches.list_missing_sequences(&pools.ledger.create_head()), expected);
     }
+}
+
+/// Returns the batch that `preexecutor` selects `elapsed_seconds` after the start, at sequence 0.
+fn select_batch(
+    pools: &Pools,
+    preexecutor: &mut Preexecutor,
+    elapsed_seconds: u64,
+) -> Option<ReceiptBatch> {
+    let (now, tip) = (START.add_us(elapsed_seconds * SECOND_US), pools.ledger.create_head());
+    preexecutor.finish_attempt();
+    preexecutor.select_batch(now, &pools.batches, &tip, tip.get_replay_position())
+}
+
+#[test]
+fn preexecutes_a_sequence_once_and_ignores_the_source_of_a_forgery() {
+    let (mut pools, preexecutor) = (Pools::new(), &mut Preexecutor::new());
+    let (genuine, forged) = (pools.create_batch(None, 1), pools.create_batch(None, 2));
+    pools.add_batch(1, &forged, &genuine);
+    pools.add_batch(2, &genuine, &genuine);
+    assert_eq!(select_batch(&pools, preexecutor, 0), Some(forged.clone()));
+    assert_eq!(select_batch(&pools, preexecutor, 0), None);
+    for (elapsed_seconds, expected) in [(0, &genuine), (58, &genuine), (60, &forged)] {
+        preexecutor.resolve_attempts(START, &[genuine.get_digest()], 1);
+        assert_eq!(select_batch(&pools, preexecutor, elapsed_seconds).as_ref(), Some(expected));
+    }
+}
+
+#[test]
+fn forgeries_from_many_sources_share_one_preexecution_budget() {
+    let (mut pools, preexecutor) = (Pools::new(), &mut Preexecutor::new());
+    let (genuine, forged) = (pools.create_batch(None, 1), pools.create_batch(None, 1_000));
+    (FIRST_VALIDATOR_BYTE..=u8::MAX).for_each(|byte| pools.add_batch(byte, &forged, &genuine));
+    let mut forged_bytes = 0;
+    while let Some(batch) = select_batch(&pools, preexecutor, 0) {
+        forged_bytes += batch.count_bytes();
+        preexecutor.resolve_attempts(START, &[genuine.get_digest()], 1);
+    }
+    assert!((1..=(64 << 10) + forged.count_bytes()).contains(&forged_bytes), "{forged_bytes}");
+    pools.add_batch(1, &genuine, &genuine);
+    pools.select_run();
+    assert_eq!(select_batch(&pools, preexecutor, 0), Some(genuine));
 }

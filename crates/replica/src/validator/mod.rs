@@ -297,6 +297,9 @@ impl RoleLogic for Validator {
             self.send_report(context, report);
         }
         self.start_transaction_checks(context);
+        if self.chain.is_ready() {
+            self.ledger.preexecute_batches(context);
+        }
         if self.chain.is_leader() {
             self.ledger.get_tracker_mut().announce_epoch(
                 context,

@@ -1,0 +1,200 @@
+//! Settles batches before the block that includes them. The result is only a cache: every block
+//! has the result that it would have without it.
+//!
+//! A pre-executed batch changes balances in place, on top of the newest block. It has settled every
+//! receipt, has written to every account that it read, and has left the fee account's available
+//! amounts alone. It therefore commutes with a block's fee credit, and with any transaction on
+//! other accounts. A block first reverts the batches for which that is not enough, takes those
+//! that it includes, and leaves the later ones to its child.
+
+use std::collections::BTreeSet;
+
+use bexley_types::{
+    AccountId, Digest, LedgerTime, MAX_BLOCK_BATCH_BYTES, OwnerOperation, Payload, ReceiptBatch,
+    Transaction,
+};
+
+use super::{
+    BlockInput,
+    receipts::{Settlement, SettlementTotals},
+};
+use crate::{
+    Ledger, ReplayPosition, ReplayRecord,
+    account_store::Write,
+    ledger::Globals,
+    write_set::{LogLength, WriteLog, WriteSet},
+};
+
+/// Each holds a copy of the replay record.
+const MAX_BATCH_COUNT: usize = 64;
+
+#[derive(Clone)]
+struct PreexecutedBatch {
+    digest: Digest,
+    deadline: LedgerTime,
+    byte_count: usize,
+    /// Its part of `PreexecutedBatches::log`.
+    log_length: LogLength,
+    /// Its fees have left the traders' balances, and are not yet in the fee account's.
+    totals: SettlementTotals,
+    /// The record after this batch.
+    replay_record: ReplayRecord,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct PreexecutedBatches {
+    /// Oldest first. They extend the newest block's header chain.
+    batches: Vec<PreexecutedBatch>,
+    log: WriteLog,
+}
+
+impl PreexecutedBatches {
+    pub fn get_undo_log(&self) -> &[Write] {
+        &self.log.undo_log
+    }
+
+    /// Returns the fees in the asset with `asset_index` that no account holds.
+    pub(super) fn sum_pending_fees(&self, asset_index: usize) -> u128 {
+        self.batches.iter().map(|batch| u128::from(batch.totals.fees[asset_index])).sum()
+    }
+
+    fn sum_log_lengths(&self, batch_count: usize) -> LogLength {
+        (self.batches[..batch_count].iter())
+            .fold(LogLength::default(), |sum, it| sum + it.log_length)
+    }
+}
+
+impl Ledger {
+    /// Returns the end of the header chain, including the pre-executed batches.
+    pub fn get_preexecuted_position(&self) -> ReplayPosition {
+        self.get_preexecuted_record().get_position()
+    }
+
+    fn get_preexecuted_record(&self) -> &ReplayRecord {
+        self.preexecuted.batches.last().map_or(&self.globals.replay_record, |it| &it.replay_record)
+    }
+
+    /// Returns whether `preexecute_batch` would be within its limits for `batch`.
+    fn has_preexecution_capacity(&self, batch: &ReceiptBatch) -> bool {
+        let batches = &self.preexecuted.batches;
+        let byte_count: usize = batches.iter().map(|batch| batch.byte_count).sum();
+        batches.len() < MAX_BATCH_COUNT && byte_count + batch.count_bytes() <= MAX_BLOCK_BATCH_BYTES
+    }
+
+    /// Settles `batch`, which may be forged, if it follows `get_preexecuted_position`. Returns
+    /// whether the result is kept. No later block's result, no query of the finalized state and no
+    /// snapshot depends on this call, but `get_locked` does.
+    pub fn preexecute_batch(&mut self, batch: &ReceiptBatch) -> bool {
+        let (header, digest) = (batch.get_header(), batch.get_digest());
+        let mut replay_record = self.get_preexecuted_record().clone();
+        if !self.has_preexecution_capacity(batch)
+            || replay_record.consume_batch(header, digest).is_err()
+        {
+            return false;
+        }
+        let start = self.preexecuted.log.get_length();
+        let mut settlement = Settlement::new(
+            (&self.chain.genesis.parameters, &self.globals.listings, self.globals.clock),
+            &mut replay_record,
+            WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
+        );
+        settlement.settle_batches([(batch, 0)]);
+        let Some(totals) = settlement.into_reorderable_totals() else {
+            self.preexecuted.log.revert_to_length(&mut self.accounts, start);
+            return false;
+        };
+        self.preexecuted.batches.push(PreexecutedBatch {
+            digest,
+            deadline: header.deadline,
+            byte_count: batch.count_bytes(),
+            log_length: self.preexecuted.log.get_length() - start,
+            totals,
+            replay_record,
+        });
+        true
+    }
+
+    /// Reverts all but the first `batch_count` pre-executed batches.
+    pub(crate) fn truncate_preexecuted_batches(&mut self, batch_count: usize) {
+        let length = self.preexecuted.sum_log_lengths(batch_count);
+        self.preexecuted.log.revert_to_length(&mut self.accounts, length);
+        self.preexecuted.batches.truncate(batch_count);
+    }
+
+    /// Keeps the batches whose results hold in or after the block of `input`. The clock and the
+    /// rules are already that block's, and its transactions have not run.
+    pub(super) fn revert_stale_batches(&mut self, input: &BlockInput<'_>, parent: &Globals) {
+        if self.preexecuted.batches.is_empty() {
+            return;
+        }
+        let accounts = (self.collect_affected_accounts(input.transactions))
+            .filter(|_| self.get_rules_version() == parent.extended.rules.version);
+        let Some(accounts) = accounts else { return self.truncate_preexecuted_batches(0) };
+        let is_affected =
+            |write: &Write| write.get_account().is_some_and(|id| accounts.contains(&id));
+        let mut later_writes = self.preexecuted.get_undo_log();
+        let valid_batches =
+            self.preexecuted.batches.iter().enumerate().take_while(|(index, batch)| {
+                let writes;
+                (writes, later_writes) = later_writes.split_at(batch.log_length.write_count);
+                input
+                    .batches
+                    .get(*index)
+                    .is_none_or(|included| included.get_digest() == batch.digest)
+                    && self.globals.clock <= batch.deadline
+                    && (accounts.is_empty() || !writes.iter().any(is_affected))
+            });
+        self.truncate_preexecuted_batches(valid_batches.count());
+    }
+
+    /// Returns the existing accounts whose balances or lock `transactions` may read or write, or
+    /// `None` if they may change anything else that a receipt depends on.
+    fn collect_affected_accounts(
+        &self,
+        transactions: &[Transaction],
+    ) -> Option<BTreeSet<AccountId>> {
+        let mut accounts = BTreeSet::new();
+        for transaction in transactions {
+            match transaction {
+                Transaction::Deposit { deposit, .. } => {
+                    accounts.extend(self.accounts.find_account(&deposit.owner_key));
+                }
+                Transaction::Owner { command, .. } => {
+                    accounts.insert(command.account);
+                    accounts.extend(match command.operation {
+                        OwnerOperation::Transfer { recipient, .. } => Some(recipient),
+                        OwnerOperation::Withdraw { .. }
+                        | OwnerOperation::Lock { .. }
+                        | OwnerOperation::SetLockDeadline { .. }
+                        | OwnerOperation::AddTradingKey(_)
+                        | OwnerOperation::RevokeTradingKey { .. } => None,
+                    });
+                }
+                _ => return None,
+            }
+        }
+        Some(accounts)
+    }
+
+    /// Makes up to `max_batch_count` pre-executed batches part of the block that writes to `log`.
+    /// Returns their number and their totals.
+    pub(super) fn take_preexecuted_batches(
+        &mut self,
+        max_batch_count: usize,
+        log: &mut WriteLog,
+    ) -> (usize, SettlementTotals) {
+        let batch_count = max_batch_count.min(self.preexecuted.batches.len());
+        let mut totals = SettlementTotals::new(&self.globals.listings);
+        if batch_count > 0 {
+            let length = self.preexecuted.sum_log_lengths(batch_count);
+            log.append_prefix(&mut self.preexecuted.log, length);
+            let last_record = &self.preexecuted.batches[batch_count - 1].replay_record;
+            self.globals.replay_record.copy_receipt_sequences(last_record);
+            self.preexecuted
+                .batches
+                .drain(..batch_count)
+                .for_each(|it| totals.add_totals(&it.totals));
+        }
+        (batch_count, totals)
+    }
+}

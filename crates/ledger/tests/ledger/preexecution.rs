@@ -1,0 +1,200 @@
+//! A ledger that pre-executes genuine and forged batches, compared with one that does not.
+
+use bexley_ledger::{
+    BlockError, BlockInput, Ledger, SignatureVerifier,
+    fixtures::{TestChain, TestConfig, assemble_batch, create_fill, create_unlock_receipt},
+};
+use bexley_types::{
+    AccountId, Amount, AssetId, GovernanceOperation, LedgerTime, OwnerOperation, Receipt,
+    ReceiptBatch, SettlementBlock, Transaction, client_protocol::AccountSelector,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+const ACCOUNT_COUNT: u32 = 12;
+
+struct Differential {
+    /// Never pre-executes.
+    chain: TestChain,
+    ledger: Ledger,
+    verifier: SignatureVerifier,
+    random: ChaCha8Rng,
+    /// The next receipt sequences of market 0 and of unlocks.
+    next_sequences: [u64; 2],
+    /// The blocks after which batches stayed pre-executed, although they held transactions.
+    carried_count: usize,
+}
+
+impl Differential {
+    fn new(seed: u64) -> Self {
+        let config = TestConfig {
+            account_count: ACCOUNT_COUNT,
+            locked: Amount(20_000),
+            lock_deadline: LedgerTime(3 * TTL_US),
+            ..create_config()
+        };
+        let chain = TestChain::new(create_crypto(), config);
+        Self {
+            ledger: chain.genesis.create_ledger(),
+            verifier: SignatureVerifier::new(create_crypto(), chain.genesis.chain_id),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            next_sequences: [0; 2],
+            carried_count: 0,
+            chain,
+        }
+    }
+
+    fn draw_account(&mut self) -> AccountId {
+        AccountId(self.random.random_range(0..self.chain.ledger.get_account_count()))
+    }
+
+    fn draw_receipt(&mut self) -> Receipt {
+        let is_unlock = self.random.random_ratio(1, 3);
+        let sequence = self.next_sequences[usize::from(is_unlock)];
+        self.next_sequences[usize::from(is_unlock)] += 1;
+        if is_unlock {
+            let atoms = 1_000 * self.random.random_range(0..3);
+            return create_unlock_receipt(sequence, self.draw_account(), QUOTE, atoms);
+        }
+        // Rarely, the maker is the next account to open.
+        let maker = self.draw_account().0 + u32::from(self.random.random_ratio(1, 4));
+        let price_ticks = self.random.random_range(1..5_000);
+        create_receipt(sequence, &[create_fill(maker, self.draw_account().0, price_ticks, 1)])
+    }
+
+    fn draw_transaction(&mut self) -> Transaction {
+        let (account, asset) = (self.draw_account(), AssetId(self.random.random_range(0..2)));
+        let (amount, clock) = (Amount(5_000), self.chain.ledger.get_clock());
+        let lock_deadline = clock.add_us(self.random.random_range(0..20 * TTL_US));
+        let operation = match self.random.random_range(0..40) {
+            0 => {
+                let market = self.chain.ledger.get_markets()[0];
+                return self.chain.create_proposal(GovernanceOperation::ListMarket(market));
+            }
+            1 => {
+                let account = AccountId(self.chain.ledger.get_account_count());
+                return self.chain.create_deposit(account, asset, amount);
+            }
+            2..8 => return self.chain.create_deposit(account, asset, amount),
+            8..14 => OwnerOperation::Transfer { recipient: self.draw_account(), asset, amount },
+            14..16 => create_withdrawal(asset, amount.0),
+            16..20 => OwnerOperation::SetLockDeadline { lock_deadline: clock },
+            _ => OwnerOperation::Lock { asset, amount, lock_deadline },
+        };
+        self.chain.create_command(account, operation)
+    }
+
+    /// Some deadlines are beyond what a matcher would choose, so that a transaction can undercut them.
+    fn append_batch(&mut self) {
+        let receipts: Vec<_> =
+            (0..self.random.random_range(1..3)).map(|_| self.draw_receipt().encode()).collect();
+        let mut header = self.chain.create_batch_header();
+        header.deadline =
+            self.chain.ledger.get_clock().add_us(self.random.random_range(0..2 * TTL_US));
+        self.chain.batches.push(assemble_batch(header, receipts));
+    }
+
+    fn preexecute_batches(&mut self) {
+        for _ in 0..self.random.random_range(0..6) {
+            let sequence = self.ledger.get_preexecuted_position().next_batch_sequence;
+            let Some(mut batch) = self.chain.batches.get(sequence as usize).cloned() else {
+                return;
+            };
+            if self.random.random_ratio(1, 20) {
+                let receipts = batch.get_body().iter().skip(1).map(<[u8]>::to_vec);
+                batch = assemble_batch(batch.get_header().clone(), receipts);
+            }
+            self.ledger.preexecute_batch(&batch);
+        }
+    }
+
+    /// It fails after its transactions have run.
+    fn execute_invalid_block(&mut self, transactions: &[Transaction], batches: &[ReceiptBatch]) {
+        let timestamp = self.chain.header.timestamp;
+        let input = BlockInput { timestamp, transactions, batch_runs: &[], batches };
+        let result = self.ledger.execute_block(input, &mut self.verifier);
+        assert_eq!(result, Err(BlockError::InvalidBatchRuns));
+    }
+
+    /// The ledger requires the content and the outcomes that `block` states.
+    fn execute_block(&mut self, block: &SettlementBlock) -> u64 {
+        self.ledger.execute_proposal(&block.block, &block.payloads, &mut self.verifier).unwrap()
+    }
+
+    fn assert_finalized_state(&self, expected: &Ledger) {
+        assert!(encode_state(&self.ledger) == encode_state(expected), "the snapshots differ");
+        for id in 0..=expected.get_account_count() {
+            let selector = AccountSelector::Id(AccountId(id));
+            assert_eq!(self.ledger.get_account_view(selector), expected.get_account_view(selector));
+        }
+    }
+
+    fn check_block(&mut self) {
+        (0..self.random.random_range(0..4)).for_each(|_| self.append_batch());
+        self.preexecute_batches();
+        let parent = self.chain.ledger.clone();
+        let transactions: Vec<_> =
+            (0..self.random.random_range(0..3)).map(|_| self.draw_transaction()).collect();
+        let first_index = parent.get_replay_position().next_batch_sequence as usize;
+        let end_index = self.random.random_range(first_index..=self.chain.batches.len());
+        let batches = self.chain.batches[first_index..end_index].to_vec();
+        if !batches.is_empty() && self.random.random_ratio(1, 20) {
+            self.execute_invalid_block(&transactions, &batches);
+        }
+        let elapsed_us = self.random.random_range(0..=STEP_US);
+        let block = self.chain.commit_block(elapsed_us, &transactions, &batches).unwrap();
+        let fill_count = self.execute_block(&block);
+        assert_eq!(fill_count, parent.clone().apply_finalized_block(&block).unwrap());
+        let is_carried =
+            self.ledger.get_preexecuted_position() != self.ledger.get_replay_position();
+        self.carried_count += usize::from(is_carried && !transactions.is_empty());
+        self.preexecute_batches();
+        self.assert_finalized_state(&parent);
+        if self.random.random_ratio(1, 10) {
+            self.ledger.revert_block();
+            self.preexecute_batches();
+            self.ledger.apply_finalized_block(&block).unwrap();
+        } else {
+            self.ledger.finalize_block();
+        }
+        self.assert_finalized_state(&self.chain.ledger);
+    }
+}
+
+#[test]
+fn preexecution_changes_no_result_view_or_snapshot() {
+    let mut carried_count = 0;
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let mut differential = Differential::new(seed);
+        (0..80).for_each(|_| differential.check_block());
+        carried_count += differential.carried_count;
+    }
+    assert!(carried_count > 200, "carried_count is {carried_count}");
+}
+
+#[test]
+fn preexecutes_only_the_next_batch_and_at_most_64() {
+    let mut chain = create_chain();
+    let batches = create_trade_batches(&mut chain, 70);
+    assert!(!chain.ledger.preexecute_batch(&batches[1]));
+    assert_eq!(batches.iter().filter(|batch| chain.ledger.preexecute_batch(batch)).count(), 64);
+    assert_batches_settle(&mut chain, &batches[..3]);
+    assert_eq!(chain.ledger.get_preexecuted_position().next_batch_sequence, 64);
+    assert_batches_settle(&mut chain, &batches[3..]);
+}
+
+#[test]
+fn a_preexecuted_batch_still_needs_its_certificate() {
+    let mut chain = create_chain();
+    let batches = create_trade_batches(&mut chain, 2);
+    let before = encode_state(&chain.ledger);
+    assert!(chain.ledger.preexecute_batch(&batches[0]));
+    let (timestamp, batch_runs) = (chain.header.timestamp, &chain.create_runs(&batches[1..]));
+    let input = BlockInput { timestamp, transactions: &[], batch_runs, batches: &batches[..1] };
+    let result = chain.ledger.execute_block(input, &mut chain.verifier);
+    assert!(matches!(result, Err(BlockError::InvalidCertificate { .. })), "{result:?}");
+    assert!(encode_state(&chain.ledger) == before, "a refused block changed the state");
+}
