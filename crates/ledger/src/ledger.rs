@@ -235,8 +235,9 @@ impl Ledger {
         Some(self.accounts.get_lock(account)?.apply_expiry(self.globals.clock))
     }
 
-    /// Returns 0 if the lock has expired or the account does not exist.
+    /// Returns 0 if the lock has expired or the account does not exist. No batch is pre-executed.
     pub fn get_locked(&self, account: AccountId, asset: AssetId) -> Amount {
+        assert!(self.preexecuted.get_undo_log().is_empty(), "a batch is pre-executed");
         match self.accounts.get_lock(account) {
             Some(lock) if !lock.is_expired(self.globals.clock) => {
                 self.accounts.get_balance(BalanceKind::Locked, account, asset)

@@ -83,7 +83,7 @@ impl Ledger {
 
     /// Settles `batch`, which may be forged, if it follows `get_preexecuted_position`. Returns
     /// whether the result is kept. No later block's result, no query of the finalized state and no
-    /// snapshot depends on this call, but `get_locked` does.
+    /// snapshot depends on this call. A caller must not use `get_locked`.
     pub fn preexecute_batch(&mut self, batch: &ReceiptBatch) -> bool {
         let (header, digest) = (batch.get_header(), batch.get_digest());
         let mut replay_record = self.get_preexecuted_record().clone();

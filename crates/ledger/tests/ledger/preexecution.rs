@@ -5,8 +5,9 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, assemble_batch, create_fill, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, GovernanceOperation, LedgerTime, OwnerOperation, Receipt,
-    ReceiptBatch, SettlementBlock, Transaction, client_protocol::AccountSelector,
+    AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, LedgerTime,
+    MarketId, OwnerOperation, Receipt, ReceiptBatch, RulesActivation, RulesVersion,
+    SettlementBlock, Transaction, client_protocol::AccountSelector,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,11 +26,14 @@ struct Differential {
     next_sequences: [u64; 2],
     /// The blocks after which batches stayed pre-executed, although they held transactions.
     carried_count: usize,
+    /// The same, although their epoch was draining.
+    draining_count: usize,
 }
 
 impl Differential {
     fn new(seed: u64) -> Self {
         let config = TestConfig {
+            rules_version: if seed.is_multiple_of(2) { RulesVersion::V1 } else { RulesVersion::V2 },
             account_count: ACCOUNT_COUNT,
             locked: Amount(20_000),
             lock_deadline: LedgerTime(3 * TTL_US),
@@ -42,6 +46,7 @@ impl Differential {
             random: ChaCha8Rng::seed_from_u64(seed),
             next_sequences: [0; 2],
             carried_count: 0,
+            draining_count: 0,
             chain,
         }
     }
@@ -115,7 +120,10 @@ impl Differential {
         let timestamp = self.chain.header.timestamp;
         let input = BlockInput { timestamp, transactions, batch_runs: &[], batches };
         let result = self.ledger.execute_block(input, &mut self.verifier);
-        assert_eq!(result, Err(BlockError::InvalidBatchRuns));
+        assert!(matches!(
+            result,
+            Err(BlockError::InvalidBatchRuns | BlockError::InvalidBatch { .. })
+        ));
     }
 
     /// The ledger requires the content and the outcomes that `block` states.
@@ -131,25 +139,70 @@ impl Differential {
         }
     }
 
-    fn check_block(&mut self) {
+    /// Activates rules version 2 later, closes the active epoch, or starts the next one.
+    fn draw_governance(&mut self) -> Option<Transaction> {
+        let (height, epochs) = (self.chain.ledger.get_height().0, self.chain.ledger.get_epochs());
+        let drain_period_us = self.random.random_range(0..4) * STEP_US;
+        match epochs.last().unwrap().status {
+            _ if height == 0 => {
+                let activation =
+                    RulesActivation { version: RulesVersion::V2, height: BlockHeight(10) };
+                Some(self.chain.create_proposal(GovernanceOperation::ActivateRules(activation)))
+            }
+            EpochStatus::Active if self.random.random_ratio(1, 25) => {
+                let epoch = epochs.len() as u64 - 1;
+                Some(create_closure(&self.chain, epoch, EpochStatus::Active, drain_period_us))
+            }
+            EpochStatus::Closed if self.chain.ledger.get_scheduled_set().is_none() => {
+                Some(self.chain.create_schedule(0..4))
+            }
+            _ => None,
+        }
+    }
+
+    /// A new book generation restarts the matchers' chain from the ledger.
+    fn extend_batches(&mut self) {
+        let ledger = &self.chain.ledger;
+        if ledger.get_epochs().last().unwrap().status != EpochStatus::Active {
+            return;
+        }
+        let generation = ledger.get_book_generation();
+        if self.chain.batches.last().is_some_and(|it| it.get_header().book_generation != generation)
+        {
+            self.chain.batches.truncate(ledger.get_replay_position().next_batch_sequence as usize);
+            self.next_sequences =
+                [MarketId(0), MarketId::UNLOCK].map(|id| ledger.get_next_receipt_sequence(id));
+        }
         (0..self.random.random_range(0..4)).for_each(|_| self.append_batch());
+    }
+
+    fn check_block(&mut self) {
+        self.extend_batches();
         self.preexecute_batches();
         let parent = self.chain.ledger.clone();
-        let transactions: Vec<_> =
+        let mut transactions: Vec<_> =
             (0..self.random.random_range(0..3)).map(|_| self.draw_transaction()).collect();
+        transactions.splice(..0, self.draw_governance());
         let first_index = parent.get_replay_position().next_batch_sequence as usize;
         let end_index = self.random.random_range(first_index..=self.chain.batches.len());
-        let batches = self.chain.batches[first_index..end_index].to_vec();
+        let mut batches = self.chain.batches[first_index..end_index].to_vec();
         if !batches.is_empty() && self.random.random_ratio(1, 20) {
             self.execute_invalid_block(&transactions, &batches);
         }
         let elapsed_us = self.random.random_range(0..=STEP_US);
-        let block = self.chain.commit_block(elapsed_us, &transactions, &batches).unwrap();
+        let block = loop {
+            match self.chain.commit_block(elapsed_us, &transactions, &batches) {
+                Err(BlockError::InvalidBatch { index, .. }) => batches.truncate(index),
+                result => break result.unwrap(),
+            }
+        };
         let fill_count = self.execute_block(&block);
         assert_eq!(fill_count, parent.clone().apply_finalized_block(&block).unwrap());
         let is_carried =
             self.ledger.get_preexecuted_position() != self.ledger.get_replay_position();
         self.carried_count += usize::from(is_carried && !transactions.is_empty());
+        let is_draining = list_statuses(&self.chain).last() == Some(&EpochStatus::Draining);
+        self.draining_count += usize::from(is_carried && is_draining);
         self.preexecute_batches();
         self.assert_finalized_state(&parent);
         if self.random.random_ratio(1, 10) {
@@ -165,14 +218,16 @@ impl Differential {
 
 #[test]
 fn preexecution_changes_no_result_view_or_snapshot() {
-    let mut carried_count = 0;
+    let (mut carried_count, mut draining_count) = (0, 0);
     for seed in 0..100 {
         println!("seed {seed}");
         let mut differential = Differential::new(seed);
         (0..80).for_each(|_| differential.check_block());
+        assert_eq!(differential.ledger.get_rules_version(), RulesVersion::V2);
         carried_count += differential.carried_count;
+        draining_count += differential.draining_count;
     }
-    assert!(carried_count > 200, "carried_count is {carried_count}");
+    assert!(carried_count > 200 && draining_count > 10, "{carried_count}, {draining_count}");
 }
 
 #[test]
