@@ -5,7 +5,7 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, assemble_batch, create_fill, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, LedgerTime,
+    AccountId, Amount, AssetId, BlockHeight, EpochStatus, GovernanceOperation, LedgerTime, Market,
     MarketId, OwnerOperation, Receipt, ReceiptBatch, RulesActivation, RulesVersion,
     SettlementBlock, Transaction, client_protocol::AccountSelector,
 };
@@ -76,6 +76,7 @@ impl Differential {
         let operation = match self.random.random_range(0..40) {
             0 => {
                 let market = self.chain.ledger.get_markets()[0];
+                let market = Market { base_asset: AssetId(2), quote_asset: BASE, ..market };
                 return self.chain.create_proposal(GovernanceOperation::ListMarket(market));
             }
             1 => {
@@ -109,7 +110,7 @@ impl Differential {
             };
             if self.random.random_ratio(1, 20) {
                 let receipts = batch.get_body().iter().skip(1).map(<[u8]>::to_vec);
-                batch = assemble_batch(batch.get_header().clone(), receipts);
+                batch = assemble_batch(*batch.get_header(), receipts);
             }
             self.ledger.preexecute_batch(&batch);
         }
