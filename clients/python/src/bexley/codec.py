@@ -9,7 +9,8 @@ import enum
 import functools
 import types
 import typing
-from typing import Annotated, Any, TypeVar, cast
+from collections.abc import Callable
+from typing import Annotated, Any, NoReturn, TypeVar, cast
 
 from .errors import CodecError
 from .times import LedgerTime, UnixTime
@@ -36,6 +37,7 @@ def _get_field_types(struct: Any) -> dict[str, Any]:
     return {field.name: hints[field.name] for field in dataclasses.fields(struct)}
 
 
+@functools.cache
 def _classify_type(schema: Any) -> tuple[str, Any]:
     """Returns the kind of `schema`, and its class and size, size, item type, variants or fields."""
     if schema is Any:
@@ -57,27 +59,63 @@ def _classify_type(schema: Any) -> tuple[str, Any]:
 def encode_borsh(value: Any, schema: Any = None) -> bytes:
     """Encodes `value` as `schema`, which defaults to the value's class."""
     schema = schema or type(value)
+    return _create_encoder(schema)(value)
+
+
+@functools.cache
+def _create_encoder(schema: Any) -> Callable[[Any], bytes]:
+    """Inspects `schema` once, because that takes far longer than encoding a value."""
+
+    def refuse(value: Any) -> NoReturn:
+        raise CodecError(f"the {type(value).__name__} {value!r} is not a valid {schema}")
+
     match _classify_type(schema):
-        case "integer", (kind, size) if type(value) in (int, kind) and 0 <= value < 256**size:
-            return int(value).to_bytes(size, "little")
-        case "array", size if isinstance(value, bytes) and len(value) == size:
-            return value
-        case "bytes", _ if isinstance(value, bytes):
-            return encode_borsh(len(value), U32) + value
-        case "str", _ if isinstance(value, str):
-            return encode_borsh(value.encode())
-        case "enum", _ if isinstance(value, schema):
-            return bytes([value])
-        case "list", item_type if isinstance(value, list):
-            items = b"".join(encode_borsh(item, item_type) for item in value)
-            return encode_borsh(len(value), U32) + items
+        case "integer", (kind, size):
+            classes, limit = (int, kind), 256**size
+            return lambda value: (
+                int.to_bytes(value, size, "little")
+                if type(value) in classes and 0 <= value < limit
+                else refuse(value)
+            )
+        case "array", size:
+            return lambda value: (
+                value if isinstance(value, bytes) and len(value) == size else refuse(value)
+            )
+        case "bytes", _:
+            return lambda value: (
+                encode_borsh(len(value), U32) + value if isinstance(value, bytes) else refuse(value)
+            )
+        case "str", _:
+            return lambda value: (
+                encode_borsh(value.encode()) if isinstance(value, str) else refuse(value)
+            )
+        case "enum", _:
+            return lambda value: bytes([value]) if isinstance(value, schema) else refuse(value)
+        case "list", item_type:
+            encode_item = _create_encoder(item_type)
+            return lambda value: (
+                encode_borsh(len(value), U32) + b"".join(map(encode_item, value))
+                if isinstance(value, list)
+                else refuse(value)
+            )
         case "option", item_type:
-            return b"\0" if value is None else b"\1" + encode_borsh(value, item_type)
-        case "union", variants if type(value) in variants.values():
-            return bytes([value.VARIANT_INDEX]) + encode_borsh(value)
-        case "struct", fields if isinstance(value, schema):
-            return b"".join(encode_borsh(getattr(value, name), fields[name]) for name in fields)
-    raise CodecError(f"the {type(value).__name__} {value!r} is not a valid {schema}")
+            encode_item = _create_encoder(item_type)
+            return lambda value: b"\0" if value is None else b"\1" + encode_item(value)
+        case "union", variants:
+            encoders = {variant: _create_encoder(variant) for variant in variants.values()}
+            return lambda value: (
+                bytes([value.VARIANT_INDEX]) + encoders[type(value)](value)
+                if type(value) in encoders
+                else refuse(value)
+            )
+        case "struct", fields:
+            parts = [(name, _create_encoder(field_type)) for name, field_type in fields.items()]
+            return lambda value: (
+                b"".join([encode(getattr(value, name)) for name, encode in parts])
+                if isinstance(value, schema)
+                else refuse(value)
+            )
+    return refuse
 
 
 class _BorshReader:
@@ -157,29 +195,36 @@ def decode_postcard(schema: type[T], data: bytes) -> T:
 def decode_json(schema: type[T], value: Any) -> T:
     """Converts parsed JSON to `schema`. Integers may be strings; unknown keys are ignored."""
     try:
-        return cast(T, _convert_json(schema, value))
+        return cast(T, _create_json_converter(cast(Any, schema))(value))
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise CodecError(f"invalid JSON for {schema.__name__}: {error!r}") from error
 
 
-def _convert_json(schema: Any, value: Any) -> Any:
+@functools.cache
+def _create_json_converter(schema: Any) -> Callable[[Any], Any]:
+    def check_class(value: Any) -> Any:
+        if not isinstance(value, schema):
+            raise TypeError(f"{value!r} is not a {schema.__name__}")
+        return value
+
     match _classify_type(schema):
         case "any", _:
-            return value
+            return lambda value: value
         case "integer", (kind, _):
-            return kind(str(value))
+            return lambda value: kind(str(value))
         case "int", _:
-            return int(str(value))
+            return lambda value: int(str(value))
         case "array" | "bytes", _:
-            return bytes.fromhex(value)
+            return bytes.fromhex
         case "enum", _:
-            return schema[value.upper()]
+            return lambda value: schema[value.upper()]
         case "list", item_type:
-            return [_convert_json(item_type, item) for item in value]
+            convert_item = _create_json_converter(item_type)
+            return lambda value: list(map(convert_item, value))
         case "option", item_type:
-            return None if value is None else _convert_json(item_type, value)
+            convert_item = _create_json_converter(item_type)
+            return lambda value: None if value is None else convert_item(value)
         case "struct", fields:
-            return schema(*[_convert_json(fields[name], value.get(name)) for name in fields])
-    if not isinstance(value, schema):
-        raise TypeError(f"{value!r} is not a {schema.__name__}")
-    return value
+            parts = [(name, _create_json_converter(it)) for name, it in fields.items()]
+            return lambda value: schema(*[convert(value.get(name)) for name, convert in parts])
+    return check_class
