@@ -3,7 +3,11 @@
 //! Format 1 used the native client order ID as every record's order ID, stored milliseconds, and
 //! gave a name to a rejected order. `Database::open` upgrades it in one batch.
 
-use std::{ops::RangeInclusive, path::Path};
+use std::{
+    ops::RangeInclusive,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
 
 use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use serde::{Serialize, de::DeserializeOwned};
@@ -31,6 +35,9 @@ pub struct Database {
     /// The order ID of each of those orders' fills, by market and trade ID.
     trades: Keyspace,
     metadata: Keyspace,
+    sync_request_count: AtomicU64,
+    /// The requests that finished syncs cover. Its lock is held during a sync.
+    synced_count: tokio::sync::Mutex<u64>,
 }
 
 /// Changes that commit together.
@@ -51,6 +58,8 @@ impl Database {
             native_keys: open_keyspace("native_keys")?,
             trades: open_keyspace("trades")?,
             metadata: open_keyspace("metadata")?,
+            sync_request_count: AtomicU64::new(0),
+            synced_count: Default::default(),
             database,
         };
         let [first_identity, identity] = [1, FORMAT_VERSION]
@@ -111,10 +120,18 @@ impl Database {
         Batch { tables: self, writes: self.database.batch() }
     }
 
+    /// Concurrent calls share one sync.
     pub async fn sync_to_disk(&self) -> ApiResult<()> {
-        let database = self.database.clone();
-        let task = tokio::task::spawn_blocking(move || database.persist(PersistMode::SyncData));
-        Ok(task.await.map_err(|error| ApiError::new(Code::Unknown, error))??)
+        let request_index = self.sync_request_count.fetch_add(1, SeqCst);
+        let mut synced_count = self.synced_count.lock().await;
+        if *synced_count <= request_index {
+            let (database, covered_count) =
+                (self.database.clone(), self.sync_request_count.load(SeqCst));
+            let task = tokio::task::spawn_blocking(move || database.persist(PersistMode::SyncData));
+            task.await.map_err(|error| ApiError::new(Code::Unknown, error))??;
+            *synced_count = covered_count;
+        }
+        Ok(())
     }
 }
 
