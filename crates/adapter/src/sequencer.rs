@@ -3,54 +3,55 @@
 //! The SDK executes an account's requests in the order of submission. Calls prepare concurrently,
 //! so that they share disk syncs, and each then waits until every earlier one has submitted.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::error::{ApiError, ApiResult, Code};
 
 const MAX_WAITING_CALL_COUNT: usize = 4096;
 
+/// By sequence number, the calls that may still submit a request. The first one's signal is set.
+type Signals = Arc<Mutex<BTreeMap<u64, Arc<SetOnce<()>>>>>;
+
 #[derive(Default)]
 pub struct Sequencer {
-    /// The sequence numbers of the calls that may still submit a request.
-    sequences: watch::Sender<BTreeSet<u64>>,
+    signals: Signals,
 }
 
 /// One call's position. Later calls wait until it is dropped.
 pub struct Slot {
-    sequences: watch::Sender<BTreeSet<u64>>,
+    signals: Signals,
     sequence: u64,
+    signal: Arc<SetOnce<()>>,
 }
 
 impl Sequencer {
     pub fn reserve_slot(&self) -> ApiResult<Slot> {
-        let mut reserved = None;
-        self.sequences.send_if_modified(|sequences| {
-            if sequences.len() < MAX_WAITING_CALL_COUNT {
-                reserved = Some(sequences.last().map_or(0, |last| last + 1));
-                sequences.extend(reserved);
-            }
-            false
-        });
-        let sequence = reserved.ok_or_else(|| {
+        let mut signals = self.signals.lock();
+        if signals.len() == MAX_WAITING_CALL_COUNT {
             let message = format!("{MAX_WAITING_CALL_COUNT} calls already wait to be sent.");
-            ApiError::new(Code::ServerBusy, message)
-        })?;
-        Ok(Slot { sequences: self.sequences.clone(), sequence })
+            return Err(ApiError::new(Code::ServerBusy, message));
+        }
+        let sequence = signals.last_key_value().map_or(0, |(last, _)| last + 1);
+        let signal = Arc::new(SetOnce::new_with(signals.is_empty().then_some(())));
+        signals.insert(sequence, signal.clone());
+        Ok(Slot { signals: self.signals.clone(), sequence, signal })
     }
 }
 
 impl Slot {
     pub async fn wait_for_predecessors(&self) {
-        let is_first = |sequences: &BTreeSet<u64>| sequences.first() == Some(&self.sequence);
-        _ = self.sequences.subscribe().wait_for(is_first).await;
+        self.signal.wait().await;
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.sequences.send_modify(|sequences| _ = sequences.remove(&self.sequence));
+        let mut signals = self.signals.lock();
+        signals.remove(&self.sequence);
+        signals.first_key_value().inspect(|(_, signal)| _ = signal.set(()));
     }
 }
 
