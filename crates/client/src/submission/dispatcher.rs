@@ -20,6 +20,7 @@ use super::{
     backlog::Backlogs,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::PendingRequest,
+    probes::ProbeSchedule,
     router::Router,
     sequencer::Sequencer,
 };
@@ -75,6 +76,7 @@ pub struct Dispatcher<'a> {
     /// When `requests` were last scanned for timeouts.
     scanned_at: Instant,
     sequencer: Sequencer,
+    probes: ProbeSchedule,
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
 }
@@ -90,8 +92,10 @@ impl<'a> Dispatcher<'a> {
         let (requests, last_call_id) = (BTreeMap::new(), PROBE_CALL_ID);
         let (sequencer, mut backlogs) = (Sequencer::default(), Backlogs::default());
         backlogs.set_link_count(router.links.len());
+        let probes = ProbeSchedule::new(directory.options.silence_timeout);
         Self {
             router,
+            probes,
             events,
             free_slot_count,
             requests,
@@ -176,14 +180,10 @@ impl<'a> Dispatcher<'a> {
 
     pub fn handle_tick(&mut self, now: Instant) {
         let (directory, is_busy) = (self.router.directory, !self.is_idle());
-        // Probing idle links for every request would multiply a light client's traffic. They are
-        // probed once a failover is likely, so that it skips every silent matcher at once.
-        let may_fail_over = self.requests.first_key_value().is_some_and(|(_, oldest)| {
-            now - oldest.submitted_at >= directory.options.silence_timeout / 2
-        });
+        let oldest_wait = self.requests.values().next().map(|oldest| now - oldest.submitted_at);
+        let oldest_wait = is_busy.then(|| oldest_wait.unwrap_or_default());
         for link in &mut self.router.links {
-            let is_link_busy = may_fail_over || (is_busy && link.needs_probes());
-            link.poll(directory, &self.events, is_link_busy, now);
+            link.poll(directory, &self.events, self.probes.get_interval(link, oldest_wait), now);
         }
         let is_scan_due =
             now >= self.scanned_at + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
@@ -282,6 +282,7 @@ impl<'a> Dispatcher<'a> {
         self.router.report_attempt(pending, index, AttemptKind::Answered(&response));
         let may_execute = matches!(response, Response::Error(CallError::Unavailable { .. }));
         pending.record_answer(index, may_execute);
+        self.probes.record_latency(now - pending.submitted_at);
         let account = pending.get_account();
         let answer = match response {
             // No retry can succeed soon, and waiting would block the account's other requests.

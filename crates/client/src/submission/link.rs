@@ -24,9 +24,6 @@ use crate::{
 
 /// No request has this `call_id`.
 pub const PROBE_CALL_ID: u64 = 0;
-/// A link that has been idle this long is probed if it is unusable or has a pending request.
-const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that is silent this long is replaced, because its packets may be dropped.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The windows are within a matcher's limit for one connection. A burst waits better there than
@@ -158,8 +155,8 @@ impl Link {
         self.suspend(now);
     }
 
-    pub fn needs_probes(&self) -> bool {
-        self.unanswered_count > 0 || !self.is_usable
+    pub fn has_unanswered_request(&self) -> bool {
+        self.unanswered_count > 0
     }
 
     /// Dials, probes, and suspends the link if the matcher is silent.
@@ -167,10 +164,9 @@ impl Link {
         &mut self,
         directory: &Directory,
         events: &EventSender,
-        is_busy: bool,
+        probe_interval: Duration,
         now: Instant,
     ) {
-        let probe_interval = if is_busy { BUSY_PROBE_INTERVAL } else { IDLE_PROBE_INTERVAL };
         let silence_timeout = directory.options.silence_timeout;
         if self.channel.is_none() {
             if now >= self.penalty_ends_at {

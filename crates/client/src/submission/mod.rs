@@ -6,6 +6,7 @@ mod conflicts;
 mod dispatcher;
 mod link;
 mod pending;
+mod probes;
 mod router;
 mod sequencer;
 

@@ -2,6 +2,8 @@
 //!
 //! An account keeps its link while it has a pending request, unless the link fails or refuses it.
 
+use std::time::Duration;
+
 use std::collections::hash_map::Entry;
 
 use bexley_types::{
@@ -41,7 +43,7 @@ impl<'a> Router<'a> {
         let members = set.members.iter().enumerate();
         let mut links: Vec<_> =
             members.map(|(i, member)| Link::new(member.into(), i, now)).collect();
-        links.iter_mut().for_each(|link| link.poll(directory, events, false, now));
+        links.iter_mut().for_each(|link| link.poll(directory, events, Duration::MAX, now));
         let rejection_count = compute_fault_limit(links.len()) + 1;
         let ack_count = if directory.options.requires_ack_quorum { rejection_count } else { 1 };
         let thresholds = Thresholds { ack_count, rejection_count };
