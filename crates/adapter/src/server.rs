@@ -10,7 +10,10 @@ use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::AccountId;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::watch,
+};
 
 use crate::{
     catalog::Catalog,
@@ -107,9 +110,8 @@ impl Adapter {
         let orders = OrderStore::open(&path, &chain_id, account)
             .map_err(|error| StartError::Database { path, reason: error.to_string() })?;
         let address = options.listen_address;
-        let listener = TcpListener::bind(address)
-            .await
-            .map_err(|source| StartError::Bind { address, source })?;
+        let listener =
+            bind_listener(address).map_err(|source| StartError::Bind { address, source })?;
         let (gateway, view) = options.connect_gateway(&chain_id, account).await?;
         let owner =
             keys.find_owner(&view)?.map(|owner| Trader::new(client.clone(), keys.account, owner));
@@ -163,4 +165,13 @@ async fn follow_catalog(state: SharedState) {
             tracing::debug!(%error, "cannot read the markets");
         }
     }
+}
+
+/// With Tokio's backlog of 128, a burst of new connections would wait a second to retransmit.
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    const LISTEN_BACKLOG: u32 = 4_096;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
