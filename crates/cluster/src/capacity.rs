@@ -34,6 +34,8 @@ const SETTLEMENT_INTERVAL_US_PER_NODE: u64 = 20_000;
 const SETTLEMENT_INTERVAL_US_PER_MATCHER: u64 = 100_000;
 /// Longer intervals add more waiting than they remove.
 const MAX_SETTLEMENT_INTERVAL_US_FOR_MATCHERS: u64 = 45_000;
+/// A receipt batch costs every validator a message, so a slow chain gets fewer of them.
+pub const RECEIPT_BATCHES_PER_BLOCK: u64 = 4;
 /// One order log block costs a matcher about 1.5 ms, and validators compete for its core.
 const ORDER_LOG_INTERVAL_US_PER_MATCHER: u64 = 3_000;
 const ORDER_LOG_INTERVAL_US_PER_VALIDATOR: u64 = 500;
@@ -164,19 +166,23 @@ impl NodeCounts {
         let nodes_us = self.get_node_count() * SETTLEMENT_INTERVAL_US_PER_NODE / core_count as u64;
         let matchers_us = self.matcher_count.saturating_sub(1) * SETTLEMENT_INTERVAL_US_PER_MATCHER
             / core_count as u64;
+        let settlement_us =
+            nodes_us.max((nodes_us + matchers_us).min(MAX_SETTLEMENT_INTERVAL_US_FOR_MATCHERS));
         BlockIntervals {
-            settlement_us: nodes_us
-                .max((nodes_us + matchers_us).min(MAX_SETTLEMENT_INTERVAL_US_FOR_MATCHERS)),
+            // Validators pace themselves, but cannot tell what a matcher beside them needs.
+            settlement_us: if self.matcher_count > 0 { settlement_us } else { 0 },
+            receipt_batch_us: settlement_us / RECEIPT_BATCHES_PER_BLOCK,
             order_log_us: order_log_us / core_count as u64,
         }
     }
 }
 
-/// The least time between two blocks of each chain.
+/// The least time between two blocks of each chain, and between two receipt batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockIntervals {
     pub settlement_us: u64,
     pub order_log_us: u64,
+    pub receipt_batch_us: u64,
 }
 
 impl Default for BlockIntervals {
@@ -184,6 +190,7 @@ impl Default for BlockIntervals {
         Self {
             settlement_us: ChainSettings::for_settlement().min_block_interval_us,
             order_log_us: ChainSettings::for_order_log().min_block_interval_us,
+            receipt_batch_us: 0,
         }
     }
 }
@@ -194,6 +201,7 @@ impl BlockIntervals {
         Self {
             settlement_us: self.settlement_us.max(other.settlement_us),
             order_log_us: self.order_log_us.max(other.order_log_us),
+            receipt_batch_us: self.receipt_batch_us.max(other.receipt_batch_us),
         }
     }
 }

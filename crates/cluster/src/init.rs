@@ -26,9 +26,6 @@ use super::{
 };
 use crate::{keys::create_key_file, operator::GenesisDraft};
 
-/// A receipt batch costs every validator a message, so a slow chain gets fewer of them.
-const RECEIPT_BATCHES_PER_BLOCK: u64 = 4;
-
 /// On failure, it removes what it wrote.
 pub fn init_cluster(options: &InitOptions) -> Result<Cluster> {
     let nodes = plan_nodes(options)?;
@@ -118,7 +115,7 @@ fn select_parameters(
         max_open_orders_per_account: (defaults.max_open_orders_per_account)
             .max(ledger.funding.max_open_orders_per_account),
         receipt_batch_interval_us: (defaults.receipt_batch_interval_us)
-            .max(intervals.settlement_us / RECEIPT_BATCHES_PER_BLOCK),
+            .max(intervals.receipt_batch_us),
         ..defaults
     })
 }

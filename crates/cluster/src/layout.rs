@@ -19,7 +19,9 @@ use rayon::prelude::*;
 
 use super::{
     InitOptions, NodeEntry,
-    capacity::{BlockIntervals, Machine, NodeCounts, apply_block_interval},
+    capacity::{
+        BlockIntervals, Machine, NodeCounts, RECEIPT_BATCHES_PER_BLOCK, apply_block_interval,
+    },
     hosts::{Host, HostAllocator, is_local_host, read_hosts},
     initial_data::INITIAL_DATA_DIRECTORY,
     manifest::{GENESIS_FILE, GENESIS_SNAPSHOT_FILE, METRICS_TOKEN_FILE, get_node_directory},
@@ -182,11 +184,12 @@ pub fn select_block_intervals(nodes: &[NodeLayout], options: &InitOptions) -> Bl
             Some(NodeCounts::count_roles(roles).compute_block_intervals(core_count?.get()))
         })
         .fold(BlockIntervals::default(), BlockIntervals::select_slower);
+    let settlement_us = options.settlement_interval_ms.map(|ms| ms * 1_000);
     BlockIntervals {
-        settlement_us: options
-            .settlement_interval_ms
-            .map_or(intervals.settlement_us, |ms| ms * 1_000),
+        settlement_us: settlement_us.unwrap_or(intervals.settlement_us),
         order_log_us: options.order_log_interval_ms.map_or(intervals.order_log_us, |ms| ms * 1_000),
+        receipt_batch_us: settlement_us
+            .map_or(intervals.receipt_batch_us, |us| us / RECEIPT_BATCHES_PER_BLOCK),
     }
 }
 

@@ -88,4 +88,6 @@ fn checks_memory_and_descriptors() {
     let error = counts.check_disk(&std::env::temp_dir(), u32::MAX).unwrap_err();
     assert!(error.to_string().contains("MiB of disk"));
     assert_eq!(counts.compute_block_intervals(32).settlement_us, 632_500);
+    let paced = NodeCounts { matcher_count: 0, validator_count: 8 }.compute_block_intervals(2);
+    assert_eq!((paced.settlement_us, paced.receipt_batch_us), (0, 20_000));
 }

@@ -99,11 +99,17 @@ impl<A: Application> Chain<A> {
     ) {
         match completion {
             ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context, application),
-            ChainCompletion::CertificateVerified { certificate, is_valid, urgent_since } => {
-                if let Some(started_at) = urgent_since {
-                    let interval_us = self.pacer.record_check(context.now.get_us_since(started_at));
-                    self.state.block_interval_us =
-                        interval_us.max(self.state.config.min_block_interval_us);
+            ChainCompletion::CertificateVerified {
+                certificate,
+                is_valid,
+                is_urgent,
+                requested_at,
+            } => {
+                if is_valid {
+                    self.pacer.record_certificate(&certificate.vote, requested_at);
+                }
+                if is_valid && is_urgent {
+                    self.pacer.record_check(context.now.get_us_since(requested_at));
                 }
                 let events = self.voter.handle_certificate_verdict(context, certificate, is_valid);
                 self.handle_voter_events(context, application, events);

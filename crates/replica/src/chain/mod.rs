@@ -71,8 +71,8 @@ pub(crate) enum ChainCompletion<A: Application> {
     CertificateVerified {
         certificate: VoteCertificate,
         is_valid: bool,
-        /// When the check was requested, if a vote waits for it.
-        urgent_since: Option<MonotonicTime>,
+        is_urgent: bool,
+        requested_at: MonotonicTime,
     },
     /// The executor may have new events.
     ExecutorAdvanced,
@@ -122,7 +122,7 @@ impl<A: Application> Chain<A> {
             executed_height: snapshot_height,
             resumes_replay: false,
             state: ChainState {
-                block_interval_us: config.min_block_interval_us,
+                pace: Pacer::default().compute_pace(&config),
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,

@@ -1,4 +1,4 @@
-//! Derives the block interval from how long this node's certificate checks take.
+//! Derives the block interval, and whether rounds overlap, from this node's measurements.
 //!
 //! Each block costs every member the same few checks. A check's elapsed time includes its wait for
 //! a core, so it grows with the members per core but, unlike a round, not with their distance.
@@ -6,41 +6,118 @@
 
 use std::collections::VecDeque;
 
-const SAMPLE_COUNT: usize = 128;
-/// Consensus then takes about half of each core.
-const CHECKS_PER_INTERVAL: u64 = 20;
+use bexley_types::{MonotonicTime, View, Vote};
 
+use crate::ChainConfig;
+
+const SAMPLE_COUNT: usize = 128;
+/// When rounds overlap, a finalization can follow the next notarizations.
+const NOTARIZATION_COUNT: usize = 4;
+/// Consensus then takes about a third of each core.
+const CHECKS_PER_INTERVAL: u64 = 20;
+/// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
+const MAX_EXCESS_DIVISOR: u64 = 10;
+
+/// The median of the newest samples, which a short burst does not change.
 #[derive(Default)]
-pub(super) struct Pacer {
+struct MovingMedian {
     /// Oldest first.
     samples_us: VecDeque<u64>,
+    median_us: u64,
 }
 
-impl Pacer {
-    /// Returns the new interval. It follows the median, so a short burst does not lengthen it.
-    pub fn record_check(&mut self, duration_us: u64) -> u64 {
+impl MovingMedian {
+    fn record_sample(&mut self, sample_us: u64) {
         if self.samples_us.len() == SAMPLE_COUNT {
             self.samples_us.pop_front();
         }
-        self.samples_us.push_back(duration_us);
+        self.samples_us.push_back(sample_us);
         let mut samples_us = Vec::from(self.samples_us.clone());
-        let (_, median_us, _) = samples_us.select_nth_unstable(self.samples_us.len() / 2);
-        CHECKS_PER_INTERVAL * *median_us
+        self.median_us = *samples_us.select_nth_unstable(self.samples_us.len() / 2).1;
+    }
+}
+
+pub(super) struct Pace {
+    /// The least time between two proposals of this node.
+    pub block_interval_us: u64,
+    /// The longest time that this node, as leader, waits for its parent block to be final.
+    pub finality_wait_us: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    checks: MovingMedian,
+    intervals: MovingMedian,
+    /// From a view's notarization to its finalization.
+    finalize_rounds: MovingMedian,
+    /// The last notarized views, oldest first, and when their certificates arrived.
+    notarizations: VecDeque<(View, MonotonicTime)>,
+}
+
+impl Pacer {
+    pub fn record_check(&mut self, duration_us: u64) {
+        self.checks.record_sample(duration_us);
+    }
+
+    pub fn record_certificate(&mut self, vote: &Vote, received_at: MonotonicTime) {
+        if let Vote::Notarize(block) = vote {
+            if self.notarizations.len() == NOTARIZATION_COUNT {
+                self.notarizations.pop_front();
+            }
+            self.notarizations.push_back((block.view, received_at));
+        } else if let Vote::Finalize(block) = vote
+            && let Some(&(_, notarized_at)) =
+                self.notarizations.iter().find(|it| it.0 == block.view)
+        {
+            self.finalize_rounds.record_sample(received_at.get_us_since(notarized_at));
+        }
+    }
+
+    /// `interval_us` separates the timestamps of a final block and its parent.
+    pub fn record_block(&mut self, interval_us: u64) {
+        self.intervals.record_sample(interval_us);
+    }
+
+    /// A mesh has no samples, so it keeps the values of `config`.
+    pub fn compute_pace(&self, config: &ChainConfig) -> Pace {
+        let recent_us = self.intervals.median_us;
+        let own_us =
+            (CHECKS_PER_INTERVAL * self.checks.median_us).max(config.min_block_interval_us);
+        let limit_us = recent_us.saturating_add(recent_us / MAX_EXCESS_DIVISOR);
+        let block_interval_us = own_us.min(limit_us).max(config.min_block_interval_us);
+        // Such a round waits for the network, so the cores are free for the next block.
+        let overlaps_rounds = self.finalize_rounds.median_us > own_us;
+        let finality_wait_us = if overlaps_rounds { 0 } else { config.max_finality_wait_us };
+        Pace { block_interval_us, finality_wait_us }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bexley_types::{BlockHeight, BlockReference, Digest};
+
     use super::*;
 
     #[test]
-    fn the_interval_follows_lasting_contention_but_not_a_burst() {
-        let mut pacer = Pacer::default();
-        for (check_us, check_count, expected_check_us) in
-            [(1_000, 200, 1_000), (50_000, 40, 1_000), (4_000, 100, 4_000), (1_000, 100, 1_000)]
-        {
-            let intervals_us = (0..check_count).map(|_| pacer.record_check(check_us));
-            assert_eq!(intervals_us.last(), Some(CHECKS_PER_INTERVAL * expected_check_us));
+    fn the_pace_follows_lasting_contention_and_distance_but_not_a_burst() {
+        let (mut pacer, config) = (Pacer::default(), ChainConfig::for_settlement());
+        let mut views = (1..).map(View);
+        for (name, block_count, [check_us, round_us, chain_interval_us], expected_us) in [
+            ("dedicated cores", 200, [1_000, 12_000, 30_000], [25_000, 100_000]),
+            ("a burst", 40, [50_000, 200_000, 300_000], [25_000, 100_000]),
+            ("shared cores", 128, [4_000, 27_000, 80_000], [80_000, 100_000]),
+            ("one slow machine", 100, [9_000, 27_000, 80_000], [88_000, 100_000]),
+            ("three regions", 100, [1_000, 150_000, 170_000], [25_000, 0]),
+        ] {
+            for view in views.by_ref().take(block_count) {
+                let block = BlockReference { view, height: BlockHeight(0), digest: Digest::ZERO };
+                pacer.record_certificate(&Vote::Notarize(block), MonotonicTime(0));
+                pacer.record_certificate(&Vote::Finalize(block), MonotonicTime(round_us));
+                pacer.record_check(check_us);
+                pacer.record_block(chain_interval_us);
+            }
+            let Pace { block_interval_us, finality_wait_us } = pacer.compute_pace(&config);
+            assert_eq!([block_interval_us, finality_wait_us], expected_us, "{name}");
         }
     }
 }

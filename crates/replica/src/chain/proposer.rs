@@ -74,8 +74,8 @@ impl Proposer {
                 || (committed.ends_epoch() && committed.epoch == request.epoch)
         });
         let request = self.build_request.as_ref()?;
-        let ChainState { config, block_interval_us, .. } = inputs.state;
-        let paced_at = (self.proposed_at.add_us(*block_interval_us)).min(request.due_at);
+        let ChainState { config, pace, .. } = inputs.state;
+        let paced_at = (self.proposed_at.add_us(pace.block_interval_us)).min(request.due_at);
         if !context.is_due(paced_at.max(self.proposed_at.add_us(config.min_block_interval_us))) {
             return None;
         }
@@ -131,11 +131,8 @@ impl<A: Application> ProposalInputs<'_, A> {
     ) -> Option<Build<A::Payload>> {
         let parent_digest = request.parent.map_or(self.state.committed.get_digest(), |p| p.digest);
         let branch = self.backlog.collect_branch(self.state, parent_digest)?;
-        let wait_us = self
-            .state
-            .config
-            .max_finality_wait_us
-            .min(self.state.config.idle_block_interval_us / 2);
+        let wait_us =
+            self.state.pace.finality_wait_us.min(self.state.config.idle_block_interval_us / 2);
         if !branch.ancestors.is_empty()
             && !context.is_due(request.requested_at.add_us(wait_us).min(request.due_at))
         {

@@ -2,6 +2,7 @@
 
 use bexley_types::{Block, BlockHeader, BlockHeight, MonotonicTime, NodeKey};
 
+use super::pacer::Pace;
 use crate::{ChainConfig, ProvenBlock};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,8 +19,7 @@ pub(super) enum Lifecycle {
 /// Only `Chain` changes it.
 pub(super) struct ChainState {
     pub config: ChainConfig,
-    /// From the `Pacer`, and at least `config.min_block_interval_us`.
-    pub block_interval_us: u64,
+    pub pace: Pace,
     /// Without its transactions after a snapshot is loaded; only `tip` is served.
     pub committed: Block,
     pub committed_at: MonotonicTime,

@@ -76,8 +76,8 @@ impl Fetcher {
         let grid_round_us = voter.find_grid_round_us();
         let prompt_count = grid_round_us.map_or(0, |_| PROMPT_ATTEMPT_COUNT);
         // Data normally arrives by itself, so the first pull waits.
-        let base_delay_us = (state.block_interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US))
-            .max(state.block_interval_us / 3)
+        let base_delay_us = (state.pace.block_interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US))
+            .max(state.pace.block_interval_us / 3)
             .max(grid_round_us.unwrap_or(0) / 4);
         for (&digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.is_required) {
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));

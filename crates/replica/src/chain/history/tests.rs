@@ -3,7 +3,10 @@ use bexley_types::{Block, BlockHeader, BlockHeight, Ed25519PublicKey};
 use super::pruning::Pruner;
 use crate::{
     ChainConfig, Output, PeerAddress,
-    chain::state::{ChainState, Lifecycle},
+    chain::{
+        pacer::Pacer,
+        state::{ChainState, Lifecycle},
+    },
     settlement::SettlementApplication as Settlement,
     tests::{Fixture, START},
 };
@@ -17,9 +20,10 @@ fn count_confirmations_until_pruning(
     let create_archive =
         |byte| PeerAddress { node_key: Ed25519PublicKey([byte; 32]), address: "archive:1".into() };
     let archives = (1..=listed_count).map(create_archive).collect();
+    let config = ChainConfig { archives, required_archive_count, ..ChainConfig::for_settlement() };
     let state = ChainState {
-        block_interval_us: 0,
-        config: ChainConfig { archives, required_archive_count, ..ChainConfig::for_settlement() },
+        pace: Pacer::default().compute_pace(&config),
+        config,
         committed: Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header)),
         committed_at: START,
         tip: None,

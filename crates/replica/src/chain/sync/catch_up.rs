@@ -74,7 +74,7 @@ impl CatchUp {
         let stall_us = if self.is_urgent {
             0
         } else if final_height > state.get_height() {
-            (4 * state.block_interval_us).max(MIN_RETRY_DELAY_US)
+            (4 * state.pace.block_interval_us).max(MIN_RETRY_DELAY_US)
         } else {
             2 * config.idle_block_interval_us + config.min_view_timeout_us
         };
@@ -105,8 +105,11 @@ impl CatchUp {
             std::mem::take(&mut self.has_silent_publisher) || state.lifecycle != Lifecycle::Ready;
         self.prefers_archive = !self.prefers_archive && may_lack_peers;
         let config = &state.config;
-        let interval_us =
-            if expects_blocks { state.block_interval_us } else { config.idle_block_interval_us };
+        let interval_us = if expects_blocks {
+            state.pace.block_interval_us
+        } else {
+            config.idle_block_interval_us
+        };
         self.is_urgent = false;
         self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
         context.schedule_poll(self.next_request_at);

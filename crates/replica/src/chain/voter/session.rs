@@ -160,13 +160,14 @@ impl Session {
                 let committee = self.committee.clone();
                 let priority =
                     if is_urgent { JobPriority::Critical } else { JobPriority::Deferred };
-                let urgent_since = is_urgent.then_some(context.now);
+                let requested_at = context.now;
                 context.run_job(priority, move |_| {
                     let is_valid = committee.verify_vote_certificate(&certificate).is_ok();
                     ChainCompletion::<A>::CertificateVerified {
                         certificate,
                         is_valid,
-                        urgent_since,
+                        is_urgent,
+                        requested_at,
                     }
                 });
                 None
