@@ -42,6 +42,24 @@ repeat, and blocks were notarized but not finalized.
 Costs: a sudden eightfold slowdown now loses the matchers two views in 12 seeds, where it lost none, and the early
 replacement of relays adds 6 to 9% to the messages of a slowed grid.
 
+A mistake: the wait for a proposal was allowed two rounds, but a round was still measured from the idle interval at the
+latest. Each longer wait then counted as a slower round. A trace of an idle cluster showed its blocks growing from 0.3 to
+1 s apart. A round now starts at the end of the allowed wait at the latest.
+
+## Real machines
+
+250 validators, eight on each two-core machine, 12 matchers, `mixed` at 60,000 actions/s, development builds, one run each.
+
+| Fault | Before | These changes | With the changes to payload relays and pulls too |
+|---|---|---|---|
+| Five settlement leaders paused or killed: gaps between final fills, ms | 547, 554, 511, 505, 595 | 387, 412, 453, 380, 455 | |
+| 74 validators cut off and 3 matchers killed: final p99 of the worst second, ms | 1,499 | 1,695 | 630 |
+| The same: seconds with a final p99 above 500 ms | 12 | 8 | 1 |
+
+The middle column lacks the extension of a view, and the last has it. Consensus alone did not improve the worst second.
+Three views were lost in it or soon after, probably because voters waited for payload. In the last run the leader was among
+those cut off: its view timed out after 260 ms, the nullify round took 55 ms, and the next block was final 155 ms later.
+
 ## Rejected without a trial
 
 | Option | Reason |

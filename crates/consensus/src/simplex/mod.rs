@@ -223,7 +223,7 @@ impl Simplex {
             Vote::Nullify(_) if has_timed_out && !is_shortened => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
             Vote::Notarize(block) | Vote::Finalize(block) => {
-                let due_at = entered_at.add_us(self.timeouts.get_block_interval_us());
+                let due_at = entered_at.add_us(self.timeouts.get_proposal_wait_us(Pace::Idle));
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {
                     let started_at = stored.received_at.clamp(entered_at, due_at);
                     self.timeouts.record_round(context.now.get_us_since(started_at));
@@ -340,7 +340,8 @@ impl Simplex {
         let consensus_data =
             self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
         let (view, parent) = (self.get_view(), self.chain.get_tip());
-        let max_wait_us = self.timeouts.get_proposal_wait_us(self.get_pace());
+        let wait_us = self.timeouts.get_proposal_wait_us(self.get_pace());
+        let max_wait_us = self.view_state.entered_at.add_us(wait_us).get_us_since(context.now);
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
     }
 

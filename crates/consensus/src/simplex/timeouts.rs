@@ -132,11 +132,6 @@ impl Timeouts {
         apply_backoff(self.get_base_timeout_us(), self.backoff_level, 2).min(MAX_TIMEOUT_US)
     }
 
-    /// The longest time that a correct leader takes to propose.
-    pub fn get_block_interval_us(&self) -> u64 {
-        self.block_interval_us
-    }
-
     /// The longest time that a leader waits before it builds a block. Two rounds leave it room to
     /// slow the chain when the machines are short of CPU.
     pub fn get_proposal_wait_us(&self, pace: Pace) -> u64 {
@@ -157,7 +152,7 @@ impl Timeouts {
 
     /// The longest time that a view without a proposal lasts before this node abandons it.
     pub fn get_view_duration_us(&self) -> u64 {
-        self.block_interval_us.saturating_add(self.get_view_timeout_us())
+        self.get_proposal_timeout_us(Pace::Idle)
     }
 
     /// The view duration by which a recovering node detects that views stall. It has a low cap,

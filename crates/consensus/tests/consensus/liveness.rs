@@ -269,3 +269,15 @@ fn slow_leader_ends_its_term_without_losing_a_view() {
     assert!(measure_next_term(&mut cluster) <= 5);
     assert_eq!(cluster.count_lost_views(height), 0);
 }
+
+/// The first estimate of a round exceeds the idle interval, so the first leaders wait longer.
+#[test]
+fn wait_for_a_proposal_does_not_count_as_a_round() {
+    let mut cluster = Cluster::create_stopped(Tier::Settlement, 400, 8);
+    cluster.is_idle = true;
+    cluster.start_stopped_nodes();
+    cluster.wait_for_blocks(8);
+    let height = cluster.get_height();
+    cluster.wait_for_blocks(5);
+    assert!(cluster.find_longest_gap_us(height) < 240 * MILLISECOND_US);
+}
