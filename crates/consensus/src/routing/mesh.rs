@@ -27,8 +27,11 @@ impl Router for MeshRouter {
         context.send_broadcast(members, Hop::Direct, Broadcast::Proposal(proposal));
     }
 
-    fn send_vote(&mut self, context: &mut Context, _: &Simplex, signed: SignedVote) {
-        context.send_message(context.list_own_row(), Message::Vote(signed));
+    /// The next proposal waits for the leader's certificate, so the leader's packet leaves first.
+    fn send_vote(&mut self, context: &mut Context, simplex: &Simplex, signed: SignedVote) {
+        let mut members = context.list_own_row();
+        members.sort_by_key(|member| *member != simplex.get_leader());
+        context.send_message(members, Message::Vote(signed));
     }
 
     fn insert_vote(
