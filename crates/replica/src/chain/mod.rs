@@ -293,8 +293,9 @@ impl<A: Application> Chain<A> {
         self.voter.is_leader()
     }
 
-    pub fn has_unsynced_vote(&self) -> bool {
-        self.voter.has_unsynced_record()
+    /// Returns whether this node's first vote in a view, normally the notarize vote, awaits its sync.
+    pub fn is_first_vote_syncing(&self) -> bool {
+        self.voter.is_first_vote_syncing()
     }
 
     /// Sets the nodes to ask for blocks and snapshots, besides the archives.

@@ -1,7 +1,8 @@
 //! Takes this matcher's clients' requests to the order log, and their results back.
 //!
-//! A packet costs far more than its bytes, so a batch is formed while a vote is being synced, and
-//! leaves in the same write as that vote.
+//! A packet costs far more than its bytes, so a batch is formed while the view's first vote is being
+//! synced, and leaves in the same write. Those votes start the next proposal, so an earlier batch
+//! would be logged no sooner. See `journal/order-path-latency.md`.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -40,7 +41,7 @@ const MAX_INLINE_SIGNATURE_COUNT: usize = 64;
 const MAX_BATCH_REQUEST_COUNT: usize = 256;
 const MAX_CHECK_COUNT: usize = 4;
 /// The longest wait for a vote to travel with, in block intervals.
-const MAX_BATCH_DELAY_INTERVALS: u64 = 3;
+const MAX_BATCH_DELAY_INTERVALS: u64 = 6;
 
 struct PendingBatch {
     batch: RequestBatch,
@@ -187,9 +188,13 @@ impl Ingress {
     fn is_batch_due(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) -> bool {
         let interval_us = context.environment.config.order_log.min_block_interval_us;
         let overdue_at = self.next_check_at.add_us((MAX_BATCH_DELAY_INTERVALS - 1) * interval_us);
-        !self.admission.released.is_empty()
+        let request_count = self.admission.released.len();
+        request_count > 0
             && self.checks.len() < MAX_CHECK_COUNT
-            && (is_vote_syncing || self.pending.is_empty() || context.is_due(overdue_at))
+            && (is_vote_syncing
+                || self.pending.is_empty()
+                || request_count >= MAX_BATCH_REQUEST_COUNT
+                || context.is_due(overdue_at))
             && context.take_interval(&mut self.next_check_at, interval_us)
     }
 

@@ -49,7 +49,7 @@ impl Matcher {
             let executor = books.get_executor();
             executor.submit_task(context, move |machine| machine.inspect_requests(requests, now));
         }
-        let is_vote_syncing = self.chains.order_log.has_unsynced_vote();
+        let is_vote_syncing = self.chains.order_log.is_first_vote_syncing();
         self.ingress.start_checks(context, is_vote_syncing);
         self.send_request_batches(context, is_vote_syncing);
     }

@@ -106,8 +106,8 @@ impl<A: Application> Voter<A> {
         self.session.as_ref().is_some_and(|it| it.consensus.get_leader() == it.member_index)
     }
 
-    pub fn has_unsynced_record(&self) -> bool {
-        self.session.as_ref().is_some_and(Session::has_unsynced_record)
+    pub fn is_first_vote_syncing(&self) -> bool {
+        self.session.as_ref().is_some_and(Session::is_first_vote_syncing)
     }
 
     /// Returns `false` for an epoch that this node has seen end.

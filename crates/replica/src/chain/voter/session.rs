@@ -6,7 +6,7 @@ use bexley_consensus::{
     Broadcast, Consensus, ConsensusConfig, Grid, Input, Message, Output, VoteRecord,
 };
 use bexley_crypto::Committee;
-use bexley_types::{MemberIndex, NodeKey, Vote};
+use bexley_types::{MemberIndex, NodeKey, View, Vote};
 
 use super::{
     VoterEvent,
@@ -23,6 +23,7 @@ struct UnsyncedRecord {
     /// The vote log's length after it.
     end: u64,
     vote: Option<Vote>,
+    is_first_vote_of_view: bool,
 }
 
 pub(super) struct Session {
@@ -33,6 +34,7 @@ pub(super) struct Session {
     grid: Grid,
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
+    last_voted_view: View,
 }
 
 impl Session {
@@ -56,11 +58,12 @@ impl Session {
             neighbors,
             unsynced_records: VecDeque::new(),
             synced_record_count: 0,
+            last_voted_view: View(0),
         }
     }
 
-    pub fn has_unsynced_record(&self) -> bool {
-        !self.unsynced_records.is_empty()
+    pub fn is_first_vote_syncing(&self) -> bool {
+        self.unsynced_records.iter().any(|record| record.is_first_vote_of_view)
     }
 
     /// Returns `proposer` if it is a neighbor, and otherwise the member of this node's column in
@@ -152,7 +155,14 @@ impl Session {
                 let vote = if let VoteRecord::Vote(vote) = record { Some(vote) } else { None };
                 context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
                 let end = context.environment.appended_record_count;
-                self.unsynced_records.push_back(UnsyncedRecord { end, vote });
+                let is_first_vote_of_view = vote
+                    .map(|vote| vote.get_view())
+                    .is_some_and(|view| std::mem::replace(&mut self.last_voted_view, view) < view);
+                self.unsynced_records.push_back(UnsyncedRecord {
+                    end,
+                    vote,
+                    is_first_vote_of_view,
+                });
                 context.outputs.push(crate::Output::SyncVoteLog);
                 None
             }
