@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_crypto::{CryptoProvider, Ed25519Check};
 use bexley_types::{
-    ChainId, Digest, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, MILLISECOND_US,
-    MonotonicTime, NodeKey, RequestBatch, SignedRequest,
+    ChainId, Digest, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, MonotonicTime, NodeKey,
+    RequestBatch, SignedRequest,
 };
 
 use super::origin_shares::OriginShares;
@@ -19,14 +19,11 @@ const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
 const COMMITTED_DIGEST_COUNT: usize = 16_384;
-/// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a job waits for more
-/// signatures, unless a vote needs them.
+/// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a longer job gains nothing.
 const JOB_SIGNATURE_TARGET: usize = 256;
-const MAX_JOB_DELAY_US: u64 = 2 * MILLISECOND_US;
-/// A leader proposes only checked batches, so it waits less.
-const MAX_LEADER_JOB_DELAY_US: u64 = 300;
-/// Two jobs leave cores free for voting and execution. Each further one needs a longer queue.
-const BASE_JOB_COUNT: usize = 2;
+/// A view's batches arrive together, and a proposal waits for them. Each further job needs a longer
+/// queue.
+const BASE_JOB_COUNT: usize = 4;
 const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 384;
 const MAX_JOB_COUNT: usize = 8;
 pub(super) const MAX_BATCH_ACTION_COUNT: usize = 8_192;
@@ -76,8 +73,6 @@ pub(super) struct RequestPool {
     queued_signature_count: usize,
     is_check_urgent: bool,
     job_count: usize,
-    /// When `check_queue` last became nonempty.
-    queued_at: MonotonicTime,
     invalid_batches: Budget<NodeKey>,
 }
 
@@ -115,7 +110,6 @@ impl RequestPool {
             queued_signature_count: 0,
             is_check_urgent: false,
             job_count: 0,
-            queued_at: MonotonicTime(0),
             invalid_batches: Budget::new(INVALID_BATCHES_PER_SECOND),
         }
     }
@@ -167,9 +161,6 @@ impl RequestPool {
         let byte_count = count_decoded_bytes(&batch).max(MIN_ENTRY_BYTES);
         *self.bytes_by_origin.entry(origin).or_default() += byte_count;
         if state == CheckState::Queued {
-            if self.check_queue.is_empty() {
-                self.queued_at = received_at;
-            }
             self.check_queue.insert(sequence, digest);
             self.queued_signature_count += batch.get_requests().len();
         }
@@ -269,15 +260,16 @@ impl RequestPool {
         self.is_check_urgent
     }
 
-    pub fn start_checks(&mut self, context: &mut Context<'_>, is_leader: bool) {
-        let max_delay_us = if is_leader { MAX_LEADER_JOB_DELAY_US } else { MAX_JOB_DELAY_US };
+    /// Returns whether a batch that arrived by `time` still awaits its check.
+    pub fn has_unchecked_batch(&self, time: MonotonicTime) -> bool {
+        let is_unchecked =
+            |entry: &Entry| matches!(entry.state, CheckState::Queued | CheckState::Running);
+        self.entries.values().any(|entry| entry.received_at <= time && is_unchecked(entry))
+    }
+
+    /// Divides the queue among the free jobs. Groups grow by themselves when the jobs are slow.
+    pub fn start_checks(&mut self, context: &mut Context<'_>) {
         while !self.check_queue.is_empty() && self.job_count < self.get_job_limit() {
-            if self.queued_signature_count < JOB_SIGNATURE_TARGET
-                && !self.is_check_urgent
-                && !context.is_due(self.queued_at.add_us(max_delay_us))
-            {
-                return;
-            }
             let batches = self.take_queued_batches();
             self.job_count += 1;
             let (crypto, chain_id) =
@@ -296,7 +288,8 @@ impl RequestPool {
 
     fn take_queued_batches(&mut self) -> Vec<RequestBatch> {
         let (mut batches, mut signature_count) = (Vec::new(), 0);
-        while signature_count < JOB_SIGNATURE_TARGET
+        let even_count = self.queued_signature_count / (self.get_job_limit() - self.job_count);
+        while signature_count < even_count.clamp(1, JOB_SIGNATURE_TARGET)
             && let Some((_, digest)) = self.check_queue.pop_first()
         {
             let entry = self.entries.get_mut(&digest).expect("a queued batch has an entry");

@@ -105,17 +105,22 @@ fn an_invalid_batch_does_not_invalidate_the_others_of_its_job() {
     forged.request.request_id += 1;
     let invalid = [forged, sign_request(&fixture, Vec::new())]
         .map(|signed| RequestBatch::new(0, vec![signed]));
-    for batch in [&invalid[0], &valid, &invalid[1]] {
+    // A quarter of the signatures go to the first job.
+    let later_batch = RequestBatch::new(1, vec![sign_request(&fixture, Vec::new()); 9]);
+    for batch in [&invalid[0], &valid, &invalid[1], &later_batch] {
         pool.add_batch(START, BYZANTINE, batch.clone(), None, CheckState::Queued);
     }
     pool.require_check(START, &valid);
-    pool.start_checks(&mut fixture.create_context(), false);
+    pool.start_checks(&mut fixture.create_context());
+    assert_eq!(fixture.outputs.len(), 2);
+    assert!(pool.has_unchecked_batch(START));
     for completion in fixture.run_jobs() {
         let Completion::Matcher(MatcherCompletion::BatchesChecked(checked)) = completion else {
             unreachable!()
         };
         pool.finish_checks(START, checked);
     }
+    assert!(!pool.has_unchecked_batch(START));
     assert!(invalid.iter().all(|batch| pool.require_check(START, batch) == CheckState::Invalid));
     assert_eq!(list_proposable(&pool), [valid]);
 }

@@ -11,7 +11,7 @@ use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestResult, SettlementBlock, Tier,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestResult, SettlementBlock, Tier, View,
 };
 
 use super::{
@@ -70,6 +70,7 @@ pub(crate) struct OrderLogApplication {
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
     last_speculated_digest: Digest,
+    first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
 }
 
 /// The epoch that the ledger authorizes. The keys of any other epoch may be compromised.
@@ -102,6 +103,7 @@ impl OrderLogApplication {
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
             last_speculated_digest: Digest::ZERO,
+            first_build_attempt: None,
         }
     }
 

@@ -24,6 +24,8 @@ const _: () = assert!(MAX_LOG_BLOCK_BYTES <= crate::list_limits::MAX_LEADING_PAY
 const MAX_LOG_BLOCK_ACTION_COUNT: usize = 32_768;
 /// With the limit on bytes, this keeps a block's frame under `PeerLimits::max_frame_bytes`.
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
+/// The last votes of a view bring batches, which would otherwise wait for a whole further view.
+const MAX_CHECK_WAIT_US: u64 = 1_500;
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
     *header.as_order_log().expect("the order log holds order log blocks")
@@ -48,6 +50,9 @@ impl OrderLogApplication {
         mut header: BlockHeader,
         allows_empty: bool,
     ) -> Option<CompleteBlock<LogPayload>> {
+        if self.awaits_checks(context, &header) {
+            return None;
+        }
         let parent = branch.parent.get_header();
         let is_after_end = is_after_end(parent, &header);
         let payloads =
@@ -76,6 +81,15 @@ impl OrderLogApplication {
             ends_epoch: is_after_end || self.may_end_epoch,
         });
         Some(CompleteBlock { block: Block::new(header, Vec::new()), payloads })
+    }
+
+    /// Returns whether to wait for the batches that had arrived at the first attempt at `header`.
+    fn awaits_checks(&mut self, context: &mut Context<'_>, header: &BlockHeader) -> bool {
+        let view = (header.epoch, header.view);
+        self.first_build_attempt.take_if(|(attempted_view, _)| *attempted_view != view);
+        let (_, attempted_at) = *self.first_build_attempt.get_or_insert((view, context.now));
+        self.requests.has_unchecked_batch(attempted_at)
+            && !context.is_due(attempted_at.add_us(MAX_CHECK_WAIT_US))
     }
 
     fn select_payloads(
