@@ -26,6 +26,12 @@ pub(super) const MAX_SEQUENCES_PER_REQUEST: usize = 64;
 const REQUEST_INTERVAL_US: u64 = 100 * MILLISECOND_US;
 /// The shares of members that have sent an invalid one are used only after this delay.
 const SUSPECT_DELAY_US: u64 = 20 * MILLISECOND_US;
+/// The members that send a new batch to the validators.
+const DISSEMINATOR_COUNT: usize = 2;
+/// In batches. A held share arrives up to a view late.
+const MAX_SHARE_LAG: u64 = 3;
+/// The longest wait of the other members' shares for a vote to travel with.
+const MAX_SHARE_DELAY_US: u64 = 10 * MILLISECOND_US;
 const INVALID_CERTIFICATES_PER_SECOND: u64 = 2;
 
 /// A matcher epoch, with this node's key if it is a member.
@@ -61,6 +67,8 @@ pub(super) struct Certifier {
     uncertified: BTreeSet<u64>,
     /// The batches that have closed since the last `sign_new_batches`.
     unsigned: Vec<u64>,
+    /// Each with its deadline and its remaining recipients, oldest first.
+    held_shares: Vec<(MonotonicTime, Vec<NodeKey>, PeerMessage)>,
     resolved_end: u64,
     closed_end: u64,
     published_end: u64,
@@ -76,6 +84,12 @@ pub(super) struct Certifier {
 
 fn create_message(committee: &Committee, batch: &ReceiptBatch) -> SigningMessage {
     create_batch_message(committee.get_chain_id(), committee.get_set_digest(), &batch.get_digest())
+}
+
+/// Yields every member once, from the one at `offset`.
+pub(super) fn iter_rotation(matchers: &Committee, offset: u64) -> impl Iterator<Item = NodeKey> {
+    let first_index = offset as usize % matchers.get_members().len();
+    matchers.iter_node_keys().skip(first_index).chain(matchers.iter_node_keys().take(first_index))
 }
 
 impl Slot {
@@ -110,6 +124,7 @@ impl Certifier {
             slots: BTreeMap::new(),
             uncertified: BTreeSet::new(),
             unsigned: Vec::new(),
+            held_shares: Vec::new(),
             resolved_end: 0,
             closed_end: 0,
             published_end: 0,
@@ -156,18 +171,32 @@ impl Certifier {
         self.unsigned.push(batch.get_header().batch_sequence);
     }
 
-    /// Signs the added batches, and sends the shares to the other members.
+    /// Signs the added batches. Only the disseminators need a share at once, so the other members
+    /// get it in the packet of the next vote.
     pub fn sign_new_batches(&mut self, context: &mut Context<'_>, epochs: &EpochCommittees) {
         let node_key = context.environment.node_key;
-        for sequence in self.unsigned.drain(..) {
+        for sequence in std::mem::take(&mut self.unsigned) {
             if let Some(slot) = self.slots.get_mut(&sequence)
                 && let Some(message) = slot.create_share_message(node_key, epochs)
                 && let Some(batch) = &slot.batch
             {
                 self.last_share_sequences.insert(node_key, sequence);
                 let committee = &epochs[&batch.get_header().epoch].committee;
-                context.send_message(committee.iter_node_keys(), &message);
+                let disseminators = self.list_disseminators(context, committee, sequence);
+                let others = committee.iter_node_keys().filter(|it| !disseminators.contains(it));
+                let (due_at, others) = (context.now.add_us(MAX_SHARE_DELAY_US), others.collect());
+                context.send_message(disseminators, &message);
+                self.held_shares.push((due_at, others, message));
             }
+        }
+        if self.held_shares.first().is_some_and(|(due_at, ..)| context.is_due(*due_at)) {
+            self.send_held_shares(context);
+        }
+    }
+
+    pub fn send_held_shares(&mut self, context: &mut Context<'_>) {
+        for (_, recipients, message) in self.held_shares.drain(..) {
+            context.send_message(recipients, &message);
         }
     }
 
@@ -192,9 +221,20 @@ impl Certifier {
         self.slots.values().filter_map(Slot::get_certified)
     }
 
-    /// Returns whether `matcher` signed `batch_sequence` or one of the two batches before it.
-    pub fn is_signing(&self, matcher: &NodeKey, batch_sequence: u64) -> bool {
-        self.last_share_sequences.get(matcher).is_some_and(|last| last + 2 >= batch_sequence)
+    /// Returns the first live `matchers` in the rotation that starts at `batch_sequence`. One counts
+    /// as live if it is connected and has signed one of the last few batches.
+    pub fn list_disseminators(
+        &self,
+        context: &Context<'_>,
+        matchers: &Committee,
+        batch_sequence: u64,
+    ) -> Vec<NodeKey> {
+        let is_live = |member: &NodeKey| {
+            let last_sequence = self.last_share_sequences.get(member);
+            last_sequence.is_some_and(|last| last + MAX_SHARE_LAG >= batch_sequence)
+                && !context.environment.is_link_down(member)
+        };
+        iter_rotation(matchers, batch_sequence).filter(is_live).take(DISSEMINATOR_COUNT).collect()
     }
 
     fn find_open_slot(&mut self, batch_sequence: u64) -> Option<&mut Slot> {

@@ -9,7 +9,11 @@ use std::{ops::Range, sync::Arc};
 use bexley_crypto::Committee;
 use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
 
-use super::{batch_routes::BatchRoutes, certifier::Certifier, chains::Chains};
+use super::{
+    batch_routes::BatchRoutes,
+    certifier::{Certifier, iter_rotation},
+    chains::Chains,
+};
 use crate::{BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context};
 
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
@@ -61,10 +65,8 @@ impl Disseminator {
     ) {
         self.update_routes(chains);
         let sequence = get_sequence(certified);
-        let is_live = |member: &NodeKey| {
-            certifier.is_signing(member, sequence) && !context.environment.is_link_down(member)
-        };
-        match find_own_rank(context, matchers, sequence, is_live) {
+        let disseminators = certifier.list_disseminators(context, matchers, sequence);
+        match disseminators.iter().position(|member| *member == context.environment.node_key) {
             Some(0) => self.send_to_rows(context, certified, sequence),
             Some(1) => send_directly(context, self.routes.list_leaders(), certified),
             _ => {}
@@ -188,10 +190,9 @@ fn find_own_rank(
     offset: u64,
     is_live: impl Fn(&NodeKey) -> bool,
 ) -> Option<usize> {
-    let mut members: Vec<_> = matchers.iter_node_keys().collect();
-    let first_index = offset as usize % members.len();
-    members.rotate_left(first_index);
-    members.into_iter().filter(is_live).position(|member| member == context.environment.node_key)
+    iter_rotation(matchers, offset)
+        .filter(is_live)
+        .position(|member| member == context.environment.node_key)
 }
 
 fn send_directly(

@@ -195,6 +195,7 @@ impl RoleLogic for Matcher {
     fn handle_vote_log_sync(&mut self, context: &mut Context<'_>) {
         self.chains.order_log.handle_vote_log_sync(context, &self.chains.books);
         self.send_request_batches(context, false);
+        self.certifier.send_held_shares(context);
     }
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
