@@ -104,7 +104,9 @@ impl Matcher {
     fn speculate_next_block(&mut self, context: &mut Context<'_>) {
         let Chains { order_log, books, .. } = &mut self.chains;
         books.get_executor().release_overdue_requests(context);
+        // An executor that is behind has no idle time to use, and the undo log would slow it.
         if order_log.is_ready()
+            && order_log.count_queued_blocks() <= 1
             && let Some(child) = order_log.find_voted_child(books.get_last_speculated_digest())
         {
             books.speculate_block(context, child);
