@@ -24,4 +24,4 @@ pub use grid::Grid;
 pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
-pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules};
+pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit};

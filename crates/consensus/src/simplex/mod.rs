@@ -24,7 +24,7 @@ use self::{
 };
 pub use self::{
     leaders::LeaderSchedule,
-    rules::{MemberState, VoteKind, VotingRules},
+    rules::{MemberState, VoteKind, VotingRules, compute_proposal_limit},
 };
 use crate::{Output, Proposal, SignedVote, VoteRecord, context::Context, create_proposal_message};
 
@@ -43,7 +43,7 @@ pub(crate) enum Event {
     ViewAbandoned,
     /// A certificate was added, so older votes may be obsolete.
     ChainAdvanced,
-    /// This node's proposal is durable. Its notarize vote follows.
+    /// This node's proposal may leave. Its notarize vote follows once it is durable.
     ProposalReleased(Proposal),
     /// This node's vote is durable.
     VoteReleased(SignedVote),
@@ -330,7 +330,7 @@ impl Simplex {
     pub fn get_proposal_deadline(&self, context: &Context) -> MonotonicTime {
         let is_due = self.get_leader() == context.get_own_index()
             && !self.view_state.has_requested_block
-            && self.can_notarize();
+            && self.can_propose();
         if is_due { self.next_proposal_at } else { MonotonicTime::MAX }
     }
 
@@ -348,7 +348,7 @@ impl Simplex {
     pub fn handle_built_block(&mut self, context: &mut Context, block: Block) {
         let header = block.get_header();
         if header.proposer == context.get_own_index()
-            && self.can_notarize()
+            && self.can_propose()
             && self.is_current_block(header)
         {
             self.next_proposal_at = context.now.add_us(context.config.min_block_interval_us);
@@ -483,6 +483,10 @@ impl Simplex {
         self.can_vote(VoteKind::Notarize, view) && self.chain.can_extend_tip(view)
     }
 
+    fn can_propose(&self) -> bool {
+        self.can_notarize() && self.get_rules().can_propose(self.get_view())
+    }
+
     pub fn cast_finalize_vote(&mut self, context: &mut Context) {
         if let Some(tip) = self.chain.get_tip() {
             self.cast_vote(context, Vote::Finalize(tip), None);
@@ -533,13 +537,12 @@ impl Simplex {
     }
 
     pub fn release_votes(&mut self, context: &Context) {
-        while let Some((signed, proposal)) = self.voter.take_durable_vote() {
-            if let Some(block) = proposal {
-                let message =
-                    create_proposal_message(context.get_committee(), &block.get_reference());
-                let signature = context.config.node_signer.sign_message(&message);
-                self.events.push_back(Event::ProposalReleased(Proposal { block, signature }));
-            }
+        while let Some(block) = self.voter.take_releasable_proposal() {
+            let message = create_proposal_message(context.get_committee(), &block.get_reference());
+            let signature = context.config.node_signer.sign_message(&message);
+            self.events.push_back(Event::ProposalReleased(Proposal { block, signature }));
+        }
+        while let Some(signed) = self.voter.take_durable_vote() {
             self.events.push_back(Event::VoteReleased(signed));
         }
     }

@@ -18,6 +18,12 @@
 //!    no longer counts against `f`, so it must stay live. It stops and asks again. From then on,
 //!    rule 6 allows it only nullify votes up to `c + 2`, with `c` from the `quorum - 1` answers. If
 //!    it still counts against `f`, fewer than `f` others do, and the argument of rule 5 holds.
+//!
+//! Proposals, which count toward no certificate:
+//! 9. A proposal in view `v` needs a notarize vote that the rules above allow. It may leave before
+//!    that vote is durable, once a vote in view `v - 1` is.
+//! 10. After a start whose log ends in view `l`, propose only above `l + 1`. With rule 9, no node
+//!     proposes two blocks in one view.
 
 use bexley_types::{View, Vote};
 
@@ -62,10 +68,12 @@ pub struct VotingRules {
     binding_floor: View,
     /// Signing is allowed above this view. `None` until rule 5 or 6 applies.
     floor: Option<View>,
+    /// Rule 10: an earlier process may have proposed up to this view.
+    proposal_floor: View,
 }
 
 impl VotingRules {
-    /// The caller replays the vote log with the `record_*` methods.
+    /// The caller replays the vote log with the `record_*` methods, and calls `finish_replay`.
     pub fn new(quorum_size: usize, has_complete_log: bool) -> Self {
         Self {
             quorum_size,
@@ -77,12 +85,18 @@ impl VotingRules {
             nullify_only_view: View(0),
             binding_floor: View(0),
             floor: None,
+            proposal_floor: View(0),
         }
     }
 
     /// The exception to rule 4. The caller knows that no earlier process signed in this epoch.
     pub fn skip_recovery(&mut self) {
         self.floor = Some(View(0));
+    }
+
+    pub fn finish_replay(&mut self) {
+        let last_view = self.signed_views.into_iter().max().unwrap_or_default();
+        self.proposal_floor = compute_proposal_limit(last_view);
     }
 
     pub fn get_view(&self) -> View {
@@ -126,6 +140,10 @@ impl VotingRules {
             && (kind == VoteKind::Nullify || view > self.nullify_only_view)
             && view > nullified_view.max(finalized_view)
             && self.floor.is_some_and(|floor| view > floor)
+    }
+
+    pub fn can_propose(&self, view: View) -> bool {
+        self.can_sign(VoteKind::Notarize, view) && view > self.proposal_floor
     }
 
     pub fn record_certificate(&mut self, view: View) {
@@ -204,4 +222,10 @@ impl VotingRules {
 /// Returns `c + 2`, the highest view in which this node can have signed before it asked.
 fn compute_signing_limit<'a>(answers: impl Iterator<Item = &'a MemberState>) -> View {
     answers.map(|answer| answer.certified_view).max().unwrap_or_default().next().next()
+}
+
+/// Returns the highest view whose proposal may leave while the last durable vote is in `view`, which
+/// is 0 if there is none.
+pub fn compute_proposal_limit(view: View) -> View {
+    if view == View(0) { view } else { view.next() }
 }

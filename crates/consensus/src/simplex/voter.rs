@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bexley_types::{Block, Tier, View, Vote};
 
-use super::{MemberState, VoteKind, VotingRules};
+use super::{MemberState, VoteKind, VotingRules, compute_proposal_limit};
 use crate::{Output, SignedVote, VoteRecord, VoteSignature, context::Context, create_vote_message};
 
 struct PendingVote {
@@ -16,7 +16,7 @@ struct PendingVote {
     record_count: u64,
     /// Made while the log syncs.
     signature: Option<VoteSignature>,
-    /// This node's proposal, which leaves with the vote.
+    /// This node's proposal, until it leaves.
     proposal: Option<Block>,
 }
 
@@ -28,6 +28,8 @@ pub(super) struct Voter {
     pending_votes: VecDeque<PendingVote>,
     persisted_count: u64,
     synced_count: u64,
+    /// Of the last vote whose sync this instance has seen, or 0.
+    durable_view: View,
 }
 
 impl Voter {
@@ -40,6 +42,7 @@ impl Voter {
             pending_votes: VecDeque::new(),
             persisted_count: 0,
             synced_count: 0,
+            durable_view: View(0),
         };
         if context.config.is_first_start {
             voter.rules.skip_recovery();
@@ -53,6 +56,7 @@ impl Voter {
                 VoteRecord::Certificate(_) | VoteRecord::Header(_) => {}
             }
         }
+        voter.rules.finish_replay();
         voter
     }
 
@@ -110,6 +114,8 @@ impl Voter {
             "record_count {record_count} of a sync exceeds persisted_count {persisted_count}"
         );
         self.synced_count = self.synced_count.max(record_count);
+        let durable = self.pending_votes.iter().filter(|it| it.record_count <= record_count);
+        self.durable_view = durable.map(|it| it.vote.get_view()).fold(self.durable_view, View::max);
     }
 
     pub fn has_unsigned_vote(&self) -> bool {
@@ -131,11 +137,19 @@ impl Voter {
         true
     }
 
-    /// Returns the oldest pending vote if it is signed and durable, with its proposal.
-    pub fn take_durable_vote(&mut self) -> Option<(SignedVote, Option<Block>)> {
+    /// Returns the oldest unsent proposal if rule 9 allows it, as it does once its vote is durable.
+    pub fn take_releasable_proposal(&mut self) -> Option<Block> {
+        let max_view = compute_proposal_limit(self.durable_view);
+        let pending = self.pending_votes.iter_mut().find(|pending| pending.proposal.is_some())?;
+        pending.proposal.take_if(|block| block.get_header().view <= max_view)
+    }
+
+    /// Returns the oldest pending vote if it is signed and durable.
+    pub fn take_durable_vote(&mut self) -> Option<SignedVote> {
         let PendingVote { vote, record_count, signature, .. } = *self.pending_votes.front()?;
         let signature = signature.filter(|_| record_count <= self.synced_count)?;
-        Some((SignedVote { vote, signature }, self.pending_votes.pop_front()?.proposal))
+        self.pending_votes.pop_front();
+        Some(SignedVote { vote, signature })
     }
 
     pub fn apply_answers(

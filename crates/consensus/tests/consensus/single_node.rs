@@ -214,6 +214,42 @@ fn vote_leaves_only_after_its_last_record_is_synced() {
 }
 
 #[test]
+fn proposal_leaves_once_a_vote_of_the_previous_view_is_durable_and_is_never_replaced() {
+    let mut subject = Subject::new();
+    let [lost, replacement] = [(); 2].map(|()| subject.create_block(View(2)));
+    subject.own_index = lost.get_header().proposer;
+    subject.restart_node();
+    let has_sent_proposal = |outputs: &[Output]| {
+        outputs.iter().any(|output| {
+            matches!(
+                output,
+                Output::Send {
+                    message: Message::Broadcast { content: Broadcast::Proposal(_), .. },
+                    ..
+                }
+            )
+        })
+    };
+    let first = subject.create_block(View(1));
+    subject.receive_proposal(&first);
+    subject.approve_block(&first);
+    let durable_count = subject.records.len();
+    subject.receive_quorum(Vote::Nullify(View(1)));
+    assert!(!has_sent_proposal(&subject.apply_input(Input::BlockBuilt(lost))));
+    subject.synced_count = durable_count as u64;
+    assert!(has_sent_proposal(&subject.poll_node()));
+
+    subject.records.truncate(durable_count);
+    subject.restart_node();
+    subject.receive_quorum(Vote::Nullify(View(1)));
+    let mut outputs = subject.apply_input(Input::BlockBuilt(replacement));
+    subject.synced_count = (subject.records.len() - durable_count) as u64;
+    outputs.extend(subject.poll_node());
+    assert!(!has_sent_proposal(&outputs));
+    assert_eq!(subject.list_votes(), [Vote::Notarize(first.get_reference())]);
+}
+
+#[test]
 #[should_panic(expected = "exceeds persisted_count")]
 fn sync_of_a_record_that_was_not_appended_stops_the_node() {
     let mut subject = Subject::new();

@@ -28,7 +28,7 @@ fn find_consensus_message(message: &PeerMessage) -> Option<(Tier, &Message)> {
     }
 }
 
-pub(super) fn find_proposal(
+pub(crate) fn find_proposal(
     message: &PeerMessage,
 ) -> Option<(Tier, (bexley_consensus::Hop, &Proposal))> {
     match find_consensus_message(message)? {

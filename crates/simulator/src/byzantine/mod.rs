@@ -15,6 +15,7 @@ use bexley_types::{
 };
 use bytes::Bytes;
 
+pub(crate) use self::consensus::find_proposal;
 use crate::{cluster::NodeId, simulation::Simulation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +83,7 @@ impl Simulation {
         frame: &Bytes,
     ) {
         let behavior = self.random.choose_item(&self.scenario.behaviors);
-        if let Some((tier, proposal)) = consensus::find_proposal(message)
+        if let Some((tier, proposal)) = find_proposal(message)
             && self.tamper_with_proposal(node, behavior, tier, proposal, recipients)
         {
             return;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
-use bexley_types::{Digest, Epoch, NodeKey, View, Vote, decode_value};
+use bexley_types::{BlockReference, Digest, Epoch, NodeKey, View, Vote, decode_value};
 
 use crate::{
     cluster::{Disk, NodeId},
@@ -58,6 +58,7 @@ pub(crate) struct VoteSender<'a> {
 #[derive(Default)]
 struct Voter {
     votes: BTreeMap<(Epoch, View), Vec<Vote>>,
+    proposals: BTreeMap<(Epoch, View), Digest>,
     started_at_us: u64,
     /// The last view that the node had signed when it last lost its disk.
     lost_view: Option<(Epoch, View)>,
@@ -87,11 +88,33 @@ fn find_own_vote(sender: &NodeKey, committee: &Committee, message: &Message) -> 
         Message::VoteSum { vote, signers, .. } => {
             signers.contains(committee.find_member(sender)?).then_some(*vote)
         }
-        Message::Broadcast { content: Broadcast::Proposal(proposal), .. } => {
-            (committee.find_member(sender)? == proposal.block.get_header().proposer)
-                .then(|| Vote::Notarize(proposal.block.get_reference()))
-        }
         _ => None,
+    }
+}
+
+/// Returns the block if `message` is a proposal of `sender`.
+fn find_own_proposal(
+    sender: &NodeKey,
+    committee: &Committee,
+    message: &Message,
+) -> Option<BlockReference> {
+    let Message::Broadcast { content: Broadcast::Proposal(proposal), .. } = message else {
+        return None;
+    };
+    (committee.find_member(sender)? == proposal.block.get_header().proposer)
+        .then(|| proposal.block.get_reference())
+}
+
+impl Voter {
+    /// Returns whether the node may have resumed from a rolled-back log that lacks `view`.
+    fn may_use_old_log(
+        &self,
+        (epoch, view): (Epoch, View),
+        now_us: u64,
+        min_stall_us: u64,
+    ) -> bool {
+        Some((epoch, view)) <= self.rolled_back_view
+            && (now_us - self.started_at_us >= min_stall_us || view <= View(2))
     }
 }
 
@@ -110,7 +133,8 @@ impl VoteChecker {
         let voter = self.voters.entry(node).or_default();
         voter.lost_view = voter.votes.keys().next_back().copied();
         if is_rollback {
-            voter.rolled_back_view = voter.lost_view;
+            voter.rolled_back_view =
+                voter.lost_view.max(voter.proposals.keys().next_back().copied());
         }
     }
 
@@ -121,16 +145,19 @@ impl VoteChecker {
         committee: &Committee,
         message: &Message,
     ) -> CheckResult<bool> {
+        if let Some(block) = find_own_proposal(&sender.key, committee, message) {
+            return self.check_proposal(sender, committee, block).map(|()| false);
+        }
         let Some(vote) = find_own_vote(&sender.key, committee, message) else { return Ok(false) };
         let (node, epoch, view) = (sender.node, committee.get_epoch(), vote.get_view());
         let voter = self.voters.entry(node).or_default();
+        let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
+        let may_use_old_log = voter.may_use_old_log((epoch, view), sender.now_us, min_stall_us);
         let earlier_votes = voter.votes.entry((epoch, view)).or_default();
         if earlier_votes.contains(&vote) {
             return Ok(false);
         }
-        let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
-        let may_use_old_log = Some((epoch, view)) <= voter.rolled_back_view
-            && (sender.now_us - voter.started_at_us >= min_stall_us || view <= View(2))
+        let may_use_old_log = may_use_old_log
             && (matches!(vote, Vote::Nullify(_)) || !follows_gap(sender.disk, epoch, vote));
         let conflict = earlier_votes.iter().find(|earlier| is_conflict(earlier, &vote));
         require!(
@@ -141,6 +168,37 @@ impl VoteChecker {
         earlier_votes.push(vote);
         check_durability(sender, committee, vote)?;
         Ok(Some((epoch, view)) > voter.lost_view)
+    }
+
+    /// One block per view, and only after a vote in that view or the previous one is durable.
+    fn check_proposal(
+        &mut self,
+        sender: &VoteSender<'_>,
+        committee: &Committee,
+        block: BlockReference,
+    ) -> CheckResult {
+        let (node, epoch, view) = (sender.node, committee.get_epoch(), block.view);
+        let voter = self.voters.entry(node).or_default();
+        let earlier = voter.proposals.insert((epoch, view), block.digest);
+        if earlier == Some(block.digest) {
+            return Ok(());
+        }
+        let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
+        require!(
+            earlier.is_none() || voter.may_use_old_log((epoch, view), sender.now_us, min_stall_us),
+            NoConflict,
+            "node {node} proposes {block:?} after {earlier:?} in epoch {epoch}"
+        );
+        let is_covered = sender.disk.lock_contents().iter_durable_records().any(|record| {
+            matches!(record, RecordSummary::Vote(logged_epoch, logged)
+                if *logged_epoch == epoch && logged.get_view().next() >= view)
+        });
+        require!(
+            is_covered,
+            DurableVotes,
+            "node {node} proposes {block:?} before a recent vote is durable"
+        );
+        Ok(())
     }
 }
 

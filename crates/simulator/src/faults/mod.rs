@@ -9,6 +9,7 @@ use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
 use bexley_types::{Tier, Transaction};
 
 use crate::{
+    byzantine::find_proposal,
     cluster::NodeId,
     random::Random,
     simulation::{Event, Simulation},
@@ -33,10 +34,12 @@ pub(crate) enum Fault {
     EmptyDisk,
     DamagedDisk,
     RolledBackDisk,
+    /// Every node crashes just after the next proposal leaves, before its leader's sync.
+    ProposalCrash,
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Loss,
         Self::Delay,
         Self::Reordering,
@@ -52,6 +55,7 @@ impl Fault {
         Self::EmptyDisk,
         Self::DamagedDisk,
         Self::RolledBackDisk,
+        Self::ProposalCrash,
     ];
 }
 
@@ -95,6 +99,7 @@ pub(crate) struct Conditions {
     pub receipts_held_until_us: u64,
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
+    crashes_at_proposal: bool,
 }
 
 impl Simulation {
@@ -144,6 +149,10 @@ impl Simulation {
             Fault::HeldReceipts => return Some(self.hold_receipts(until_us)),
             Fault::HandoverCrash => {
                 conditions.crashing_handover_step = Some(random.draw_index(HANDOVER_STEPS.len()));
+                return None;
+            }
+            Fault::ProposalCrash => {
+                conditions.crashes_at_proposal = true;
                 return None;
             }
             Fault::Partition => return Some(self.partition_network(until_us)),
@@ -276,6 +285,13 @@ impl Simulation {
 
     /// Returns whether `message` is transmitted.
     pub fn apply_message_faults(&mut self, sender: NodeId, message: &PeerMessage) -> bool {
+        if find_proposal(message).is_some()
+            && std::mem::take(&mut self.conditions.crashes_at_proposal)
+            && !self.is_healed()
+        {
+            self.coverage.record_path("fault.crash_at_proposal");
+            self.events.schedule_after(0, Event::CrashNodes(self.list_nodes(|_| true)));
+        }
         let step = match message {
             PeerMessage::Settlement(ChainMessage::Consensus { epoch, .. })
                 if *epoch > self.checkers.chains.get_tip(Tier::Settlement).epoch

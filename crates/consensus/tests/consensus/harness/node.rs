@@ -226,11 +226,6 @@ impl Cluster {
             Message::VoteSum { vote, signers, .. } if signers.contains(node.member) => {
                 node.assert_durable(*vote)
             }
-            Message::Broadcast {
-                content: bexley_consensus::Broadcast::Proposal(proposal), ..
-            } if proposal.block.get_header().proposer == node.member => {
-                node.assert_durable(Vote::Notarize(proposal.block.get_reference()));
-            }
             _ => {}
         }
     }

@@ -2,9 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bexley_consensus::{
-    Broadcast, Consensus, ConsensusConfig, Grid, Input, Message, Output, VoteRecord,
-};
+use bexley_consensus::{Consensus, ConsensusConfig, Grid, Input, Message, Output, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_types::{MemberIndex, NodeKey, View, Vote};
 
@@ -194,15 +192,7 @@ impl Session {
     /// Returns whether `message` holds a vote of this node whose record is not durable. No peer
     /// has that signature yet, so none can make this node relay it.
     fn has_unsynced_vote(&self, message: &Message) -> bool {
-        let vote = match message {
-            Message::Vote(signed) => signed.vote,
-            Message::Broadcast { content: Broadcast::Proposal(proposal), .. }
-                if proposal.block.get_header().proposer == self.member_index =>
-            {
-                Vote::Notarize(proposal.block.get_reference())
-            }
-            _ => return false,
-        };
-        self.unsynced_records.iter().any(|record| record.vote == Some(vote))
+        let Message::Vote(signed) = message else { return false };
+        self.unsynced_records.iter().any(|record| record.vote == Some(signed.vote))
     }
 }
