@@ -46,6 +46,19 @@ A mistake: the wait for a proposal was allowed two rounds, but a round was still
 latest. Each longer wait then counted as a slower round. A trace of an idle cluster showed its blocks growing from 0.3 to
 1 s apart. A round now starts at the end of the allowed wait at the latest.
 
+## Three regions
+
+The same harness with members 1, 35 and 75 ms apart, one way, showed two costs of the changes above, in three seeds of
+60 blocks. Both are fixed by the commit "Fit timeouts and relay replacement to distant members".
+
+- **Twelve matchers lost 5, 4 and 1 views.** A member far from the leader receives the proposal together with its votes, so
+  it measured rounds of 1 ms while views took 150. Counting a late proposal as part of the round did not help (5, 4 and 2),
+  because the allowed wait grew with it and hid the lateness. Counting the finalize round did: none is lost.
+- **250 validators dialed 80, 198 and 74 links,** against 0 to 6, because distant relays looked silent. Early replacement now
+  also waits for 1.25 median rounds, which leaves 35 to 55. Median latency was 301 to 317 ms, against 299 to 317 without it.
+
+A paused leader costs 0.5 to 0.9 s among those matchers, and 1.2 to 1.8 s among those validators.
+
 ## Real machines
 
 250 validators, eight on each two-core machine, 12 matchers, `mixed` at 60,000 actions/s, development builds, one run each.

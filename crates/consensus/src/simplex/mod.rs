@@ -190,6 +190,10 @@ impl Simplex {
         let ends_current_view = certificate.vote.get_view() == previous_view;
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
+        } else if matches!(certificate.vote, Vote::Finalize(block) if block.view.next() == previous_view)
+        {
+            let round_us = context.now.get_us_since(self.view_state.entered_at);
+            self.timeouts.record_finalize_round(round_us);
         }
         self.insert_certificate(context, certificate);
         self.resolve_tip_header(context);
@@ -223,7 +227,7 @@ impl Simplex {
             Vote::Nullify(_) if has_timed_out && !is_shortened => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
             Vote::Notarize(block) | Vote::Finalize(block) => {
-                let due_at = entered_at.add_us(self.timeouts.get_proposal_wait_us(Pace::Idle));
+                let due_at = self.view_state.proposal_due_at;
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {
                     let started_at = stored.received_at.clamp(entered_at, due_at);
                     self.timeouts.record_round(context.now.get_us_since(started_at));
@@ -249,6 +253,8 @@ impl Simplex {
     fn enter_view(&mut self, context: &mut Context, follows_timeout: bool) {
         self.view_state =
             ViewState::new(context.now, self.timeouts.get_proposal_timeout_us(self.get_pace()));
+        self.view_state.proposal_due_at =
+            context.now.add_us(self.timeouts.get_proposal_wait_us(self.get_pace()));
         if self.get_pace() == Pace::Immediate {
             self.view_state.leader_check_at =
                 context.now.add_us(self.timeouts.get_absent_leader_timeout_us());
@@ -340,8 +346,7 @@ impl Simplex {
         let consensus_data =
             self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
         let (view, parent) = (self.get_view(), self.chain.get_tip());
-        let wait_us = self.timeouts.get_proposal_wait_us(self.get_pace());
-        let max_wait_us = self.view_state.entered_at.add_us(wait_us).get_us_since(context.now);
+        let max_wait_us = self.view_state.proposal_due_at.get_us_since(context.now);
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
     }
 

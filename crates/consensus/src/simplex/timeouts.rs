@@ -92,6 +92,15 @@ impl Timeouts {
         self.samples_before_term_us = self.samples_before_term_us.map(|us| us.min(limit_us));
     }
 
+    /// Records the time from the last notarization to its finalization, if that is the longer round.
+    /// A member that is far from the leader receives a proposal together with its votes, and sees the
+    /// distance only here.
+    pub fn record_finalize_round(&mut self, round_us: u64) {
+        let sample_us = &mut self.samples_us[SAMPLE_COUNT - 1];
+        *sample_us = round_us.min(self.max_sample_us).max(*sample_us);
+        self.update_round_estimates();
+    }
+
     fn compute_estimate_limit_us(&self) -> u64 {
         let recent_us = &self.samples_us[SAMPLE_COUNT - RECENT_SAMPLE_COUNT..];
         2 * recent_us.iter().fold(0, |max_us, sample_us| max_us.max(*sample_us))

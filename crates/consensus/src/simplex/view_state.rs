@@ -4,6 +4,8 @@ use bexley_types::{BlockReference, MonotonicTime};
 
 pub(crate) struct ViewState {
     pub entered_at: MonotonicTime,
+    /// When the leader's wait ends. A later proposal counts as part of the round.
+    pub proposal_due_at: MonotonicTime,
     pub timeout_at: MonotonicTime,
     /// After a nullified view: when to abandon this one if its leader has not voted in that.
     pub leader_check_at: MonotonicTime,
@@ -26,6 +28,7 @@ impl ViewState {
     pub fn new(now: MonotonicTime, timeout_us: u64) -> Self {
         Self {
             entered_at: now,
+            proposal_due_at: now,
             timeout_at: now.add_us(timeout_us),
             leader_check_at: MonotonicTime::MAX,
             has_absent_leader: false,

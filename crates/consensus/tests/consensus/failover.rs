@@ -84,3 +84,28 @@ fn view_of_a_leader_that_keeps_asking_outlasts_its_timeout() {
         assert!(gap_ms < 650 && cluster.count_lost_views(height) == 0);
     }
 }
+
+/// Each member is in one of three regions, 1, 35 or 75 ms apart.
+#[test]
+fn three_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
+    for (tier, member_count) in [(Tier::OrderLog, 12), (Tier::Settlement, 250)] {
+        for seed in 0..3 {
+            let mut cluster = Cluster::create_stopped(tier, member_count, seed);
+            cluster.region_delays_us = [0, 35 * MILLISECOND_US, 75 * MILLISECOND_US];
+            cluster.dial_delay_us = 200 * MILLISECOND_US;
+            cluster.start_stopped_nodes();
+            cluster.wait_for_blocks(10);
+            let height = cluster.get_height();
+            cluster.wait_for_blocks(60);
+            assert_eq!(cluster.count_lost_views(height), 0, "{tier:?} seed {seed}");
+            assert!(cluster.dialed_links.len() < member_count);
+            let (latency_us, height) =
+                (cluster.find_median_latency_us(height), cluster.get_height());
+            cluster.set_paused(cluster.find_leader(), true);
+            cluster.wait_for_blocks(5);
+            let gap_us = cluster.find_longest_gap_us(height);
+            println!("{tier:?} seed {seed}: latency {latency_us} us, gap {gap_us} us");
+            assert!(gap_us < 7 * latency_us);
+        }
+    }
+}

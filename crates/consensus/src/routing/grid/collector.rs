@@ -36,6 +36,8 @@ struct Collection {
     relays: BTreeMap<MemberIndex, u8>,
     sums: BTreeMap<MemberIndex, Contribution>,
     started_at: MonotonicTime,
+    /// When a quorum has usually formed. Until then, a silent relay may only be distant.
+    expected_at: MonotonicTime,
     answered_rows: BTreeSet<usize>,
     widening_count: u32,
     widen_at: MonotonicTime,
@@ -51,7 +53,7 @@ impl Collection {
         if self.widening_count == 0 && self.has_most_rows(&context.grid) {
             let elapsed_us = context.now.get_us_since(self.started_at);
             let wait_us = (elapsed_us / 2).max(MIN_SILENCE_US);
-            self.widen_at = self.widen_at.min(context.now.add_us(wait_us));
+            self.widen_at = self.widen_at.min(context.now.add_us(wait_us).max(self.expected_at));
         }
     }
 
@@ -153,6 +155,7 @@ impl Collector {
                 relays: relays.into_iter().map(|relay| (relay, 0)).collect(),
                 sums: BTreeMap::new(),
                 started_at: now,
+                expected_at: now.add_us(timeouts.get_median_round_us() * 5 / 4),
                 answered_rows: BTreeSet::new(),
                 widening_count: 0,
                 widen_at: now.add_us(timeouts.get_widening_delay_us()),

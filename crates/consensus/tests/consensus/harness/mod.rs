@@ -38,6 +38,9 @@ pub struct Cluster {
     pub latency_us: Range<u64>,
     /// The time that a link between members that are not neighbors takes to open.
     pub dial_delay_us: u64,
+    /// Added to the latency: within a region, between adjacent ones, and between the outer two.
+    /// Member `i` is in region `i % 3`.
+    pub region_delays_us: [u64; 3],
     pub loss_probability: f64,
     pub sync_delay_us: u64,
     /// Tells each node that a record is durable as soon as it is appended.
@@ -78,6 +81,7 @@ impl Cluster {
             now_us: 0,
             latency_us: 800..1_200,
             dial_delay_us: 0,
+            region_delays_us: [0; 3],
             loss_probability: 0.0,
             sync_delay_us: 500,
             reports_sync_early: false,
@@ -286,7 +290,9 @@ impl Cluster {
         {
             return;
         }
-        let time_us = sent_at_us + self.random.random_range(self.latency_us.clone());
+        let time_us = sent_at_us
+            + self.region_delays_us[usize::from((sender.0 % 3).abs_diff(recipient.0 % 3))]
+            + self.random.random_range(self.latency_us.clone());
         let twins = self.neighbors.len()..self.nodes.len();
         for target in twins.chain([recipient.0.into()]) {
             let node = &self.nodes[target];
