@@ -99,8 +99,10 @@ impl<A: Application> Chain<A> {
             let skipped_view_count =
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
             context.increment_counter(A::METRIC_NAMES.skipped_views, skipped_view_count);
-            self.pacer
-                .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
+            if !finalized.payloads.is_empty() {
+                self.pacer
+                    .record_block(header.timestamp.get_us_since(self.state.get_header().timestamp));
+            }
             self.state.pace = self.pacer.compute_pace(&self.state.config);
         }
         self.state.committed = finalized.block.clone();

@@ -10,7 +10,9 @@ use bexley_types::{MonotonicTime, View, Vote};
 
 use crate::ChainConfig;
 
-const SAMPLE_COUNT: usize = 128;
+/// Over a minute, so that neither a burst nor a checkpoint lengthens the interval.
+const CHECK_SAMPLE_COUNT: usize = 1_024;
+const BLOCK_SAMPLE_COUNT: usize = 64;
 /// When rounds overlap, a finalization can follow the next notarizations.
 const NOTARIZATION_COUNT: usize = 4;
 /// Consensus then takes about a third of each core.
@@ -18,15 +20,15 @@ const CHECKS_PER_INTERVAL: u64 = 20;
 /// A leader on a slow machine exceeds the chain's recent intervals by at most this fraction.
 const MAX_EXCESS_DIVISOR: u64 = 10;
 
-/// The median of the newest samples, which a short burst does not change.
+/// The median of the newest `SAMPLE_COUNT` samples, or 0 without any.
 #[derive(Default)]
-struct MovingMedian {
+struct MovingMedian<const SAMPLE_COUNT: usize> {
     /// Oldest first.
     samples_us: VecDeque<u64>,
     median_us: u64,
 }
 
-impl MovingMedian {
+impl<const SAMPLE_COUNT: usize> MovingMedian<SAMPLE_COUNT> {
     fn record_sample(&mut self, sample_us: u64) {
         if self.samples_us.len() == SAMPLE_COUNT {
             self.samples_us.pop_front();
@@ -46,10 +48,10 @@ pub(super) struct Pace {
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    checks: MovingMedian,
-    intervals: MovingMedian,
+    checks: MovingMedian<CHECK_SAMPLE_COUNT>,
+    intervals: MovingMedian<BLOCK_SAMPLE_COUNT>,
     /// From a view's notarization to its finalization.
-    finalize_rounds: MovingMedian,
+    finalize_rounds: MovingMedian<CHECK_SAMPLE_COUNT>,
     /// The last notarized views, oldest first, and when their certificates arrived.
     notarizations: VecDeque<(View, MonotonicTime)>,
 }
@@ -73,7 +75,7 @@ impl Pacer {
         }
     }
 
-    /// `interval_us` separates the timestamps of a final block and its parent.
+    /// `interval_us` separates the timestamps of a final block with payloads and its parent.
     pub fn record_block(&mut self, interval_us: u64) {
         self.intervals.record_sample(interval_us);
     }
@@ -103,11 +105,11 @@ mod tests {
         let (mut pacer, config) = (Pacer::default(), ChainConfig::for_settlement());
         let mut views = (1..).map(View);
         for (name, block_count, [check_us, round_us, chain_interval_us], expected_us) in [
-            ("dedicated cores", 200, [1_000, 12_000, 30_000], [25_000, 100_000]),
-            ("a burst", 40, [50_000, 200_000, 300_000], [25_000, 100_000]),
-            ("shared cores", 128, [4_000, 27_000, 80_000], [80_000, 100_000]),
-            ("one slow machine", 100, [9_000, 27_000, 80_000], [88_000, 100_000]),
-            ("three regions", 100, [1_000, 150_000, 170_000], [25_000, 0]),
+            ("dedicated cores", 1_000, [1_000, 12_000, 30_000], [25_000, 100_000]),
+            ("a burst", 300, [50_000, 200_000, 300_000], [25_000, 100_000]),
+            ("shared cores", 1_000, [4_000, 27_000, 80_000], [80_000, 100_000]),
+            ("one slow machine", 1_000, [9_000, 27_000, 80_000], [88_000, 100_000]),
+            ("three regions", 1_000, [1_000, 150_000, 170_000], [25_000, 0]),
         ] {
             for view in views.by_ref().take(block_count) {
                 let block = BlockReference { view, height: BlockHeight(0), digest: Digest::ZERO };
