@@ -119,7 +119,8 @@ impl Harness {
         let start_adapter = async || {
             let connect = Client::connect_with_options((*genesis).clone(), client_options.clone());
             let client = connect.await.ok()?;
-            let keys = AccountKeys { account: AccountId(1), signer: signer.clone(), owner_signer: None };
+            let keys =
+                AccountKeys { account: AccountId(1), signer: signer.clone(), owner_signer: None };
             Adapter::start(&options, client, keys).await.ok()
         };
         let adapter = (0..100).find_map(|_| runtime.block_on(start_adapter())).unwrap();

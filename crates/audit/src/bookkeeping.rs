@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
-    LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
-    SettlementContent, Side, Transaction, TransactionEffect,
+    LedgerTime, Market, MarketId, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome,
+    SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
     client_protocol::{AccountSelector, AccountView},
 };
 
@@ -64,6 +64,24 @@ impl Account {
     }
 }
 
+/// Why an account's total of available and locked funds changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Deposit { deposit_sequence: u64 },
+    Withdrawal,
+    Transfer,
+    Fill { market: MarketId, fill_sequence: u64 },
+    Fee { market: MarketId, fill_sequence: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BalanceChange {
+    pub cause: Cause,
+    pub asset: AssetId,
+    pub atoms: i128,
+    pub counterparty: Option<AccountId>,
+}
+
 pub struct Bookkeeper {
     parameters: ChainParameters,
     clock: LedgerTime,
@@ -72,6 +90,8 @@ pub struct Bookkeeper {
     accounts: Vec<Account>,
     /// The genesis supply, plus deposits, minus withdrawals.
     supplies: BTreeMap<AssetId, i128>,
+    /// The account whose changes are recorded, and those that are not taken yet.
+    observed: Option<(AccountId, Vec<BalanceChange>)>,
 }
 
 fn read_accounts(ledger: &Ledger) -> impl Iterator<Item = Account> {
@@ -93,7 +113,45 @@ impl Bookkeeper {
             markets: genesis_ledger.get_markets().to_vec(),
             accounts: read_accounts(genesis_ledger).collect(),
             supplies: read_supplies(genesis_ledger),
+            observed: None,
         }
+    }
+
+    pub fn observe_account(&mut self, account: AccountId) {
+        self.observed = Some((account, Vec::new()));
+    }
+
+    /// Returns the observed account's changes since the last call.
+    pub fn take_changes(&mut self) -> Vec<BalanceChange> {
+        self.observed.as_mut().map(|(_, changes)| std::mem::take(changes)).unwrap_or_default()
+    }
+
+    pub fn has_account(&self, account: AccountId) -> bool {
+        (account.0 as usize) < self.accounts.len()
+    }
+
+    fn record_change(&mut self, account: AccountId, change: BalanceChange) {
+        if let Some((_, changes)) = self.observed.as_mut().filter(|it| it.0 == account) {
+            changes.extend((change.atoms != 0).then_some(change));
+        }
+    }
+
+    /// Like `move_funds`, for a payment that changes both totals.
+    fn pay_funds(
+        &mut self,
+        cause: Cause,
+        (payer, source): (AccountId, Funds),
+        (payee, target): (AccountId, Funds),
+        atoms: i128,
+    ) -> Result<(), Violation> {
+        let (Funds::Available(asset) | Funds::Locked(asset)) = source;
+        for (account, other, atoms) in [(payer, payee, -atoms), (payee, payer, atoms)] {
+            self.record_change(
+                account,
+                BalanceChange { cause, asset, atoms, counterparty: Some(other) },
+            );
+        }
+        self.move_funds((payer, source), (payee, target), atoms)
     }
 
     /// `ledger` has executed the same blocks.
@@ -151,10 +209,12 @@ impl Bookkeeper {
 
     fn change_supply(
         &mut self,
+        cause: Cause,
         id: AccountId,
         asset: AssetId,
         change: i128,
     ) -> Result<(), Violation> {
+        self.record_change(id, BalanceChange { cause, asset, atoms: change, counterparty: None });
         *self.supplies.entry(asset).or_default() += change;
         self.add_funds(id, Funds::Available(asset), change)
     }
@@ -168,7 +228,8 @@ impl Bookkeeper {
                 if account.0 as usize == self.accounts.len() {
                     self.accounts.push(Account::default());
                 }
-                self.change_supply(*account, deposit.asset, deposit.amount.0.into())
+                let cause = Cause::Deposit { deposit_sequence: deposit.deposit_sequence };
+                self.change_supply(cause, *account, deposit.asset, deposit.amount.0.into())
             }
             (Transaction::Owner { command, .. }, Ok(_)) => {
                 self.apply_operation(command.account, &command.operation)
@@ -191,11 +252,11 @@ impl Bookkeeper {
         let min_deadline = self.clock.add_us(self.parameters.receipt_ttl_us);
         match *operation {
             OwnerOperation::Withdraw { asset, amount, .. } => {
-                self.change_supply(id, asset, -i128::from(amount.0))
+                self.change_supply(Cause::Withdrawal, id, asset, -i128::from(amount.0))
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 let funds = Funds::Available(asset);
-                self.move_funds((id, funds), (recipient, funds), amount.0.into())
+                self.pay_funds(Cause::Transfer, (id, funds), (recipient, funds), amount.0.into())
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
                 let account = self.get_account(id)?;
@@ -234,25 +295,25 @@ impl Bookkeeper {
                     atoms.into(),
                 )
             }
-            ReceiptBody::Fills { fee_rates, ref fills, .. } => {
+            ReceiptBody::Fills { fee_rates, .. } => {
                 let market = *self.markets.get(usize::from(receipt.market.0)).ok_or_else(|| {
                     Violation::new(
                         Check::Balances,
                         format!("market {} is not listed", receipt.market),
                     )
                 })?;
-                fills
-                    .iter()
-                    .try_for_each(|fill| self.settle_fill(&market, fee_rates, fill, deadline))
+                receipt.iter_fills().try_for_each(|fill| {
+                    self.settle_fill((receipt.market, &market), fee_rates, fill, deadline)
+                })
             }
         }
     }
 
     fn settle_fill(
         &mut self,
-        market: &Market,
+        (market_id, market): (MarketId, &Market),
         rates: FeeRates,
-        fill: &Fill,
+        (fill_sequence, fill): (u64, &Fill),
         deadline: LedgerTime,
     ) -> Result<(), Violation> {
         self.require_lock(fill.maker_account, deadline)?;
@@ -270,10 +331,17 @@ impl Bookkeeper {
             (buyer, seller, market.quote_asset, quote_atoms),
         ];
         for ((payer, _), (payee, fee_rate_ppm), asset, atoms) in legs {
-            self.move_funds((payer, Funds::Locked(asset)), (payee, Funds::Locked(asset)), atoms)?;
+            let cause = Cause::Fill { market: market_id, fill_sequence };
+            self.pay_funds(
+                cause,
+                (payer, Funds::Locked(asset)),
+                (payee, Funds::Locked(asset)),
+                atoms,
+            )?;
             let fee = (atoms * i128::from(fee_rate_ppm) + 999_999) / 1_000_000;
             let fee_funds = (self.parameters.fee_account, Funds::Available(asset));
-            self.move_funds((payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
+            let cause = Cause::Fee { market: market_id, fill_sequence };
+            self.pay_funds(cause, (payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
         }
         Ok(())
     }

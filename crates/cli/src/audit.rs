@@ -1,13 +1,15 @@
 //! `bexley audit` and `bexley export`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use bexley_audit::{
     audit_cluster,
-    export::{export_actions, export_fills},
+    export::{Period, export_actions, export_fills, export_statement, export_withdrawals},
 };
-use bexley_terminal::output::Output;
+use bexley_cluster::Cluster;
+use bexley_terminal::output::{Output, format_table, list_cells};
+use bexley_types::AccountId;
 use clap::{Args, Subcommand};
 
 use crate::chain::ChainOptions;
@@ -34,6 +36,22 @@ pub enum ExportCommand {
     Actions(ExportArguments),
     /// Write every settled fill, in settlement order
     Fills(ExportArguments),
+    /// Write every withdrawal that took effect, numbered from 1
+    Withdrawals(ExportArguments),
+    /// Write every change of one account's balances, after its opening balances
+    Statement {
+        /// The account's ID
+        #[arg(long)]
+        account: AccountId,
+        /// The start of the period, such as 2027-01-01T00:00Z [default: genesis]
+        #[arg(long, value_name = "TIME")]
+        from: Option<jiff::Timestamp>,
+        /// The end of the period, which it excludes [default: the newest block]
+        #[arg(long, value_name = "TIME")]
+        to: Option<jiff::Timestamp>,
+        #[command(flatten)]
+        arguments: ExportArguments,
+    },
 }
 
 #[derive(Args)]
@@ -46,11 +64,27 @@ pub struct ExportArguments {
 }
 
 pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
-    let (ExportCommand::Actions(arguments) | ExportCommand::Fills(arguments)) = &command;
-    let cluster = arguments.chain.open_cluster()?;
-    let row_count = match command {
-        ExportCommand::Actions(_) => export_actions(&cluster, &arguments.output)?,
-        ExportCommand::Fills(_) => export_fills(&cluster, &arguments.output)?,
+    let export_rows = |arguments: ExportArguments, export: fn(&Cluster, &Path) -> Result<u64>| {
+        let row_count = export(&arguments.chain.open_cluster()?, &arguments.output)?;
+        output.print_row_count(row_count, &arguments.output)
     };
-    output.print_row_count(row_count, &arguments.output)
+    match command {
+        ExportCommand::Actions(arguments) => export_rows(arguments, export_actions),
+        ExportCommand::Fills(arguments) => export_rows(arguments, export_fills),
+        ExportCommand::Withdrawals(arguments) => export_rows(arguments, export_withdrawals),
+        ExportCommand::Statement { account, from, to, arguments } => {
+            let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
+            let summary = export_statement(&cluster, account, Period { from, to }, &path)?;
+            let rows =
+                summary.closing_balances.iter().map(|(asset, atoms)| list_cells![asset, atoms]);
+            let text = format!(
+                "Wrote {} rows to {}, up to height {}\n{}",
+                summary.row_count,
+                path.display(),
+                summary.height,
+                format_table(["asset", "closing balance"], rows)
+            );
+            output.print_result(&summary, text)
+        }
+    }
 }

@@ -70,7 +70,7 @@ enum Command {
     Bench(bexley_bench::BenchArguments),
     /// Check a cluster's stored chain against each promise, and its validators against each other
     Audit(crate::audit::AuditArguments),
-    /// Write a cluster's actions or fills as CSV
+    /// Write a cluster's actions, fills or withdrawals, or an account's statement, as CSV
     #[command(subcommand)]
     Export(crate::audit::ExportCommand),
 }

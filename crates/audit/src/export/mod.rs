@@ -2,8 +2,13 @@
 
 mod actions;
 mod fills;
+mod statement;
+mod table;
 #[cfg(test)]
 mod tests;
+mod withdrawals;
 
 pub use actions::export_actions;
 pub use fills::export_fills;
+pub use statement::{Period, StatementSummary, export_statement};
+pub use withdrawals::export_withdrawals;

@@ -6,6 +6,7 @@ mod benchmark;
 mod demo;
 mod documentation;
 mod examples;
+mod exports;
 mod gateway;
 mod generation;
 mod hosts;

@@ -1,0 +1,84 @@
+//! The exports of an issuer and an accountant, compared with the running ledger.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::support::{TestCluster, wait_until};
+
+fn export_rows(test: &TestCluster, arguments: &str) -> Vec<Vec<String>> {
+    test.call(&format!("export {arguments} --output rows.csv"));
+    let text = fs::read_to_string(test.get_path("rows.csv")).unwrap();
+    text.lines().skip(1).map(|line| line.split(',').map(str::to_owned).collect()).collect()
+}
+
+fn join_columns(rows: &[Vec<String>], columns: std::ops::Range<usize>) -> Vec<String> {
+    rows.iter().map(|row| row[columns.clone()].join(",")).collect()
+}
+
+#[test]
+fn exports_withdrawals_and_a_statement_that_adds_up() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 5);
+    test.place_order(1, "buy", 2);
+    test.call("proof fill --market 0 --fill-sequence 1 --output fill.json");
+    let withdraw = "account withdraw --account 1 --asset 0";
+    test.call("account deposit --account 1 --asset 0 --amount 70");
+    test.call(&format!("{withdraw} --amount 11 --destination =1+1"));
+    test.assert_call_failure(
+        &format!("{withdraw} --amount 99000000000 --destination bank"),
+        "available",
+    );
+    test.call("account transfer --account 1 --asset 0 --amount 5 --recipient 2");
+    test.call("account lock --account 1 --asset 0 --amount 9");
+    test.call("account withdraw --account 2 --asset 0 --amount 13 --destination bank");
+
+    wait_until("the archive has both", || export_rows(&test, "withdrawals").len() == 2);
+    let withdrawals = export_rows(&test, "withdrawals");
+    assert_eq!(join_columns(&withdrawals, 0..1), ["1", "2"]);
+    assert_eq!(join_columns(&withdrawals, 2..6), ["1,0,11,'=1+1", "2,0,13,bank"]);
+    let (height, digest) = (&withdrawals[0][1], &withdrawals[0][7]);
+    let shown = test.call(&format!("transaction show {digest} --from-height {height}"));
+    assert_eq!(shown["effect"], "applied");
+
+    let rows = export_rows(&test, "statement --account 1");
+    let changes: Vec<_> = rows.iter().filter(|row| row[1] != "opening_balance").cloned().collect();
+    assert_eq!(
+        join_columns(&changes, 1..4),
+        [
+            "fill,1,2000",
+            "fee,1,-1",
+            "fill,0,-200",
+            "deposit,0,70",
+            "withdrawal,0,-11",
+            "transfer,0,-5"
+        ]
+    );
+    let balances = test.call("account show --account 1")["account"]["balances"].clone();
+    assert_eq!(balances.as_array().unwrap().len(), 3);
+    for balance in balances.as_array().unwrap() {
+        let parse_field = |name: &str| balance[name].as_str().unwrap().parse::<i128>().unwrap();
+        let asset_rows =
+            rows.iter().filter(|row| json!(row[2].parse::<u16>().unwrap()) == balance["asset"]);
+        let sum: i128 = asset_rows.map(|row| row[3].parse::<i128>().unwrap()).sum();
+        assert_eq!(sum, parse_field("available") + parse_field("locked"), "{balance}");
+    }
+
+    let (deposit, transfer) = (&changes[3], &changes[5]);
+    let period = export_rows(
+        &test,
+        &format!("statement --account 1 --from {} --to {}", deposit[5], transfer[5]),
+    );
+    assert_eq!(period[0][3], changes[2][4], "the opening balance follows the fill");
+    assert_eq!(period[3..], changes[3..5]);
+    for (arguments, expected) in [
+        ("--account 999", "account 999 does not exist"),
+        ("--account 1 --to 2999-01-01T00:00Z", "after the newest block"),
+    ] {
+        test.assert_call_failure(
+            &format!("export statement {arguments} --output none.csv"),
+            expected,
+        );
+        assert!(!test.get_path("none.csv").exists());
+    }
+}
