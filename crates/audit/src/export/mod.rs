@@ -1,4 +1,4 @@
-//! `bexley export`: the stored chains as CSV. It verifies no signature; `bexley audit` does.
+//! `bexley export`: the stored chains as CSV. Withdrawals and statements come from verified blocks.
 
 mod actions;
 mod fills;
@@ -6,6 +6,7 @@ mod statement;
 mod table;
 #[cfg(test)]
 mod tests;
+mod verified_chain;
 mod withdrawals;
 
 pub use actions::export_actions;

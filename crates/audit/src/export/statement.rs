@@ -5,15 +5,18 @@ use std::{collections::BTreeMap, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use bexley_cluster::Cluster;
 use bexley_types::{
-    AccountId, AssetId, BlockHeader, BlockHeight, ReceiptBatch, client_protocol::AccountSelector,
+    AccountId, AssetId, BlockHeader, BlockHeight, client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
-use super::table::{TableWriter, format_time};
+use super::{
+    table::{TableWriter, format_time},
+    verified_chain::VerifiedChain,
+};
 use crate::{
     bookkeeping::{BalanceChange, Bookkeeper, Cause},
     chain::BlockChecker,
-    history::{ChainReader, load_genesis_ledger},
+    history::load_genesis_ledger,
 };
 
 const HEADER: &str =
@@ -95,10 +98,8 @@ pub fn export_statement(
     bookkeeper.observe_account(account);
     let mut parent = BlockHeader::from_genesis(&cluster.genesis);
     let mut has_later_block = false;
-    for block in
-        ChainReader::<ReceiptBatch>::open(cluster, BlockHeight(0), "Exporting the statement")?
-    {
-        let block = block?;
+    let mut chain = VerifiedChain::open(cluster, "Exporting the statement")?;
+    while let Some(block) = chain.read_block()? {
         let header = block.block.get_header();
         let is_reached =
             |time: jiff::Timestamp| i128::from(header.timestamp.0) >= time.as_microsecond().into();
@@ -117,6 +118,7 @@ pub fn export_statement(
             .try_for_each(|it| statement.apply_change(header, it))?;
         parent = header.clone();
     }
+    chain.verify_finality()?;
     let last_time = format_time(parent.timestamp)?;
     ensure!(
         to.is_none() || has_later_block,

@@ -1,7 +1,13 @@
+use std::sync::Arc;
+
+use bexley_crypto::NativeCrypto;
+use bexley_ledger::fixtures::{TestChain, TestConfig, order_log::create_request};
 use bexley_types::*;
 
-use super::actions::{convert_action, list_executed_actions};
-use bexley_ledger::fixtures::order_log::create_request;
+use super::{
+    actions::{convert_action, list_executed_actions},
+    verified_chain::VerifiedChain,
+};
 
 fn create_cancel(id: u64) -> Action {
     Action::Cancel { client_order_id: ClientOrderId(id), market: MarketId(0) }
@@ -68,4 +74,22 @@ fn converts_actions_that_a_trace_cannot_express() {
     ] {
         assert_eq!(convert_action(action, 2), (expected_actions, is_exact));
     }
+}
+
+#[test]
+fn verified_chain_refuses_an_omitted_or_unsigned_block() {
+    let mut chain = TestChain::new(NativeCrypto::new_shared(), TestConfig::default());
+    let blocks = [(); 3].map(|()| chain.commit_block(1_000, &[], &[]).unwrap());
+    let read_blocks = |blocks: &[&SettlementBlock]| {
+        let blocks = blocks.iter().map(|block| Ok(Arc::new((*block).clone())));
+        let mut verified = VerifiedChain::new(&chain.genesis.header, blocks)?;
+        while verified.read_block()?.is_some() {}
+        verified.verify_finality()
+    };
+    let [first, second, third] = &blocks;
+    read_blocks(&[first, second, third]).unwrap();
+    let error = read_blocks(&[first, third]).unwrap_err();
+    assert_eq!(error.to_string(), "block 3 does not extend its parent");
+    let unsigned = SettlementBlock { proof: first.proof.clone(), ..second.clone() };
+    assert_eq!(read_blocks(&[first, &unsigned]).unwrap_err().to_string(), "block 2 is not final");
 }

@@ -4,20 +4,21 @@ use std::path::Path;
 
 use anyhow::Result;
 use bexley_cluster::Cluster;
-use bexley_types::{BlockHeight, OwnerOperation, ReceiptBatch, Transaction};
+use bexley_types::{OwnerOperation, Transaction};
 
-use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::ChainReader;
+use super::{
+    table::{TableWriter, escape_formula, format_time},
+    verified_chain::VerifiedChain,
+};
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest";
 
 /// Returns the row count.
 pub fn export_withdrawals(cluster: &Cluster, path: &Path) -> Result<u64> {
-    let blocks =
-        ChainReader::<ReceiptBatch>::open(cluster, BlockHeight(0), "Exporting withdrawals")?;
+    let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
     let (mut table, mut withdrawal_sequence) = (TableWriter::create(path, HEADER)?, 0u64);
-    for finalized in blocks {
-        let block = &finalized?.block;
+    while let Some(finalized) = chain.read_block()? {
+        let block = &finalized.block;
         for executed in block.get_transactions().iter().filter(|it| it.outcome.is_ok()) {
             if let Transaction::Owner { command, .. } = &executed.transaction
                 && let OwnerOperation::Withdraw { asset, amount, destination } = &command.operation
@@ -36,5 +37,6 @@ pub fn export_withdrawals(cluster: &Cluster, path: &Path) -> Result<u64> {
             }
         }
     }
+    chain.verify_finality()?;
     table.finish()
 }

@@ -1,0 +1,60 @@
+//! Reads the settlement chain without trusting the archive that serves it.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bexley_cluster::Cluster;
+use bexley_types::{
+    BlockHeader, BlockHeight, Digest, GenesisHeader, ReceiptBatch, SettlementBlock,
+};
+
+use crate::{chain::BlockChecker, handovers::HandoverChecker, history::ChainReader};
+
+/// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
+/// that was read may be published before `verify_finality` has passed.
+pub struct VerifiedChain<I> {
+    blocks: I,
+    validators: HandoverChecker,
+    last_digest: Digest,
+    last_block: Option<Arc<SettlementBlock>>,
+}
+
+impl VerifiedChain<ChainReader<ReceiptBatch>> {
+    pub fn open(cluster: &Cluster, message: &str) -> Result<Self> {
+        Self::new(&cluster.genesis, ChainReader::open(cluster, BlockHeight(0), message)?)
+    }
+}
+
+impl<I: Iterator<Item = Result<Arc<SettlementBlock>>>> VerifiedChain<I> {
+    pub fn new(genesis: &GenesisHeader, blocks: I) -> Result<Self> {
+        let last_digest = BlockHeader::from_genesis(genesis).compute_digest();
+        Ok(Self {
+            blocks,
+            validators: HandoverChecker::new(genesis)?,
+            last_digest,
+            last_block: None,
+        })
+    }
+
+    pub fn read_block(&mut self) -> Result<Option<Arc<SettlementBlock>>> {
+        let Some(block) = self.blocks.next().transpose()? else { return Ok(None) };
+        let header = block.block.get_header();
+        let height = header.height;
+        ensure!(
+            header.parent_digest == self.last_digest,
+            "block {height} does not extend its parent"
+        );
+        let content = header.as_settlement().context("a stored block is not a settlement block")?;
+        (self.validators.check_block(&block, content))
+            .map_err(|violation| anyhow!("block {height} is invalid: {violation}"))?;
+        (self.last_digest, self.last_block) = (block.block.get_digest(), Some(block.clone()));
+        Ok(Some(block))
+    }
+
+    pub fn verify_finality(self) -> Result<()> {
+        let Some(block) = self.last_block else { return Ok(()) };
+        let header = block.block.get_header();
+        (self.validators.history.verify_finality(header, &block.proof))
+            .with_context(|| format!("block {} is not final", header.height))
+    }
+}
