@@ -35,6 +35,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [consensus-peers](consensus-peers.md) | CPU time against commonware Simplex |
 | [vote-routing-and-pipelining](vote-routing-and-pipelining.md) | Two variants that were built and removed |
 | [dead-leaders-and-relays](dead-leaders-and-relays.md) | How a round gets around failed leaders and relays |
+| [pairings-per-view](pairings-per-view.md) | Why a validator still checks two certificates per view |
 | [timeout-memory](timeout-memory.md) | How timeouts return to normal after a slow period |
 | [clock-errors](clock-errors.md) | What happens when system clocks jump |
 | [rollback-evidence](rollback-evidence.md) | When a lost vote should stop a node; partly replaced by the next entry |

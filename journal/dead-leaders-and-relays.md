@@ -73,6 +73,13 @@ The middle column lacks the extension of a view, and the last has it. Consensus 
 Three views were lost in it or soon after, probably because voters waited for payload. In the last run the leader was among
 those cut off: its view timed out after 260 ms, the nullify round took 55 ms, and the next block was final 155 ms later.
 
+Five order log leaders, paused or killed, left gaps of at most 248 ms between final fills. After each pause, that second's
+ack p99 was still 500 to 565 ms, probably from clients that waited for the paused matcher.
+
+Lowering settlement's `min_view_timeout_us` from 250 to 140 ms was **not kept**. In one `fill-heavy` run, five leader faults
+left gaps of 289, 389, 316, 523 and 620 ms, and seven views were skipped instead of five. There was no control run with
+that profile. Under load, four slow rounds exceed either floor, so the lower one helps only the cases that are already good.
+
 ## Rejected without a trial
 
 | Option | Reason |
