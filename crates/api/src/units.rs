@@ -31,6 +31,12 @@ impl UnitSize {
         (&size * &self.denominator == self.numerator).then(|| size.normalized().to_plain_string())
     }
 
+    /// Returns the size of `count` ticks or lots, rounded to 30 digits.
+    pub fn format_multiple(&self, count: u64) -> String {
+        let size = &self.numerator * BigDecimal::from(count) / &self.denominator;
+        size.with_prec(30).normalized().to_plain_string()
+    }
+
     /// Returns how many ticks or lots `text` is. It never rounds.
     pub fn parse_count(&self, parameter_name: &str, text: &str) -> ApiResult<u64> {
         let is_plain = text.len() <= MAX_DECIMAL_BYTES

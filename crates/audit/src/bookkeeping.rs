@@ -235,8 +235,12 @@ impl Bookkeeper {
                 self.apply_operation(command.account, &command.operation)
             }
             (Transaction::Governance { proposal, .. }, Ok(_)) => {
-                if let GovernanceOperation::ListMarket(market) = proposal.operation {
-                    self.markets.push(market);
+                match proposal.operation {
+                    GovernanceOperation::ListMarket(market) => self.markets.push(market),
+                    GovernanceOperation::SetFeeAccount { account } => {
+                        self.parameters.fee_account = account
+                    }
+                    _ => {}
                 }
                 Ok(())
             }
@@ -271,7 +275,9 @@ impl Bookkeeper {
                 self.get_account(id)?.lock_deadline = lock_deadline.max(min_deadline);
                 Ok(())
             }
-            OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => Ok(()),
+            OwnerOperation::AddTradingKey(_)
+            | OwnerOperation::RevokeTradingKey { .. }
+            | OwnerOperation::SetOwnerKey { .. } => Ok(()),
         }
     }
 

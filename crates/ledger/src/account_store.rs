@@ -183,6 +183,11 @@ impl AccountStore {
             }
             Write::Credentials { account, mut credentials } => {
                 std::mem::swap(&mut self.credentials[account.0 as usize], &mut credentials);
+                let owner_key = *self.get_owner_key(account);
+                if owner_key != credentials.owner_key {
+                    self.owner_index.remove(&credentials.owner_key, account);
+                    self.owner_index.insert(&owner_key, account);
+                }
                 Write::Credentials { account, credentials }
             }
             Write::OpenAccount { owner_key } => {

@@ -3,9 +3,15 @@
 //! While it equals its default, it adds no byte to a snapshot or to `state_digest`, so a version 1
 //! ledger keeps its encoding. Each block clones it, so a large field belongs in an `Arc`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use bexley_types::{AssetId, AssetTerms, BlockHeight, RulesVersion};
+use bexley_types::{
+    AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys, MarketId,
+    RulesVersion,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AllowanceMultipliers, UnsupportedRules, ValidatorRegistry, rules::RulesSchedule};
@@ -17,6 +23,26 @@ pub(crate) struct ExtendedState {
     pub asset_terms: Arc<BTreeMap<AssetId, AssetTerms>>,
     pub allowances: Arc<AllowanceMultipliers>,
     pub validators: ValidatorRegistry,
+    pub settings: Arc<Settings>,
+}
+
+/// What governance has changed since genesis or a listing.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settings {
+    pub governance: Option<GovernanceKeys>,
+    pub parameters: Option<ChainParameters>,
+    pub frozen_assets: BTreeSet<AssetId>,
+    pub delisted_markets: BTreeSet<MarketId>,
+}
+
+impl Settings {
+    pub fn get_governance<'a>(&'a self, genesis: &'a GenesisHeader) -> &'a GovernanceKeys {
+        self.governance.as_ref().unwrap_or(&genesis.governance)
+    }
+
+    pub fn get_parameters<'a>(&'a self, genesis: &'a GenesisHeader) -> &'a ChainParameters {
+        self.parameters.as_ref().unwrap_or(&genesis.parameters)
+    }
 }
 
 impl ExtendedState {
@@ -36,12 +62,13 @@ impl ExtendedState {
     /// Appends the fields that differ from those of `parent`, or nothing if none does.
     /// The pattern is exhaustive, so a new field cannot be left out.
     pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { rules, asset_terms, allowances, validators } = self;
+        let Self { rules, asset_terms, allowances, validators, settings } = self;
         if self != parent {
             append_change(rules, &parent.rules, bytes);
             append_change(asset_terms, &parent.asset_terms, bytes);
             append_change(allowances, &parent.allowances, bytes);
             validators.append_changes(&parent.validators, bytes);
+            append_change(settings, &parent.settings, bytes);
         }
     }
 }

@@ -64,13 +64,14 @@ pub(crate) struct Globals {
 }
 
 impl Globals {
-    pub fn create_view(&self) -> LedgerView {
-        let registry = &self.epoch_registry;
+    pub fn create_view(&self, genesis: &GenesisHeader) -> LedgerView {
+        let (registry, settings) = (&self.epoch_registry, &self.extended.settings);
         let assets = (self.listings.assets.iter().zip(0..)).map(|(record, index)| AssetView {
             asset: record.asset.clone(),
             supply: record.supply,
             next_deposit_sequence: record.next_deposit_sequence,
             terms: self.extended.asset_terms.get(&AssetId(index)).copied(),
+            is_frozen: settings.frozen_assets.contains(&AssetId(index)),
         });
         LedgerView {
             height: self.height,
@@ -90,6 +91,9 @@ impl Globals {
             scheduled_rules: self.extended.rules.scheduled,
             validator_epoch: self.extended.validators.get_epoch(),
             scheduled_validators: self.extended.validators.create_schedule_view(),
+            governance: settings.get_governance(genesis).clone(),
+            parameters: *settings.get_parameters(genesis),
+            delisted_markets: settings.delisted_markets.iter().copied().collect(),
         }
     }
 
@@ -135,7 +139,7 @@ impl Ledger {
     }
 
     pub fn get_view(&self) -> LedgerView {
-        self.get_finalized_globals().create_view()
+        self.get_finalized_globals().create_view(&self.chain.genesis)
     }
 
     /// Fails if this build lacks the rules of the next block, which it may be unable to decode.
@@ -145,12 +149,28 @@ impl Ledger {
 
     /// Takes time linear in the writes of the speculative blocks.
     pub fn get_account_view(&self, selector: AccountSelector) -> Option<AccountView> {
-        let globals = self.get_finalized_globals();
-        let account = match selector {
-            AccountSelector::Id(account) => Some(account),
-            AccountSelector::OwnerKey(owner_key) => self.accounts.find_account(&owner_key),
+        let owner_key = match selector {
+            AccountSelector::Id(account) => return self.create_account_view(account),
+            AccountSelector::OwnerKey(owner_key) => owner_key,
         };
-        let account = account.filter(|account| account.0 < globals.account_count)?;
+        // A speculative block may have moved the key.
+        let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
+        let earlier_accounts = undo_writes.filter_map(|write| match write {
+            Write::Credentials { account, credentials } if credentials.owner_key == owner_key => {
+                Some(*account)
+            }
+            _ => None,
+        });
+        (self.accounts.find_account(&owner_key).into_iter().chain(earlier_accounts))
+            .filter_map(|account| self.create_account_view(account))
+            .find(|view| view.owner_key == owner_key)
+    }
+
+    fn create_account_view(&self, account: AccountId) -> Option<AccountView> {
+        let globals = self.get_finalized_globals();
+        if account.0 >= globals.account_count {
+            return None;
+        }
         let mut record = AccountRecord::from(self.accounts.get_record(account)?);
         let undo_writes = self.undo_frames.iter().flat_map(|frame| &frame.undo_log);
         (undo_writes.chain(self.preexecuted.get_undo_log()).rev())
@@ -184,7 +204,7 @@ impl Ledger {
     }
 
     pub fn get_parameters(&self) -> &ChainParameters {
-        &self.chain.genesis.parameters
+        self.globals.extended.settings.get_parameters(&self.chain.genesis)
     }
 
     /// Returns the rules under which the newest block executed.

@@ -1,4 +1,4 @@
-//! Assets with their supplies, and markets. An ID is an index, and nothing is ever delisted.
+//! Assets with their supplies, and markets. An ID is an index, and no entry is ever removed.
 
 use std::sync::Arc;
 

@@ -11,7 +11,8 @@ use std::{
 use bexley_crypto::{Committee, Ed25519Check, SharedCrypto, verify_members};
 use bexley_types::{
     AggregateCertificate, ChainId, Digest, GovernanceOperation, HashDomain, MatcherSet,
-    SigningMessage, Tier, Transaction, TransactionError, create_batch_message, hash_value,
+    OwnerOperation, SigningMessage, Tier, Transaction, TransactionError, create_batch_message,
+    create_owner_key_message, hash_value,
 };
 
 use crate::Ledger;
@@ -157,22 +158,25 @@ impl SignatureVerifier {
         is_valid.then_some(()).ok_or(TransactionError::InvalidSignature)
     }
 
-    /// Makes the checks that depend on no mutable state, with one Ed25519 batch verification.
+    /// Checks the governors against the state before `transactions`, and all signatures in one batch.
     /// Fails with the index of an invalid transaction.
     pub(crate) fn verify_signatures(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
     ) -> Result<(), (usize, TransactionError)> {
+        // The governors can change, so no cache holds this result.
+        for (index, transaction) in transactions.iter().enumerate() {
+            if let Transaction::Governance { approvals, .. } = transaction {
+                ledger.check_approvals(approvals).map_err(|error| (index, error))?;
+            }
+        }
         let uncached: Vec<(usize, Digest)> = (transactions.iter().map(Transaction::compute_digest))
             .enumerate()
             .filter(|(_, digest)| !self.transactions.contains(digest))
             .collect();
         let (mut checks, mut transaction_indexes) = (Vec::new(), Vec::new());
         for &(index, _) in &uncached {
-            if let Transaction::Governance { approvals, .. } = &transactions[index] {
-                ledger.check_approvals(approvals).map_err(|error| (index, error))?;
-            }
             append_signature_checks(&mut checks, &transactions[index], &self.chain_id);
             transaction_indexes.resize(checks.len(), index);
         }
@@ -224,6 +228,10 @@ pub fn append_signature_checks(
         }
         Transaction::Owner { command, owner_key, signature } => {
             append_check(*owner_key, command.create_signing_message(chain_id), *signature);
+            if let OwnerOperation::SetOwnerKey { owner_key, signature } = command.operation {
+                let message = create_owner_key_message(chain_id, command.account, command.nonce);
+                append_check(owner_key, message, signature);
+            }
         }
         Transaction::Governance { proposal, approvals } => {
             let message = proposal.create_signing_message(chain_id);

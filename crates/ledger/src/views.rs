@@ -1,26 +1,29 @@
 //! Copies of parts of a ledger, which another thread reads while the ledger executes a block.
 
+use std::sync::Arc;
+
 use bexley_types::{
-    AccountId, BatchHeader, Block, ChainId, Digest, Ed25519PublicKey, MatcherSet, Timestamp,
-    Transaction,
+    AccountId, BatchHeader, Block, Digest, Ed25519PublicKey, MatcherSet, Timestamp, Transaction,
     client_protocol::{EpochView, LedgerView},
 };
 
 use crate::{
     BatchError, KeyRole, Ledger, ReplayPosition, UnsupportedRules, ValidatorRegistry,
-    account_record::Credentials, account_store::CredentialTable, ledger::Globals,
+    account_record::Credentials,
+    account_store::CredentialTable,
+    ledger::{ChainContext, Globals},
 };
 
 /// A ledger's state outside its accounts, after one block. It shares the large parts.
 #[derive(Clone)]
 pub struct LedgerHead {
-    chain_id: ChainId,
+    chain: Arc<ChainContext>,
     globals: Globals,
 }
 
 impl LedgerHead {
     pub fn get_view(&self) -> LedgerView {
-        self.globals.create_view()
+        self.globals.create_view(&self.chain.genesis)
     }
 
     /// Indexed by epoch.
@@ -51,7 +54,7 @@ impl LedgerHead {
         header: &BatchHeader,
         digest: &Digest,
     ) -> Result<&MatcherSet, BatchError> {
-        self.globals.check_batch_header(&self.chain_id, header, digest)
+        self.globals.check_batch_header(&self.chain.chain_id, header, digest)
     }
 }
 
@@ -92,11 +95,11 @@ impl KeyDirectory {
 impl Ledger {
     /// Returns the head after the newest block, which may be speculative.
     pub fn create_head(&self) -> LedgerHead {
-        LedgerHead { chain_id: self.chain.chain_id, globals: self.globals.clone() }
+        LedgerHead { chain: self.chain.clone(), globals: self.globals.clone() }
     }
 
     pub fn create_finalized_head(&self) -> LedgerHead {
-        LedgerHead { chain_id: self.chain.chain_id, globals: self.get_finalized_globals().clone() }
+        LedgerHead { chain: self.chain.clone(), globals: self.get_finalized_globals().clone() }
     }
 
     pub fn create_key_directory(&self) -> KeyDirectory {

@@ -102,5 +102,13 @@ wire_types! {
         UnexpectedReport,
         #[error("a handover can only open the block after the end of its validator epoch")]
         UnexpectedHandover,
+        #[error("a governor is listed twice, or threshold is not 1 to the number of governors")]
+        InvalidGovernors,
+        #[error("max_open_orders_per_account or max_unresolved_receipts is 0")]
+        ZeroLimit,
+        #[error("the market is delisted")]
+        MarketDelisted,
+        #[error("owner_key already owns an account")]
+        OwnerKeyInUse,
     }
 }

@@ -1,15 +1,15 @@
 //! Governance proposals and their approvals.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Asset, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch, EpochStatus,
-    ErrorCode, FeeRates, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Timestamp, ValidatorChange,
-    wire_types,
+    AccountId, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch,
+    EpochStatus, ErrorCode, FeeRates, GovernanceKeys, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId,
+    MarketStatus, MatcherSet, RulesActivation, RulesVersion, SigningDomain, SigningMessage,
+    Timestamp, ValidatorChange, wire_types,
 };
 
 /// Precedes `expires_at` in the position of the operation's variant index, which never reaches it.
@@ -52,6 +52,16 @@ wire_types! {
         SetAllowance { account: Option<AccountId>, multiplier: u32 },
         /// Sets or replaces the next validator set. An empty change cancels the schedule.
         ScheduleValidators(ValidatorChange),
+        /// Replaces the governors and their threshold.
+        SetGovernors(GovernanceKeys),
+        /// Replaces the key that signs the asset's deposits. `None` freezes deposits.
+        SetIssuer { asset: AssetId, issuer_key: Option<Ed25519PublicKey> },
+        /// Later fees go to `account`.
+        SetFeeAccount { account: AccountId },
+        /// Replaces these `ChainParameters`. They limit only new orders, so no certified fill fails.
+        SetLimits { max_open_orders_per_account: u32, max_unresolved_receipts: u64 },
+        /// Halts the market permanently. Its certified fills still settle.
+        DelistMarket { market: MarketId },
     }
 }
 
@@ -107,6 +117,14 @@ impl GovernanceOperation {
                     false => Ok(()),
                 }
             }
+            Self::SetGovernors(GovernanceKeys { keys, threshold })
+                if !(1..=keys.len()).contains(&usize::from(*threshold))
+                    || BTreeSet::from_iter(keys).len() < keys.len() =>
+            {
+                Err(ErrorCode::InvalidGovernors)
+            }
+            Self::SetLimits { max_open_orders_per_account: 0, .. }
+            | Self::SetLimits { max_unresolved_receipts: 0, .. } => Err(ErrorCode::ZeroLimit),
             _ => Ok(()),
         }
     }

@@ -19,6 +19,7 @@ pub enum SigningDomain {
     RecoveryResponse = 8,
     ProofOfPossession = 9,
     Readiness = 10,
+    OwnerKeyChange = 11,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

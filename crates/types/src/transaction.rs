@@ -54,6 +54,9 @@ wire_types! {
         SetLockDeadline { lock_deadline: LedgerTime },
         AddTradingKey(TradingKey),
         RevokeTradingKey { public_key: Ed25519PublicKey },
+        /// Replaces the owner key, and revokes every trading key. `signature` is that of the new key,
+        /// on `create_owner_key_message`, so nobody can claim the deposits for another's key.
+        SetOwnerKey { owner_key: Ed25519PublicKey, signature: Ed25519Signature },
     }
 
     #[derive(Copy)]
@@ -119,8 +122,13 @@ impl Transaction {
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {
             Self::Governance { proposal, .. } => proposal.get_required_rules_version(),
+            Self::Owner {
+                command: OwnerCommand { operation: OwnerOperation::SetOwnerKey { .. }, .. },
+                ..
+            }
+            | Self::Readiness { .. }
+            | Self::Handover(_) => RulesVersion::V2,
             Self::Deposit { .. } | Self::Owner { .. } | Self::Seal { .. } => RulesVersion::V1,
-            Self::Readiness { .. } | Self::Handover(_) => RulesVersion::V2,
         }
     }
 }
@@ -141,6 +149,15 @@ impl OwnerCommand {
     pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
         SigningMessage::new(SigningDomain::OwnerTransaction, chain_id, self)
     }
+}
+
+/// Returns what a new owner key signs to accept `account` through the command with `nonce`.
+pub fn create_owner_key_message(
+    chain_id: &ChainId,
+    account: AccountId,
+    nonce: u64,
+) -> SigningMessage {
+    SigningMessage::new(SigningDomain::OwnerKeyChange, chain_id, &(account, nonce))
 }
 
 impl OwnerOperation {

@@ -44,6 +44,11 @@ _OPERATIONS = _define_variants(
     ListAssetWithTerms=[*_ASSET, U64, U8],
     SetAllowance=[U32 | None, U32],
     ScheduleValidators=[ValidatorChange],
+    SetGovernors=[list[Bytes32], U16],
+    SetIssuer=[U16, Bytes32 | None],
+    SetFeeAccount=[U32],
+    SetLimits=[U32, U64],
+    DelistMarket=[U16],
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF

@@ -64,7 +64,18 @@ class RevokeTradingKey:
     public_key: Bytes32
 
 
-OwnerOperation = Withdraw | Transfer | Lock | SetLockDeadline | TradingKey | RevokeTradingKey
+@dataclass(frozen=True)
+class SetOwnerKey:
+    """Decoded from blocks. `bexley account set-owner-key` creates one."""
+
+    VARIANT_INDEX: ClassVar[int] = 6
+    owner_key: Bytes32
+    signature: Bytes64
+
+
+OwnerOperation = (
+    Withdraw | Transfer | Lock | SetLockDeadline | TradingKey | RevokeTradingKey | SetOwnerKey
+)
 
 
 @dataclass(frozen=True)

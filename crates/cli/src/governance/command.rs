@@ -13,7 +13,7 @@ use bexley_types::{GovernanceProposal, SECOND_US};
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 
-use super::operation::OperationOptions;
+use super::{operation::OperationOptions, summary::summarize_proposal};
 use crate::{chain::ChainOptions, trader::format_transaction};
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
@@ -51,6 +51,9 @@ enum GovernanceAction {
     Show {
         /// The proposal file
         proposal: PathBuf,
+        /// Read the assets from the ledger, to print their symbols and a market's decimal units
+        #[arg(long)]
+        online: bool,
     },
     /// Offline: check and print a proposal, and write an approval of it
     Sign {
@@ -76,6 +79,7 @@ enum GovernanceAction {
 impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
+        let mut assets = Vec::new();
         let file = match self.action {
             GovernanceAction::Propose {
                 operation,
@@ -102,26 +106,39 @@ impl GovernanceCommand {
                     proposal.expires_at = None;
                 }
                 let file = ProposalFile::new(&genesis, proposal)?;
-                ledger.map_or(Ok(()), |ledger| file.check_against_ledger(&ledger))?;
+                if let Some(ledger) = ledger {
+                    file.check_against_ledger(&ledger)?;
+                    assets = ledger.assets.clone();
+                }
                 create_versioned_file(&path, &file)?;
                 file
             }
-            GovernanceAction::Show { proposal } => ProposalFile::read(&proposal, &genesis)?,
+            GovernanceAction::Show { proposal, online } => {
+                if online {
+                    assets = self.chain.connect_client().await?.get_ledger().await?.assets.clone();
+                }
+                ProposalFile::read(&proposal, &genesis)?
+            }
             GovernanceAction::Sign { proposal, key, output: path } => {
                 let file = ProposalFile::read(&proposal, &genesis)?;
-                create_versioned_file(
-                    &path,
-                    &file.create_approval(&genesis, &*load_signer(&key)?)?,
-                )?;
+                let approval = file.create_approval(&*load_signer(&key)?);
+                if !genesis.governance.keys.contains(&approval.public_key) {
+                    eprintln!(
+                        "warning: {} is not a governance key of genesis, so it counts only if \
+                         `set-governors` has added it",
+                        approval.public_key
+                    );
+                }
+                create_versioned_file(&path, &approval)?;
                 file
             }
             GovernanceAction::Submit { proposal, approvals } => {
                 let file = ProposalFile::read(&proposal, &genesis)?;
-                let transaction =
-                    file.create_transaction(&genesis, &read_versioned_files(&approvals)?)?;
+                let approvals = file.verify_approvals(&read_versioned_files(&approvals)?)?;
                 let client = self.chain.connect_client().await?;
                 let ledger = client.get_ledger().await?;
                 file.check_against_ledger(&ledger)?;
+                let transaction = file.create_transaction(&ledger, approvals)?;
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.
                 ensure!(
@@ -132,10 +149,17 @@ impl GovernanceCommand {
                 return output.print_result(&result, format_transaction(&result));
             }
         };
-        let report = json!({ "chain_id": file.chain_id, "digest": file.compute_digest(), "proposal": file.proposal });
+        let summary = summarize_proposal(&file.proposal, &assets, get_wall_time());
+        let report = json!({
+            "chain_id": file.chain_id,
+            "digest": file.compute_digest(),
+            "proposal": file.proposal,
+            "summary": summary,
+        });
         let text = format!(
-            "{}\nChain:  {:?} ({})\nDigest: {}",
+            "{}\n{}\nChain:  {:?} ({})\nDigest: {}",
             serde_json::to_string_pretty(&file.proposal)?,
+            summary.join("\n"),
             genesis.chain_name,
             file.chain_id,
             file.compute_digest()

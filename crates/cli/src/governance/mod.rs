@@ -5,5 +5,6 @@
 
 mod command;
 mod operation;
+mod summary;
 
 pub use command::GovernanceCommand;

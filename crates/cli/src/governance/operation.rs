@@ -7,7 +7,7 @@ use bexley_cluster::keys::parse_public_key;
 use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
-    EpochStatus, FeeRates, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
+    EpochStatus, FeeRates, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
     MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
     RulesActivation, RulesVersion, ValidatorChange,
 };
@@ -87,6 +87,51 @@ pub enum OperationOptions {
         /// Up to 1000000; 0 removes the setting
         #[arg(long, value_parser = value_parser!(u32).range(..=i64::from(MAX_ALLOWANCE_MULTIPLIER)))]
         multiplier: u32,
+    },
+    /// Replace the governors and their threshold
+    SetGovernors {
+        /// Every governor's public key, including those that stay
+        #[arg(long, value_name = "HEX", num_args = 1.., required = true, value_parser = parse_public_key)]
+        keys: Vec<Ed25519PublicKey>,
+        /// The approvals that a proposal needs
+        #[arg(long)]
+        threshold: u16,
+    },
+    /// Replace the key that signs an asset's deposits, and end any freeze
+    SetIssuer {
+        /// The asset's ID
+        #[arg(long)]
+        asset: AssetId,
+        /// The new public key
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+        issuer_key: Ed25519PublicKey,
+    },
+    /// Stop an asset's deposits until `set-issuer`
+    FreezeIssuer {
+        /// The asset's ID
+        #[arg(long)]
+        asset: AssetId,
+    },
+    /// Credit later fees to another account
+    SetFeeAccount {
+        /// The account's ID
+        #[arg(long)]
+        account: AccountId,
+    },
+    /// Change the limits on new orders
+    SetLimits {
+        /// Resting orders above a lower limit stay
+        #[arg(long)]
+        max_open_orders_per_account: u32,
+        /// New orders are refused above this many receipts that await settlement
+        #[arg(long)]
+        max_unresolved_receipts: u64,
+    },
+    /// Halt a market permanently
+    DelistMarket {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
     },
 }
 
@@ -205,6 +250,23 @@ impl OperationOptions {
             Self::SetAllowance { account, multiplier } => {
                 GovernanceOperation::SetAllowance { account, multiplier }
             }
+            Self::SetGovernors { keys, threshold } => {
+                GovernanceOperation::SetGovernors(GovernanceKeys { keys, threshold })
+            }
+            Self::SetIssuer { asset, issuer_key } => {
+                GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) }
+            }
+            Self::FreezeIssuer { asset } => {
+                GovernanceOperation::SetIssuer { asset, issuer_key: None }
+            }
+            Self::SetFeeAccount { account } => GovernanceOperation::SetFeeAccount { account },
+            Self::SetLimits { max_open_orders_per_account, max_unresolved_receipts } => {
+                GovernanceOperation::SetLimits {
+                    max_open_orders_per_account,
+                    max_unresolved_receipts,
+                }
+            }
+            Self::DelistMarket { market } => GovernanceOperation::DelistMarket { market },
             Self::ScheduleValidators { epoch, add, remove } => {
                 let change =
                     ValidatorChange { epoch, removed: remove, added: read_versioned_files(&add)? };

@@ -47,6 +47,12 @@ enum AccountAction {
         #[command(flatten)]
         repeat: RepeatOptions,
     },
+    /// Replace the owner key, and revoke every trading key. Funds and open orders stay
+    SetOwnerKey {
+        /// The new key file, from `key create`. It must own no account
+        #[arg(long, value_name = "FILE")]
+        new_key: PathBuf,
+    },
     #[command(flatten)]
     Owner(OwnerAction),
 }
@@ -163,6 +169,12 @@ impl AccountCommand {
                     &json!({ "height": height }),
                     format!("Unlocked at height {height}"),
                 );
+            }
+            AccountAction::SetOwnerKey { new_key } => {
+                let (new_owner, trader) =
+                    (load_signer(&new_key)?, options.create_trader(client).await?);
+                let result = trader.replace_owner_key(&*new_owner).await?;
+                return output.print_result(&result, format_transaction(&result));
             }
             AccountAction::Deposit(deposit) => deposit.submit_deposit(options, client).await?,
             AccountAction::Owner(action) => action.execute_action(options, client).await?,

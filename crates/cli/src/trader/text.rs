@@ -105,19 +105,16 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         .map(|rules| format!(" ({} from height {})", rules.version, rules.height))
         .unwrap_or_default();
     let assets = (ledger.assets.iter().enumerate()).map(|(index, view)| {
-        list_cells![index, view.asset.symbol.escape_default(), view.asset.decimals, view.supply]
+        let (symbol, deposits) =
+            (view.asset.symbol.escape_default(), if view.is_frozen { "frozen" } else { "open" });
+        list_cells![index, symbol, view.asset.decimals, view.supply, deposits]
     });
     let markets = ledger.markets.iter().enumerate().map(|(index, market)| {
         let units = format!("{}/{}", market.base_atoms_per_lot, market.quote_atoms_per_tick_lot);
         let fees = format!("{}/{}", market.fee_rates.maker_ppm, market.fee_rates.taker_ppm);
-        list_cells![
-            index,
-            market.base_asset,
-            market.quote_asset,
-            units,
-            fees,
-            format_name(&market.status)
-        ]
+        let is_delisted = ledger.delisted_markets.iter().any(|id| usize::from(id.0) == index);
+        let status = if is_delisted { "delisted".into() } else { format_name(&market.status) };
+        list_cells![index, market.base_asset, market.quote_asset, units, fees, status]
     });
     let epochs = (ledger.epochs.iter().map(|view| (&view.matcher_set, format_name(&view.status))))
         .chain(ledger.scheduled_set.iter().map(|set| (set, "scheduled".into())))
@@ -129,7 +126,7 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
              rules_version {rules_version}{scheduled_rules}, \
              validator_epoch {validator_epoch}{scheduled_validators}"
         ),
-        format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY"], assets),
+        format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY", "DEPOSITS"], assets),
         format_table(
             ["MARKET", "BASE", "QUOTE", "ATOMS_LOT/TICK", "PPM_MAKER/TAKER", "STATUS"],
             markets,

@@ -127,6 +127,79 @@ fn executes_every_governance_operation() {
     );
     let replay = "governance submit p3 --approvals p3.g0 p3.g2 --genesis genesis.json";
     network.workspace.assert_failure(replay, "already used");
+    let repeated = replay.replace("p3.g2", "p3.g0");
+    network.workspace.assert_failure(&repeated, "from 2 different governors, but has 1");
+}
+
+#[test]
+fn replaces_the_issuer_an_owner_the_fee_account_and_the_governors() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let workspace = &network.workspace;
+    let assert_failure = |command: &str, expected_text| {
+        workspace.assert_failure(&format!("{command} --genesis genesis.json"), expected_text)
+    };
+    let [old_issuer, issuer, old_owner, _, seller, governor] =
+        ["old-issuer", "issuer", "old-owner", "owner", "seller", "g3"]
+            .map(|name| workspace.create_key(&format!("{name}.key")));
+    let pass_proposal =
+        |nonce, operation: &str| network.call(&network.sign_proposal(nonce, operation));
+    pass_proposal(0, &format!("list-asset --symbol USD --decimals 6 --issuer-key {old_issuer}"));
+    pass_proposal(1, &format!("list-asset --symbol GOLD --decimals 3 --issuer-key {issuer}"));
+    pass_proposal(
+        2,
+        "list-market --base-asset 1 --quote-asset 0 --base-atoms-per-lot 100 --max-price-ticks 500 \
+         --quote-atoms-per-tick-lot 1000 --max-quantity-lots 90 --maker-ppm 250 --taker-ppm 10000",
+    );
+    let summary = json!([
+        "Tick and lot: 0.01 USD per GOLD, 0.1 GOLD",
+        "Maximum price and quantity: 5 USD per GOLD, 9 GOLD",
+        "Fees: maker 0.025%, taker 1%",
+        "Expires: in 168 h",
+    ]);
+    assert_eq!(network.call("governance show p2 --online")["summary"], summary);
+
+    let deposit =
+        format!("account deposit --asset 0 --amount 9000 --owner {old_owner} --issuer-key");
+    pass_proposal(3, "freeze-issuer --asset 0");
+    assert_failure(&format!("{deposit} old-issuer.key"), "not authorized");
+    pass_proposal(4, &format!("set-issuer --asset 0 --issuer-key {issuer}"));
+    network.call(&format!("{deposit} issuer.key"));
+    network.call(&format!(
+        "account deposit --asset 1 --amount 900 --owner {seller} --issuer-key issuer.key"
+    ));
+    network.call("account set-owner-key --key old-owner.key --new-key owner.key");
+    assert_failure(
+        "account lock --asset 0 --amount 1 --account 1 --key old-owner.key",
+        "not authorized",
+    );
+
+    pass_proposal(5, "set-fee-account --account 2");
+    pass_proposal(6, "set-limits --max-open-orders-per-account 1 --max-unresolved-receipts 1000");
+    network.call("account lock --asset 0 --amount 9000 --key owner.key");
+    network.call("account lock --asset 1 --amount 900 --key seller.key");
+    let order = "order place --market 0 --price-ticks 1 --quantity-lots";
+    network.call(&format!("{order} 2 --side sell --key seller.key"));
+    assert_failure(&format!("{order} 1 --side sell --key seller.key"), "open orders");
+    network.call(&format!("{order} 1 --side buy --key owner.key"));
+    wait_until("the new fee account has the taker's fee", || {
+        network.call("account show --account 2")["account"]["balances"][1]["available"] == "1"
+    });
+    pass_proposal(7, "delist-market --market 0");
+
+    pass_proposal(8, &format!("set-governors --keys {governor} --threshold 1"));
+    assert_failure(
+        &network.sign_proposal(9, "set-fee-account --account 0"),
+        "not a governance key",
+    );
+    network.call("governance sign p9 --key g3.key --output p9.g3");
+    network.call("governance submit p9 --approvals p9.g3");
+    let ledger = network.call("ledger");
+    assert_eq!(
+        (&ledger["governance"]["keys"], &ledger["delisted_markets"]),
+        (&json!([governor]), &json!([0]))
+    );
+    assert_eq!(network.call("audit --rematch")["fill_count"], 1);
 }
 
 #[test]
@@ -170,9 +243,7 @@ fn refuses_bad_records_and_approvals_offline() {
     network.sign_proposal(0, "set-market-status --market 0 --status halted");
     network.sign_proposal(1, "set-market-status --market 0 --status open");
     for (command, expected_text) in [
-        ("submit p0 --approvals p0.g0 p0.g0", "from 2 different governors, but has 1"),
         ("submit p0 --approvals p0.g0 p1.g2", "not a signature of this proposal"),
-        ("sign p0 --key fee.key --output p0.fee", "not a governance key"),
         (
             "propose schedule-matchers --epoch 1 --members m0.json m1.json m2.json m3.json --nonce 2 --output p2",
             "invalid for epoch 1",

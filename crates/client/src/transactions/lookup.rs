@@ -64,6 +64,19 @@ impl Client {
         tokio::time::timeout(self.directory.options.operation_timeout, search).await.ok()?
     }
 
+    /// Searches from `height` to the newest block, and waits for no later one.
+    pub(super) async fn search_final_blocks(
+        &self,
+        transaction: &Transaction,
+        height: BlockHeight,
+    ) -> Option<FinalOutcome> {
+        let search = async {
+            let end = self.get_ledger().await.ok()?.height.next();
+            self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block)).await
+        };
+        tokio::time::timeout(self.directory.options.operation_timeout, search).await.ok()?
+    }
+
     async fn search_forward<T>(
         &self,
         heights: Range<u64>,

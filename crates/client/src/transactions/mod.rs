@@ -79,14 +79,22 @@ impl Client {
         };
         let attempt = |node| self.attempt_transaction(node, &submission);
         let result = self.directory.call_with_failover(NodeGroup::Validators, attempt).await;
-        let Submission { transaction, sent_count, refusals, .. } = submission;
+        let Submission { transaction, min_height, sent_count, refusals } = submission;
+        let sent_count = sent_count.into_inner() as usize;
         let refusals: Vec<_> = refusals.into_inner().into_values().collect();
         let is_sequence_used = |error: &_| matches!(error, TransactionError::SequenceUsed { .. });
         let found = match result {
             Ok(Some(found)) => Some(found),
-            Err(error) if sent_count.into_inner() == 0 => return Err(error),
+            Err(error) if sent_count == 0 => return Err(error),
             _ if refusals.iter().any(is_sequence_used) => {
                 let found = self.search_outcome(&transaction, from_height).await;
+                found.filter(|(height, _)| self.is_credible(*height, from_height))
+            }
+            // An earlier attempt may have executed before its key was replaced.
+            _ if refusals.contains(&TransactionError::Unauthorized)
+                && (sent_count > refusals.len() || from_height <= min_height) =>
+            {
+                let found = self.search_final_blocks(&transaction, from_height).await;
                 found.filter(|(height, _)| self.is_credible(*height, from_height))
             }
             _ => None,

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     Amount, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation,
     TradingKey, Transaction, TransactionError, client_protocol::AccountSelector,
+    create_owner_key_message,
 };
 
 use crate::{
@@ -51,6 +53,23 @@ impl Trader {
         let nonce = nonce.unwrap_or(credentials.next_nonce);
         let command = OwnerCommand { account, nonce, operation };
         Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
+    }
+
+    /// Makes `new_owner` the owner key, and revokes every trading key. This trader cannot sign afterward.
+    pub async fn replace_owner_key(
+        &self,
+        new_owner: &dyn Ed25519Signer,
+    ) -> Result<FinalTransaction, ClientError> {
+        let (account, client) = (self.account, &self.client);
+        let credentials = (self.read_credentials().await?)
+            .ok_or_else(|| ClientError::NotFound(format!("account {account}")))?;
+        let message =
+            create_owner_key_message(client.get_chain_id(), account, credentials.next_nonce);
+        let (owner_key, signature) = (new_owner.get_public_key(), new_owner.sign_message(&message));
+        let operation = OwnerOperation::SetOwnerKey { owner_key, signature };
+        client
+            .submit_transaction(self.sign_operation(operation, Some(credentials.next_nonce)).await?)
+            .await
     }
 
     /// One node suffices if it reports the credentials that this trader expects.

@@ -10,7 +10,7 @@ use bexley_crypto::{
 };
 use bexley_terminal::files::read_versioned_file;
 use bexley_types::{
-    Approval, ChainId, Digest, Ed25519PublicKey, GenesisHeader, GovernanceOperation,
+    Approval, ChainId, Digest, GenesisHeader, GovernanceKeys, GovernanceOperation,
     GovernanceProposal, MatcherSet, SECOND_US, Tier, Transaction, client_protocol::LedgerView,
 };
 use serde::{Deserialize, Serialize};
@@ -88,25 +88,15 @@ impl ProposalFile {
         Transaction::Governance { proposal: self.proposal.clone(), approvals }
     }
 
-    pub fn create_approval(
-        &self,
-        genesis: &GenesisHeader,
-        signer: &dyn Ed25519Signer,
-    ) -> Result<Approval> {
-        check_governor(genesis, &signer.get_public_key())?;
-        Ok(sign_approval(signer, &self.chain_id, &self.proposal))
+    pub fn create_approval(&self, signer: &dyn Ed25519Signer) -> Approval {
+        sign_approval(signer, &self.chain_id, &self.proposal)
     }
 
-    /// Verifies each approval, and requires the threshold of distinct governors.
-    pub fn create_transaction(
-        &self,
-        genesis: &GenesisHeader,
-        approvals: &[Approval],
-    ) -> Result<Transaction> {
+    /// Verifies each approval, and returns one for each key.
+    pub fn verify_approvals(&self, approvals: &[Approval]) -> Result<Vec<Approval>> {
         let message = self.proposal.create_signing_message(&self.chain_id);
         let mut distinct_approvals = BTreeMap::new();
         for approval @ &Approval { public_key, signature } in approvals {
-            check_governor(genesis, &public_key)?;
             ensure!(
                 NativeCrypto.verify_ed25519(&Ed25519Check {
                     public_key,
@@ -117,18 +107,26 @@ impl ProposalFile {
             );
             distinct_approvals.insert(public_key, *approval);
         }
-        let (approval_count, threshold) = (distinct_approvals.len(), genesis.governance.threshold);
+        Ok(distinct_approvals.into_values().collect())
+    }
+
+    /// Requires the threshold of the governors in `ledger`. Each approval is of a different key.
+    pub fn create_transaction(
+        &self,
+        ledger: &LedgerView,
+        approvals: Vec<Approval>,
+    ) -> Result<Transaction> {
+        let GovernanceKeys { keys, threshold } = &ledger.governance;
+        for Approval { public_key, .. } in &approvals {
+            ensure!(keys.contains(public_key), "{public_key} is not a governance key");
+        }
+        let approval_count = approvals.len();
         ensure!(
-            approval_count >= threshold.into(),
+            approval_count >= usize::from(*threshold),
             "the proposal needs approvals from {threshold} different governors, but has {approval_count}"
         );
-        Ok(self.attach_approvals(distinct_approvals.into_values().collect()))
+        Ok(self.attach_approvals(approvals))
     }
-}
-
-fn check_governor(genesis: &GenesisHeader, public_key: &Ed25519PublicKey) -> Result<()> {
-    ensure!(genesis.governance.keys.contains(public_key), "{public_key} is not a governance key");
-    Ok(())
 }
 
 pub fn check_matcher_set(chain_id: &ChainId, set: &MatcherSet) -> Result<()> {

@@ -150,17 +150,16 @@ pub async fn execute_governance(
     operation: GovernanceOperation,
 ) -> Result<FinalTransaction> {
     let genesis = &cluster.genesis;
-    let nonce = client.get_ledger().await?.next_governance_nonce;
-    let file = ProposalFile::new(genesis, GovernanceProposal::new(nonce, operation))?;
+    let ledger = client.get_ledger().await?;
+    let proposal = GovernanceProposal::new(ledger.next_governance_nonce, operation);
+    let file = ProposalFile::new(genesis, proposal)?;
     let create_approval = |index| {
-        file.create_approval(
-            genesis,
-            &*load_signer(&get_governance_key_path(&cluster.directory, index))?,
-        )
+        Ok(file
+            .create_approval(&*load_signer(&get_governance_key_path(&cluster.directory, index))?))
     };
     let approvals: Vec<_> =
         (0..genesis.governance.threshold.into()).map(create_approval).collect::<Result<_>>()?;
-    Ok(client.submit_transaction(file.create_transaction(genesis, &approvals)?).await?)
+    Ok(client.submit_transaction(file.create_transaction(&ledger, approvals)?).await?)
 }
 
 /// Returns the book generation once a quorum of `nodes` accepts requests in `epoch`.

@@ -84,16 +84,17 @@ async fn find_permanent_error(
         Transaction::Deposit { deposit, issuer_key, .. } => {
             let ledger = state.get_ledger().await?;
             let check = ledger.assets.get(usize::from(deposit.asset.0)).map(|view| {
-                let is_authorized = view.asset.issuer_key == *issuer_key;
+                let is_authorized = view.asset.issuer_key == *issuer_key && !view.is_frozen;
                 (is_authorized, deposit.deposit_sequence, view.next_deposit_sequence)
             });
             (ledger.height, check)
         }
         _ => return Ok(None),
     };
-    let error = check.and_then(|(is_authorized, sequence, expected)| match is_authorized {
-        true => (sequence < expected).then_some(TransactionError::SequenceUsed { expected }),
-        false => Some(TransactionError::Unauthorized),
+    // A used sequence comes first, because the key may have been replaced since it executed.
+    let error = check.and_then(|(is_authorized, sequence, expected)| match sequence < expected {
+        true => Some(TransactionError::SequenceUsed { expected }),
+        false => (!is_authorized).then_some(TransactionError::Unauthorized),
     });
     Ok(error.map(|error| (height, error)))
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Asset, AssetId, ErrorCode, GovernanceOperation, GovernanceProposal, RulesActivation,
-    TransactionEffect,
+    Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal,
+    MarketStatus, RulesActivation, TransactionEffect,
 };
 
 use super::transactions::Executor;
 use crate::{
     error::{Failure, require_argument},
+    extended_state::Settings,
     listings::check_fee_rates,
 };
 
@@ -39,6 +40,9 @@ impl Executor<'_> {
                 self.globals.listings.get_market_mut(market)?.fee_rates = fee_rates;
             }
             GovernanceOperation::SetMarketStatus { market, status } => {
+                if self.globals.extended.settings.delisted_markets.contains(&market) {
+                    return Err(ErrorCode::MarketDelisted.into());
+                }
                 self.globals.listings.get_market_mut(market)?.status = status;
             }
             GovernanceOperation::ScheduleMatchers(ref set) => {
@@ -66,12 +70,53 @@ impl Executor<'_> {
                 let validators = &mut self.globals.extended.validators;
                 validators.schedule_change(&self.chain.genesis, change, proposal.nonce)?;
             }
+            GovernanceOperation::SetGovernors(ref governance) => {
+                governance
+                    .keys
+                    .iter()
+                    .try_for_each(|key| self.check_public_key("governor", key))?;
+                self.get_settings_mut().governance = Some(governance.clone());
+            }
+            GovernanceOperation::SetIssuer { asset, issuer_key: Some(issuer_key) } => {
+                self.check_public_key("issuer_key", &issuer_key)?;
+                self.globals.listings.get_asset_mut(asset)?.asset.issuer_key = issuer_key;
+                self.get_settings_mut().frozen_assets.remove(&asset);
+            }
+            GovernanceOperation::SetIssuer { asset, issuer_key: None } => {
+                self.globals.listings.get_asset(asset)?;
+                self.get_settings_mut().frozen_assets.insert(asset);
+            }
+            GovernanceOperation::SetFeeAccount { account } => {
+                self.get_lock(account)?;
+                self.get_parameters_mut().fee_account = account;
+            }
+            GovernanceOperation::SetLimits {
+                max_open_orders_per_account,
+                max_unresolved_receipts,
+            } => {
+                let parameters = self.get_parameters_mut();
+                parameters.max_open_orders_per_account = max_open_orders_per_account;
+                parameters.max_unresolved_receipts = max_unresolved_receipts;
+            }
+            GovernanceOperation::DelistMarket { market } => {
+                self.globals.listings.get_market_mut(market)?.status = MarketStatus::Halted;
+                self.get_settings_mut().delisted_markets.insert(market);
+            }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());
                 self.globals.extended.rules.schedule_rules(RulesActivation { version, height })?;
             }
         }
         Ok(TransactionEffect::Applied)
+    }
+
+    fn get_settings_mut(&mut self) -> &mut Settings {
+        Arc::make_mut(&mut self.globals.extended.settings)
+    }
+
+    fn get_parameters_mut(&mut self) -> &mut ChainParameters {
+        let initial = self.chain.genesis.parameters;
+        self.get_settings_mut().parameters.get_or_insert(initial)
     }
 
     fn list_asset(&mut self, asset: &Asset) -> Result<AssetId, Failure> {

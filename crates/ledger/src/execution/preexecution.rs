@@ -93,8 +93,9 @@ impl Ledger {
             return false;
         }
         let start = self.preexecuted.log.get_length();
+        let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let mut settlement = Settlement::new(
-            (&self.chain.genesis.parameters, &self.globals.listings, self.globals.clock),
+            (parameters, &self.globals.listings, self.globals.clock),
             &mut replay_record,
             WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
         );
@@ -167,7 +168,8 @@ impl Ledger {
                         | OwnerOperation::Lock { .. }
                         | OwnerOperation::SetLockDeadline { .. }
                         | OwnerOperation::AddTradingKey(_)
-                        | OwnerOperation::RevokeTradingKey { .. } => None,
+                        | OwnerOperation::RevokeTradingKey { .. }
+                        | OwnerOperation::SetOwnerKey { .. } => None,
                     });
                 }
                 _ => return None,

@@ -44,8 +44,9 @@ impl Ledger {
         log: &mut WriteLog,
     ) -> (Vec<ReceiptFailureRange>, u64) {
         let (preexecuted_count, totals) = self.take_preexecuted_batches(batches.len(), log);
+        let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let mut settlement = Settlement::new(
-            (&self.chain.genesis.parameters, &self.globals.listings, self.globals.clock),
+            (parameters, &self.globals.listings, self.globals.clock),
             &mut self.globals.replay_record,
             WriteSet::new(&mut self.accounts, log),
         );

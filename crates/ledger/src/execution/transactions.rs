@@ -33,7 +33,9 @@ impl Ledger {
         match transaction {
             Transaction::Deposit { deposit, issuer_key, .. } => {
                 let listed = self.globals.listings.get_asset(deposit.asset)?;
-                require_authorization(listed.asset.issuer_key == *issuer_key)?;
+                let is_frozen =
+                    self.globals.extended.settings.frozen_assets.contains(&deposit.asset);
+                require_authorization(listed.asset.issuer_key == *issuer_key && !is_frozen)?;
                 check_sequence(deposit.deposit_sequence, listed.next_deposit_sequence)
             }
             Transaction::Owner { command, owner_key, .. } => {
@@ -93,7 +95,8 @@ impl Ledger {
 
     /// Requires at least `threshold` approvals, each from a different governance key.
     pub(crate) fn check_approvals(&self, approvals: &[Approval]) -> Result<(), TransactionError> {
-        let GovernanceKeys { keys, threshold } = &self.chain.genesis.governance;
+        let GovernanceKeys { keys, threshold } =
+            self.globals.extended.settings.get_governance(&self.chain.genesis);
         let is_new_governor = |(index, approval): (usize, &Approval)| {
             keys.contains(&approval.public_key)
                 && approvals[..index].iter().all(|other| other.public_key != approval.public_key)
@@ -290,6 +293,16 @@ impl Executor<'_> {
             }
             OwnerOperation::RevokeTradingKey { public_key } => {
                 self.replace_trading_key(account, &public_key, None)?;
+            }
+            OwnerOperation::SetOwnerKey { owner_key, .. } => {
+                self.check_public_key("owner_key", &owner_key)?;
+                if self.writes.get_accounts().find_account(&owner_key).is_some() {
+                    return Err(ErrorCode::OwnerKeyInUse.into());
+                }
+                self.update_credentials(account, |credentials| {
+                    (credentials.owner_key, credentials.trading_keys) =
+                        (owner_key, TradingKeys::default());
+                });
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ mod blocks;
 mod closure;
 mod forgeries;
 mod governance;
+mod key_changes;
 mod model;
 mod preexecution;
 mod properties;

@@ -129,7 +129,9 @@ impl Model {
             OwnerOperation::SetLockDeadline { lock_deadline } => {
                 self.set_deadline(account, lock_deadline)
             }
-            OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {}
+            OwnerOperation::AddTradingKey(_)
+            | OwnerOperation::RevokeTradingKey { .. }
+            | OwnerOperation::SetOwnerKey { .. } => {}
         }
     }
 

@@ -3,8 +3,9 @@ use bexley_ledger::{
     fixtures::{TestChain, assemble_batch, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, GovernanceOperation, LedgerTime,
-    OwnerCommand, OwnerOperation, Payload, ReceiptBatch, SECOND_US, Transaction, TransactionError,
+    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, GovernanceKeys, GovernanceOperation,
+    GovernanceProposal, LedgerTime, OwnerCommand, OwnerOperation, Payload, ReceiptBatch, SECOND_US,
+    Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -260,6 +261,31 @@ fn busy_accounts_do_not_exclude_another_from_the_block() {
     assert_eq!((selected.len(), selected.last()), (1_024, Some(&pools.sign_command(31, 0))));
     let block = chain.commit_block(1, &selected, &[]).unwrap().block;
     assert!(block.get_transactions().iter().all(|executed| executed.outcome.is_ok()));
+}
+
+#[test]
+fn drops_the_proposals_of_replaced_governors() {
+    let mut pools = Pools::new();
+    let mut chain = TestChain::from_genesis(pools.fixture.genesis.clone());
+    let keys = vec![chain.genesis.issuer.get_public_key()];
+    let change = chain
+        .create_proposal(GovernanceOperation::SetGovernors(GovernanceKeys { keys, threshold: 1 }));
+    let next =
+        GovernanceProposal::new(1, GovernanceOperation::SetFeeAccount { account: AccountId(1) });
+    let stale = chain.genesis.sign_proposal(next.clone());
+    chain.genesis.governors = vec![chain.genesis.issuer.clone()];
+    let results = [stale, chain.genesis.sign_proposal(next)].map(|transaction| {
+        let submission =
+            create_submission(transaction, Some(Caller { connection_id: 0, call_id: 0 }));
+        pools.transactions.add_transaction(START, (&pools.ledger, &mut pools.verifier), &submission)
+    });
+    let refusal =
+        Response::Transaction { height: None, outcome: Err(TransactionError::Unauthorized) };
+    assert_eq!(results, [Ok(()), Err(refusal.clone())], "the new governors are early");
+    let block = chain.commit_block(1, &[change], &[]).unwrap().block;
+    assert_eq!(pools.transactions.select_transactions(&chain.ledger), []);
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    assert!(responses.len() == 1 && responses[0].1 == refusal && pools.transactions.is_empty());
 }
 
 #[test]

@@ -224,6 +224,7 @@ impl BalanceModel {
             OwnerOperation::AddTradingKey(_) | OwnerOperation::RevokeTradingKey { .. } => {
                 "ledger.trading_key"
             }
+            OwnerOperation::SetOwnerKey { .. } => unreachable!("no client changes its owner key"),
         })
     }
 

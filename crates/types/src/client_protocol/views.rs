@@ -1,9 +1,9 @@
 //! Read-only views of finalized state. They are one node's claim, not proofs.
 
 use crate::{
-    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration, Digest,
-    Ed25519PublicKey, Epoch, LedgerTime, Market, MarketId, MatcherSet, NewOrder, RulesActivation,
-    RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
+    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration, ChainParameters,
+    Digest, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, Market, MarketId, MatcherSet,
+    NewOrder, RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -69,6 +69,10 @@ wire_types! {
         pub scheduled_rules: Option<RulesActivation>,
         pub validator_epoch: Epoch,
         pub scheduled_validators: Option<ValidatorScheduleView>,
+        pub governance: GovernanceKeys,
+        /// Those of genesis, with the changes of governance.
+        pub parameters: ChainParameters,
+        pub delisted_markets: Vec<MarketId>,
     }
 
     #[derive(Copy)]
@@ -84,6 +88,8 @@ wire_types! {
         pub supply: Amount,
         pub next_deposit_sequence: u64,
         pub terms: Option<AssetTerms>,
+        /// Whether governance has stopped deposits.
+        pub is_frozen: bool,
     }
 
     /// An account as of a block. If `lock_deadline` has passed, it shows the refund.
