@@ -4,6 +4,7 @@ use std::{
     env,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,11 +16,16 @@ use bexley_cluster::{
 };
 use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto, derive_test_seed};
 use bexley_node::read_genesis;
+use bexley_terminal::block_on;
 use bexley_types::{
     AccountId, Ed25519PublicKey, GenesisHeader,
     client_protocol::{AccountSelector, AccountView},
 };
 use clap::Args;
+use tokio::time::timeout;
+
+/// The history of a halted network is still read from the members that the client knows.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 const GENESIS_VARIABLE: &str = "BEXLEY_GENESIS";
 const SELECTION_ERROR: &str =
@@ -70,9 +76,17 @@ impl ChainOptions {
         }
     }
 
+    /// Call it outside an async runtime.
     pub fn open_cluster(&self) -> Result<Cluster> {
         match self.select_paths() {
-            (Some(path), None) => Cluster::from_genesis_file(path),
+            (Some(path), None) => {
+                let read_ledger = async { Ok(self.connect_client().await?.get_ledger().await?) };
+                let ledger = block_on(async { timeout(LEDGER_TIMEOUT, read_ledger).await? });
+                let ledger = ledger.inspect_err(|error| {
+                    eprintln!("warning: cannot read the archives on the ledger: {error:#}")
+                });
+                Cluster::from_genesis_file(path, ledger.ok().as_deref())
+            }
             (None, Some(directory)) => Cluster::open(directory),
             _ => bail!(SELECTION_ERROR),
         }

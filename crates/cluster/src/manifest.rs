@@ -9,6 +9,7 @@
 //! Paths inside the directory are relative, so it can be copied to another host.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, ClientOptions, NodeEndpoint};
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_terminal::files::{read_json, read_text};
-use bexley_types::{GenesisHeader, NodeKey};
+use bexley_types::{ArchiveNode, GenesisHeader, NodeKey, client_protocol::LedgerView};
 use serde::{Deserialize, Serialize};
 
 use crate::AnchorFile;
@@ -100,28 +101,38 @@ impl Cluster {
         Ok(Self { directory, manifest, genesis })
     }
 
-    /// Describes any network by the members in genesis and in the anchor file, for
-    /// reading its history over the network.
+    /// Describes any network by the members in genesis and in the anchor file, and the archives and
+    /// matchers in `ledger`, for reading its history over the network.
     /// Each is a candidate archive, and is named by its client address. There is no test account.
-    pub fn from_genesis_file(path: &Path) -> Result<Self> {
+    pub fn from_genesis_file(path: &Path, ledger: Option<&LedgerView>) -> Result<Self> {
         let genesis = Arc::new(read_genesis(path)?);
-        let matchers = genesis.matchers.members.iter().map(|member| (NodeRole::Matcher, member));
         let mut directory = std::path::absolute(path)?;
         directory.pop();
         let handovers = AnchorFile::new(&directory, (*genesis).clone()).read_handovers()?;
-        let mut validators: Vec<_> = genesis.validators.iter().collect();
-        for member in handovers.iter().flat_map(|handover| &handover.change.added) {
-            validators.retain(|earlier| earlier.node_key != member.node_key);
-            validators.push(member);
-        }
-        let validators = validators.into_iter().map(|member| (NodeRole::Validator, member));
-        let nodes = matchers.chain(validators).map(|(role, member)| NodeEntry {
+        let later_validators = handovers.iter().flat_map(|handover| &handover.change.added);
+        let later_matchers =
+            ledger.iter().flat_map(|it| &it.epochs).flat_map(|it| &it.matcher_set.members);
+        let matchers =
+            (genesis.matchers.members.iter().chain(later_matchers).cloned().map(Into::into))
+                .chain(ledger.iter().flat_map(|it| it.order_log_archives.clone()));
+        let validators =
+            (genesis.validators.iter().chain(later_validators).cloned().map(Into::into))
+                .chain(ledger.iter().flat_map(|it| it.settlement_archives.clone()));
+        let mut candidates: Vec<(NodeRole, ArchiveNode)> = (matchers
+            .map(|it| (NodeRole::Matcher, it)))
+        .chain(validators.map(|it| (NodeRole::Validator, it)))
+        .collect();
+        let mut identities = BTreeSet::new();
+        candidates.retain(|(role, it)| {
+            identities.insert((*role == NodeRole::Matcher, it.node_key, it.client_address.clone()))
+        });
+        let nodes = candidates.into_iter().map(|(role, member)| NodeEntry {
             name: member.client_address.clone(),
             role,
             host: String::new(),
             node_key: member.node_key,
-            peer_address: member.peer_address.clone(),
-            client_address: member.client_address.clone(),
+            peer_address: member.peer_address,
+            client_address: member.client_address,
             metrics_address: String::new(),
             is_archive: true,
             url: None,

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bexley_types::{
-    AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys, MarketId,
-    RulesVersion,
+    ArchiveNode, AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys,
+    MarketId, RulesVersion,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -33,6 +33,8 @@ pub(crate) struct Settings {
     pub parameters: Option<ChainParameters>,
     pub frozen_assets: BTreeSet<AssetId>,
     pub delisted_markets: BTreeSet<MarketId>,
+    /// Indexed by `Tier`.
+    pub archives: [Vec<ArchiveNode>; 2],
 }
 
 impl Settings {

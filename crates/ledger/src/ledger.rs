@@ -9,7 +9,7 @@ use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
     Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet,
-    RulesVersion, Timestamp,
+    RulesVersion, Tier, Timestamp,
     client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -94,6 +94,8 @@ impl Globals {
             governance: settings.get_governance(genesis).clone(),
             parameters: *settings.get_parameters(genesis),
             delisted_markets: settings.delisted_markets.iter().copied().collect(),
+            settlement_archives: settings.archives[Tier::Settlement as usize].clone(),
+            order_log_archives: settings.archives[Tier::OrderLog as usize].clone(),
         }
     }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    AccountId, BatchHeader, Block, Digest, Ed25519PublicKey, MatcherSet, Timestamp, Transaction,
+    AccountId, ArchiveNode, BatchHeader, Block, Digest, Ed25519PublicKey, MatcherSet, Timestamp,
+    Transaction,
     client_protocol::{EpochView, LedgerView},
 };
 
@@ -37,6 +38,11 @@ impl LedgerHead {
 
     pub fn get_validators(&self) -> &ValidatorRegistry {
         &self.globals.extended.validators
+    }
+
+    /// Indexed by `Tier`. A list is empty until governance sets it.
+    pub fn get_archives(&self) -> &[Vec<ArchiveNode>; 2] {
+        &self.globals.extended.settings.archives
     }
 
     pub fn get_replay_position(&self) -> ReplayPosition {

@@ -3,7 +3,7 @@
 //! A block commits to the variant's index, which is one byte, and not to its text.
 
 use crate::{
-    MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ASSET_COUNT,
+    MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
     MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_SYMBOL_BYTES,
     MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
     MIN_COMMITTEE_SIZE, wire_types,
@@ -110,5 +110,7 @@ wire_types! {
         MarketDelisted,
         #[error("owner_key already owns an account")]
         OwnerKeyInUse,
+        #[error("archives exceed {MAX_ARCHIVE_COUNT}, repeat a node_key, or have too long an address")]
+        InvalidArchives,
     }
 }

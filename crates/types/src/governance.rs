@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey, Ed25519Signature, Epoch,
-    EpochStatus, ErrorCode, FeeRates, GovernanceKeys, MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId,
-    MarketStatus, MatcherSet, RulesActivation, RulesVersion, SigningDomain, SigningMessage,
-    Timestamp, ValidatorChange, wire_types,
+    AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
+    Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, GovernanceKeys,
+    MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet, RulesActivation,
+    RulesVersion, SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
+    archives::check_archives, wire_types,
 };
 
 /// Precedes `expires_at` in the position of the operation's variant index, which never reaches it.
@@ -62,6 +63,8 @@ wire_types! {
         SetLimits { max_open_orders_per_account: u32, max_unresolved_receipts: u64 },
         /// Halts the market permanently. Its certified fills still settle.
         DelistMarket { market: MarketId },
+        /// Replaces the archives of one chain. With none, each node uses those in its configuration.
+        SetArchives { tier: Tier, archives: Vec<ArchiveNode> },
     }
 }
 
@@ -123,6 +126,7 @@ impl GovernanceOperation {
             {
                 Err(ErrorCode::InvalidGovernors)
             }
+            Self::SetArchives { archives, .. } => check_archives(archives),
             Self::SetLimits { max_open_orders_per_account: 0, .. }
             | Self::SetLimits { max_unresolved_receipts: 0, .. } => Err(ErrorCode::ZeroLimit),
             _ => Ok(()),

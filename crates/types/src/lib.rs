@@ -7,6 +7,7 @@
 
 mod allowance;
 mod amount;
+mod archives;
 mod batch_hash;
 mod block;
 mod byte_arrays;
@@ -40,6 +41,7 @@ mod versions;
 
 pub use allowance::*;
 pub use amount::*;
+pub use archives::*;
 pub use block::*;
 pub use byte_arrays::*;
 pub use certificate::*;

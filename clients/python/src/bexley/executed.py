@@ -33,6 +33,7 @@ def _define_union(variants: list[Any]) -> Any:
 
 _ASSET = [str, U8, Bytes32]
 _FEE_RATES = [U32, U32]
+_ARCHIVE = _define_struct("ArchiveNode", Bytes32, str, str)
 _OPERATIONS = _define_variants(
     ListAsset=_ASSET,
     ListMarket=[U16, U16, U64, U64, U64, U64, *_FEE_RATES, U8],
@@ -49,6 +50,7 @@ _OPERATIONS = _define_variants(
     SetFeeAccount=[U32],
     SetLimits=[U32, U64],
     DelistMarket=[U16],
+    SetArchives=[U8, list[_ARCHIVE]],  # type: ignore[valid-type]
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF

@@ -8,8 +8,8 @@ use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
     EpochStatus, FeeRates, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
-    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet,
-    RulesActivation, RulesVersion, ValidatorChange,
+    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet, Member,
+    RulesActivation, RulesVersion, Tier, ValidatorChange,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -127,6 +127,15 @@ pub enum OperationOptions {
         #[arg(long)]
         max_unresolved_receipts: u64,
     },
+    /// Replace the archives of one chain. Without --members, each node uses its configured ones
+    SetArchives {
+        /// The chain that they keep
+        #[arg(long)]
+        chain: ChainOption,
+        /// The records from `admin create-member`, including those of the archives that stay
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        members: Vec<PathBuf>,
+    },
     /// Halt a market permanently
     DelistMarket {
         /// The market's ID
@@ -224,6 +233,12 @@ pub enum StatusOption {
     Halted,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+pub enum ChainOption {
+    Settlement,
+    OrderLog,
+}
+
 impl OperationOptions {
     pub fn into_operation(self) -> Result<GovernanceOperation> {
         Ok(match self {
@@ -266,6 +281,16 @@ impl OperationOptions {
                     max_unresolved_receipts,
                 }
             }
+            Self::SetArchives { chain, members } => GovernanceOperation::SetArchives {
+                tier: match chain {
+                    ChainOption::Settlement => Tier::Settlement,
+                    ChainOption::OrderLog => Tier::OrderLog,
+                },
+                archives: read_versioned_files::<Member>(&members)?
+                    .into_iter()
+                    .map(Into::into)
+                    .collect(),
+            },
             Self::DelistMarket { market } => GovernanceOperation::DelistMarket { market },
             Self::ScheduleValidators { epoch, add, remove } => {
                 let change =

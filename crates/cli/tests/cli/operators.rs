@@ -8,13 +8,14 @@ use std::{
 use bexley_client::{NodeConnection, NodeEndpoint};
 use bexley_cluster::{PortReservation, reserve_ports};
 use bexley_node::read_genesis;
-use bexley_terminal::block_on;
+use bexley_terminal::{block_on, files::read_versioned_file};
 use bexley_types::Member;
 use serde_json::{Value, json};
 
 use crate::support::{Workspace, wait_until};
 
-const NODE_NAMES: [&str; 8] = ["v0", "v1", "v2", "v3", "m0", "m1", "m2", "m3"];
+/// The last is not in genesis.
+const NODE_NAMES: [&str; 9] = ["v0", "v1", "v2", "v3", "m0", "m1", "m2", "m3", "m4"];
 
 struct Network {
     nodes: Vec<Child>,
@@ -25,7 +26,7 @@ struct Network {
 
 impl Network {
     fn create_records() -> Self {
-        let (workspace, ports) = (Workspace::new(), reserve_ports(8).unwrap());
+        let (workspace, ports) = (Workspace::new(), reserve_ports(NODE_NAMES.len()).unwrap());
         let [first, second, third, fee_key] =
             ["g0.key", "g1.key", "g2.key", "fee.key"].map(|name| workspace.create_key(name));
         let assemble_command = format!(
@@ -61,16 +62,18 @@ impl Network {
 
     fn start_nodes(&mut self) {
         self.workspace.run_json(&self.assemble_command);
-        for name in NODE_NAMES {
-            for file in ["genesis.json", "genesis.snapshot"] {
-                fs::copy(self.workspace.get_path(file), self.workspace.get_path(name).join(file))
-                    .unwrap();
-            }
-            let mut command = self
-                .workspace
-                .create_command(&format!("node --config {name}/config.toml --exit-on-stdin-close"));
-            self.nodes.push(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        NODE_NAMES[..8].iter().for_each(|name| self.start_node(name));
+    }
+
+    fn start_node(&mut self, name: &str) {
+        for file in ["genesis.json", "genesis.snapshot"] {
+            fs::copy(self.workspace.get_path(file), self.workspace.get_path(name).join(file))
+                .unwrap();
         }
+        let mut command = self
+            .workspace
+            .create_command(&format!("node --config {name}/config.toml --exit-on-stdin-close"));
+        self.nodes.push(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
     }
 
     fn call(&self, arguments: &str) -> Value {
@@ -200,6 +203,33 @@ fn replaces_the_issuer_an_owner_the_fee_account_and_the_governors() {
         (&json!([governor]), &json!([0]))
     );
     assert_eq!(network.call("audit --rematch")["fill_count"], 1);
+}
+
+#[test]
+fn audits_from_an_archive_on_the_ledger_after_the_genesis_matchers_stop() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let path = network.workspace.get_path("m4/config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let (head, order_log) = config.split_once("[order_log]").unwrap();
+    let order_log = order_log.replacen("is_archive = false", "is_archive = true", 1);
+    fs::write(&path, format!("{head}[order_log]{order_log}")).unwrap();
+    let operation = "set-archives --chain order-log --members m4.json";
+    let repeated = format!(
+        "governance propose {operation} m4.json --nonce 0 --output p --genesis genesis.json"
+    );
+    network.workspace.assert_failure(&repeated, "repeat a node_key");
+    network.call(&network.sign_proposal(0, operation));
+    network.start_node("m4");
+    let genesis = read_genesis(network.workspace.get_path("genesis.json")).unwrap();
+    let member: Member = read_versioned_file(&network.workspace.get_path("m4.json")).unwrap();
+    wait_until("the new archive follows the order log", || {
+        let connect = || NodeConnection::open((&member).into(), genesis.compute_chain_id());
+        let status = block_on(async { Ok(connect().get_status().await?) });
+        status.is_ok_and(|it| it.is_ready && it.order_log.is_some_and(|log| log.height.0 > 1))
+    });
+    network.nodes[4..8].iter_mut().for_each(|node| node.kill().unwrap());
+    assert_eq!(network.call("audit --rematch")["passed"], true);
 }
 
 #[test]

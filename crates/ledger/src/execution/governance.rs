@@ -102,6 +102,9 @@ impl Executor<'_> {
                 self.globals.listings.get_market_mut(market)?.status = MarketStatus::Halted;
                 self.get_settings_mut().delisted_markets.insert(market);
             }
+            GovernanceOperation::SetArchives { tier, ref archives } => {
+                self.get_settings_mut().archives[tier as usize] = archives.clone();
+            }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());
                 self.globals.extended.rules.schedule_rules(RulesActivation { version, height })?;

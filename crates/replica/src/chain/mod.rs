@@ -28,8 +28,8 @@ use std::sync::Arc;
 pub(crate) use application::*;
 use bexley_crypto::Committee;
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader, MonotonicTime,
-    NodeKey, VoteCertificate,
+    ArchiveNode, Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, FinalHeader,
+    MonotonicTime, NodeKey, VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
 pub(crate) use checkpoints::{
@@ -129,6 +129,7 @@ impl<A: Application> Chain<A> {
                 tip: None,
                 lifecycle: Lifecycle::CatchingUp,
                 sync_peers: Vec::new(),
+                listed_archives: Vec::new(),
             },
         };
         chain.capture_due_checkpoint(context, application, CommitSource::Replay);
@@ -325,6 +326,22 @@ impl<A: Application> Chain<A> {
     /// From now on, no snapshot skips the start of a book generation.
     pub fn require_book_starts(&mut self) {
         self.synchronizer.require_book_starts();
+    }
+
+    /// `lists` are those of the finalized ledger, by `Tier`.
+    pub fn set_listed_archives(
+        &mut self,
+        context: &mut Context<'_>,
+        lists: &[Vec<ArchiveNode>; 2],
+    ) {
+        let archives = &lists[A::TIER as usize];
+        for archive in archives {
+            context.register_peer(archive.node_key, &archive.peer_address, false);
+            if archive.node_key == context.environment.node_key && !self.state.config.is_archive {
+                tracing::warn!(tier = ?A::TIER, "the ledger lists this node as an archive, but is_archive is false");
+            }
+        }
+        self.state.listed_archives = archives.iter().map(|archive| archive.node_key).collect();
     }
 
     pub fn list_archive_keys(&self) -> Vec<NodeKey> {

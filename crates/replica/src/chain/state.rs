@@ -27,6 +27,8 @@ pub(super) struct ChainState {
     pub lifecycle: Lifecycle,
     /// The nodes to ask for blocks and snapshots, besides the archives.
     pub sync_peers: Vec<NodeKey>,
+    /// The archives on the ledger, which replace those of `config` unless there are none.
+    pub listed_archives: Vec<NodeKey>,
 }
 
 impl ChainState {
@@ -44,6 +46,16 @@ impl ChainState {
     }
 
     pub fn list_archive_keys(&self) -> Vec<NodeKey> {
-        self.config.archives.iter().map(|archive| archive.node_key).collect()
+        match self.listed_archives.is_empty() {
+            true => self.config.archives.iter().map(|archive| archive.node_key).collect(),
+            false => self.listed_archives.clone(),
+        }
+    }
+
+    /// Includes the configured archives, because an old ledger may list only nodes that are gone.
+    pub fn list_history_sources(&self) -> Vec<NodeKey> {
+        let configured = self.config.archives.iter().map(|archive| archive.node_key);
+        let unlisted = configured.filter(|node_key| !self.listed_archives.contains(node_key));
+        self.listed_archives.iter().copied().chain(unlisted).collect()
     }
 }

@@ -142,6 +142,12 @@ impl Matcher {
         }
         while let Some(event) = self.chains.ledger.take_event() {
             match event {
+                SettlementEvent::ArchivesChanged => {
+                    let Chains { settlement, order_log, ledger, .. } = &mut self.chains;
+                    let lists = ledger.get_view().finalized.get_archives();
+                    settlement.set_listed_archives(context, lists);
+                    order_log.set_listed_archives(context, lists);
+                }
                 SettlementEvent::BlockFinalized(block) => {
                     self.chains.add_settlement_block(context, block);
                 }

@@ -6,8 +6,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    Block, BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload, ReceiptBatch,
-    ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
+    ArchiveNode, Block, BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload,
+    ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
 };
 
 use super::{
@@ -55,6 +55,7 @@ pub(crate) enum SettlementEvent {
     BooksStarted(Box<BookStart>),
     /// The epochs or the scheduled set differ from those of the previous such event.
     EpochsChanged,
+    ArchivesChanged,
     TransactionsChecked(CheckedTransactions),
 }
 
@@ -69,6 +70,7 @@ pub(crate) struct SettlementApplication {
     events: VecDeque<SettlementEvent>,
     /// The epochs and the scheduled set as of the last change.
     known_sets: (Vec<EpochView>, Option<MatcherSet>),
+    known_archives: [Vec<ArchiveNode>; 2],
     feeds_order_log: bool,
     execution: Execution,
     build: Option<(BuildKey, BuildState)>,
@@ -103,6 +105,7 @@ impl SettlementApplication {
             keys: KeyDirectory::default(),
             events: VecDeque::new(),
             known_sets: Default::default(),
+            known_archives: Default::default(),
             feeds_order_log,
             execution: Execution::Idle,
             build: None,
@@ -234,6 +237,11 @@ impl SettlementApplication {
         if self.known_sets.0 != epochs || self.known_sets.1.as_ref() != scheduled_set {
             self.known_sets = (epochs.to_vec(), scheduled_set.cloned());
             self.events.push_back(SettlementEvent::EpochsChanged);
+        }
+        let archives = self.executor.get_view().finalized.get_archives();
+        if self.known_archives != *archives {
+            self.known_archives = archives.clone();
+            self.events.push_back(SettlementEvent::ArchivesChanged);
         }
         self.tracker.observe_registry(self.executor.get_view().finalized.get_validators());
         self.batches.discard_resolved(self.get_next_batch_sequence());

@@ -83,6 +83,10 @@ impl Validator {
         while let Some(event) = self.ledger.take_event() {
             match event {
                 SettlementEvent::EpochsChanged => self.refresh_matchers(context),
+                SettlementEvent::ArchivesChanged => {
+                    let lists = self.ledger.get_view().finalized.get_archives();
+                    self.chain.set_listed_archives(context, lists);
+                }
                 SettlementEvent::TransactionsChecked(checked) => {
                     self.finish_transaction_checks(context, checked);
                 }

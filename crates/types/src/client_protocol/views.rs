@@ -1,9 +1,10 @@
 //! Read-only views of finalized state. They are one node's claim, not proofs.
 
 use crate::{
-    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration, ChainParameters,
-    Digest, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, Market, MarketId, MatcherSet,
-    NewOrder, RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View, wire_types,
+    AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
+    ChainParameters, Digest, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, Market, MarketId,
+    MatcherSet, NewOrder, RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View,
+    wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -73,6 +74,8 @@ wire_types! {
         /// Those of genesis, with the changes of governance.
         pub parameters: ChainParameters,
         pub delisted_markets: Vec<MarketId>,
+        pub settlement_archives: Vec<ArchiveNode>,
+        pub order_log_archives: Vec<ArchiveNode>,
     }
 
     #[derive(Copy)]

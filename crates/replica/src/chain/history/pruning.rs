@@ -95,6 +95,7 @@ impl Pruner {
         let reports = self.durable_ends.get_mut(&heights.start);
         let Some(reports) = reports.filter(|_| archives.contains(&archive)) else { return };
         reports.insert(archive, heights.end);
+        reports.retain(|reporter, _| archives.contains(reporter));
         let mut ends: Vec<_> = reports.values().copied().collect();
         ends.sort_unstable_by(|left, right| right.cmp(left));
         let required_count = state.config.required_archive_count.max(1);

@@ -189,8 +189,9 @@ impl Repairer {
             let rng = &mut context.environment.rng;
             peers.extend(inputs.state.sync_peers.choose_multiple(rng, SYNC_PEERS_PER_QUERY));
             peers.extend(context.environment.config.followers.iter().map(|it| it.node_key));
-            peers
-                .extend(self.history_peers.iter().copied().chain(inputs.state.list_archive_keys()));
+            peers.extend(
+                self.history_peers.iter().copied().chain(inputs.state.list_history_sources()),
+            );
         }
         A::send_message(context, peers.iter().copied(), ChainMessage::GetStoredHeights);
         let own_answer = (context.environment.node_key, held.iter().cloned().collect());

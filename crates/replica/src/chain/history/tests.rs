@@ -15,6 +15,7 @@ use crate::{
 fn count_confirmations_until_pruning(
     listed_count: u8,
     required_archive_count: usize,
+    ledger_archives: &[u8],
 ) -> Option<u8> {
     let mut fixture = Fixture::new();
     let create_archive =
@@ -29,6 +30,10 @@ fn count_confirmations_until_pruning(
         tip: None,
         lifecycle: Lifecycle::Ready,
         sync_peers: Vec::new(),
+        listed_archives: ledger_archives
+            .iter()
+            .map(|byte| create_archive(*byte).node_key)
+            .collect(),
     };
     let (mut pruner, heights) = (Pruner::default(), BlockHeight(1)..BlockHeight(10));
     let context = &mut fixture.create_context();
@@ -43,12 +48,18 @@ fn count_confirmations_until_pruning(
 
 #[test]
 fn never_prunes_with_fewer_archives_listed_than_required() {
-    assert_eq!(count_confirmations_until_pruning(1, 3), None);
-    assert_eq!(count_confirmations_until_pruning(2, 3), None);
+    assert_eq!(count_confirmations_until_pruning(1, 3, &[]), None);
+    assert_eq!(count_confirmations_until_pruning(2, 3, &[]), None);
 }
 
 #[test]
 fn prunes_once_the_required_archives_have_confirmed() {
-    assert_eq!(count_confirmations_until_pruning(7, 3), Some(3));
-    assert_eq!(count_confirmations_until_pruning(1, 1), Some(1));
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[]), Some(3));
+    assert_eq!(count_confirmations_until_pruning(1, 1, &[]), Some(1));
+}
+
+#[test]
+fn counts_only_the_archives_on_the_ledger_once_it_lists_any() {
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[2, 5, 6, 7]), Some(6));
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[1, 2, 8]), None);
 }

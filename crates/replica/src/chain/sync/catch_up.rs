@@ -94,7 +94,7 @@ impl CatchUp {
         if self.request.is_some() || self.is_verifying || !context.is_due(self.next_request_at) {
             return;
         }
-        let archive = context.environment.choose_peer(&state.list_archive_keys());
+        let archive = context.environment.choose_peer(&state.list_history_sources());
         // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
         let keeps_peer = context.environment.rng.random_ratio(3, 4);
         let peer = (self.productive_peer.take().filter(|_| keeps_peer))

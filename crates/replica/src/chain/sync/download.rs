@@ -87,7 +87,7 @@ impl Download {
             }),
             None => {}
         }
-        let mut peers = [state.sync_peers.clone(), state.list_archive_keys()].concat();
+        let mut peers = [state.sync_peers.clone(), state.list_history_sources()].concat();
         self.requests.retain(|_, request| {
             let timeout_us = if request.is_refused { REFUSAL_DELAY_US } else { REQUEST_TIMEOUT_US };
             let has_expired = context.is_due(request.sent_at.add_us(timeout_us));
