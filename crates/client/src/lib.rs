@@ -30,7 +30,7 @@ pub use options::*;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
-pub use transactions::{FinalTransaction, TransactionRecord};
+pub use transactions::{FinalTransaction, TransactionRecord, has_consumed_sequence};
 pub use verification::*;
 
 /// Compiles the manual's examples.

@@ -20,6 +20,7 @@ use bexley_types::{
     compute_fault_limit, encode_value,
 };
 pub use lookup::TransactionRecord;
+pub use outcome::has_consumed_sequence;
 use outcome::{FinalOutcome, find_outcome};
 pub(crate) use owner::PendingCommands;
 use parking_lot::Mutex;

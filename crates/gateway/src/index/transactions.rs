@@ -2,7 +2,8 @@
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use bexley_types::{BlockHeight, Digest, SettlementBlock, TransactionError};
+use bexley_client::has_consumed_sequence;
+use bexley_types::{BlockHeight, Digest, SettlementBlock};
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
@@ -23,15 +24,9 @@ pub type TransactionRecord = (Digest, TransactionLocation);
 
 /// Omits the outcomes that say nothing about another copy of the same transaction.
 pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
-    use TransactionError::{SequenceAhead, SequenceUsed, Unauthorized};
     let height = block.block.get_header().height;
     (block.block.get_transactions().iter().zip(0..))
-        .filter(|(executed, _)| {
-            !matches!(
-                executed.outcome,
-                Err(SequenceUsed { .. } | SequenceAhead { .. } | Unauthorized)
-            )
-        })
+        .filter(|(executed, _)| has_consumed_sequence(executed))
         .map(|(executed, index)| {
             let has_failed = executed.outcome.is_err();
             (

@@ -64,3 +64,16 @@ fn an_index_without_transactions_gets_them_from_the_archives() {
     wait_until("the transaction is indexed", || gateway.send_call(&path, None).0 != 503);
     assert_eq!(gateway.get_json(&path), expected);
 }
+
+#[test]
+fn a_failure_after_which_the_transaction_can_still_execute_is_not_its_outcome() {
+    let gateway = TestGateway::start();
+    let mut cluster = gateway.cluster.lock();
+    let (owner_key, amount) = (cluster.chain.genesis.issuer.get_public_key(), Amount(1));
+    let unlisted = Deposit { asset: AssetId(3), deposit_sequence: 0, owner_key, amount };
+    let deposit = cluster.chain.genesis.sign_deposit(unlisted);
+    cluster.commit_block(0, std::slice::from_ref(&deposit));
+    drop(cluster);
+    gateway.settle_fills();
+    look_up(&gateway, &deposit, 404);
+}
