@@ -91,6 +91,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [client-trust](client-trust.md) | What a client may take on one node's word |
 | [repeatable-payments](repeatable-payments.md) | How commands that move funds are safe to repeat |
 | [gateway-index](gateway-index.md) | The gateway's index and feeds |
+| [interface-latency](interface-latency.md) | What REST, the WebSocket, Python and the adapter add to an ack |
 | [stale-data](stale-data.md) | Stale reads, closed candles and streamed books |
 | [adapter](adapter.md) | Orders and fills in the Binance adapter |
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |

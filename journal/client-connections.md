@@ -35,3 +35,38 @@ The latencies therefore say little about the system.
 
 At 60,000/s the profile is flat, and led by the kernel's wake-ups and context switches (17%), because few requests share a
 packet. 100,000 connections were not tried: the machine allows 20,000 descriptors per process.
+
+## Probes that follow the latency
+
+On 0.1.0, 10,032 connections raised ack p99 from 62 to 786 ms. I expected the matchers' client threads to be the limit, but at
+60,000 requests a second they used 0.2 to 0.35 of a core in all. The limit was packets. Each request on its own connection takes
+its own packets, and the load machine's network tunnel, which is one thread, was saturated.
+
+The probes above made that a collapse. Once acks took over 50 ms, every request added probes, and once one took 250 ms, its client
+probed all 12 matchers every 50 ms: up to 200,000 probes a second, which made acks later still.
+
+`dbe4082` probes a connection once its answer is three times later than the client's average, between 50 and 250 ms, and idle
+connections every 250 ms when a failover is likely. Detecting a silent matcher takes up to 200 ms longer, and only for a client whose
+acks already take over 17 ms. Sharing liveness among a process's clients would help only the benchmark, and was not built.
+
+With 12 eight-core matchers and 4 validators on separate machines, one load machine, 30,000 `fill-heavy` actions and 100 transactions
+a second, and 834 clients, one run each of 20 s:
+
+| Probes | Ack p50, p99 | Final p50, p99 | Transactions that timed out | Retransmitted segments |
+|---|---|---|--:|--:|
+| Every 50 ms | 188, 1,999 ms | 432, 2,130 ms | 59 | 333,000 |
+| By latency | 42, 203 ms | 89, 236 ms | 0 | 4,600 |
+
+The tunnel was still 78% busy, so 60,000 a second needs several load machines, and was not repeated. The run with 12 connections
+at this rate was void, because two load generators ran at once.
+
+Without a tunnel, on one idle 32-core machine with 12 matchers, 4 validators, 40,000 actions and 100 transactions a second, in three
+alternating runs of 15 s in the development profile:
+
+| Commit | Final p99, 12 connections | Final p99, 10,008 | Ratio | Ack p99, 10,008 |
+|---|---|---|---|---|
+| `429f9fb` | 110, 111, 109 | 130, 135, 126 | 1.19, 1.22, 1.17 | 55, 60, 53 |
+| `9ddd826` | 109, 110, 112 | 123, 124, 125 | 1.13, 1.13, 1.11 | 49, 49, 53 |
+
+One amplifier remains. The SDK verifies a transaction by subscribing to whole blocks from its height, so a client that is late
+also receives the later blocks until its unsubscription arrives.
