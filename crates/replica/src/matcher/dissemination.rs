@@ -143,6 +143,7 @@ impl Disseminator {
         let is_overdue = final_timestamp > self.overdue_at;
         let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
         self.overdue_at = settlement_time.add_us(interval_us);
+        context.increment_counter("batch_resends_total", 1);
         if find_own_rank(context, matchers, turn, |_| true) == Some(0) {
             self.send_to_rows(context, &oldest, turn);
         } else {

@@ -164,6 +164,24 @@ fn corrected_clocks_are_adopted() {
 /// Pauses `f + 1` members of both committees for 100 s, lets them vote again while messages take up
 /// to `delay_us`, and then pauses `f`, the leaders among them.
 #[test]
+fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
+    run_script(false, |simulation| {
+        // A validator whose clock is ahead makes its blocks seem newer than a batch.
+        simulation.nodes.iter_mut().for_each(|node| node.clock_skew_us = 0);
+        let count_resends = |it: &Simulation| it.coverage.get_count("batch_resends_total");
+        simulation.measure_trade_us();
+        let (initial_count, until_us) =
+            (count_resends(simulation), simulation.get_now_us() + 20 * SECOND_US);
+        simulation.conditions.disk_delay_us = Condition { severity: SECOND_US / 5, until_us };
+        simulation.advance_time(20 * SECOND_US);
+        assert_eq!(count_resends(simulation), initial_count);
+        simulation.conditions.receipts_held_until_us = simulation.get_now_us() + 2 * SECOND_US;
+        simulation.measure_trade_us();
+        assert!(count_resends(simulation) > initial_count);
+    });
+}
+
+#[test]
 fn timeouts_forget_a_slow_period_that_has_ended() {
     for (validator_count, matcher_count, delay_us) in
         [(4, 4, 0), (7, 12, 0), (7, 12, 3 * SECOND_US), (22, 4, 3 * SECOND_US)]

@@ -15,6 +15,10 @@ use crate::{
 /// Two hops of the grid, unless a long block interval shows that the machines are slow.
 const TRANSIT_DELAY_US: u64 = 25 * MILLISECOND_US;
 const MAX_RETRY_DELAY_US: u64 = 400 * MILLISECOND_US;
+/// A relay sends each payload to a whole row, so a large one is still on its way after
+/// `TRANSIT_DELAY_US`. Pulling it then would only add to the load that delays it.
+const RELAYED_BYTES_PER_MILLISECOND: u64 = 2_000;
+const SIZE_SAMPLE_COUNT: usize = 8;
 /// In a grid, this many attempts follow each other without backoff. With a third of the members
 /// silent, a quorum needs nearly all others, and two peers both fail to answer one time in nine.
 const PROMPT_ATTEMPT_COUNT: u32 = 5;
@@ -73,12 +77,16 @@ impl Fetcher {
         voter: &Voter<A>,
         pool: &mut BlockPool<A::Payload>,
     ) {
+        if self.fetches.is_empty() {
+            return;
+        }
         let grid_round_us = voter.find_grid_round_us();
         let prompt_count = grid_round_us.map_or(0, |_| PROMPT_ATTEMPT_COUNT);
         // Data normally arrives by itself, so the first pull waits.
         let base_delay_us = (state.pace.block_interval_us.clamp(MILLISECOND_US, TRANSIT_DELAY_US))
             .max(state.pace.block_interval_us / 3)
             .max(grid_round_us.unwrap_or(0) / 4);
+        let base_delay_us = base_delay_us + grid_round_us.map_or(0, |_| estimate_relay_us(pool));
         for (&digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.is_required) {
             let deadline = fetch.next_attempt_at.get_or_insert(context.now.add_us(base_delay_us));
             let attempt_index = fetch.attempt_count;
@@ -112,6 +120,12 @@ impl Fetcher {
             A::send_message(context, peers, ChainMessage::GetPayloads { digests });
         }
     }
+}
+
+/// A block does not state its payloads' sizes, so the newest ones stand in for those it lacks.
+fn estimate_relay_us<P: Payload>(pool: &BlockPool<P>) -> u64 {
+    let sizes = pool.iter_payloads().take(SIZE_SAMPLE_COUNT).map(Payload::count_bytes);
+    sizes.max().unwrap_or(0) as u64 * MILLISECOND_US / RELAYED_BYTES_PER_MILLISECOND
 }
 
 /// A row receives each batch from one relay, so the first request goes to another row. A payload
