@@ -44,3 +44,13 @@ alternately, in the development profile, on a 32-core machine with a load averag
 Under the unread lists the gateway grew by 896, 1,036 and 980 MiB before, and by 510, 910 and 580 MiB after. The second set looked
 like a failure of the 64 MiB budget. It is a single step, probably the heap prefaulting that starts once a process passes 128 MiB: in
 a run with that flood twice, the first grew the gateway by 466 MiB and the second by 44.
+
+At the full size with 4 validators (12 matchers, 10,000 honest actions a second, 400 history subscribers and 10 s per flood), the same
+machine was saturated: its load average was 64 to 148, and calm ack p99 was 135 ms to 12 s. Both commits failed the limit of 1.5 times
+calm in some row of every run, so those runs neither confirm nor refute it. No honest call failed. The large differences were:
+
+| Flood | Figure | Before | After |
+|---|---|---|---|
+| Unread order lists | The gateway's growth, where 1,024 MiB ends the flood | 1,030, 1,032, 1,054 MiB | 146, 132, at most 62 MiB |
+| Unread order lists | Ack p99 through the gateway | 2,776, 1,041, 2,793 ms | 472, 248, 141 ms |
+| Order lists | Ack p99 through the gateway | 5,215, 5,504, 7,041 ms | 760, 160, 127 ms |
