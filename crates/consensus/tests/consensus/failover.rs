@@ -77,7 +77,7 @@ fn view_of_a_leader_that_keeps_asking_outlasts_its_timeout() {
     for seed in 0..SEED_COUNT {
         let mut cluster = create_busy_cluster(Tier::Settlement, 100, seed);
         let height = cluster.get_height();
-        cluster.verification_delay_us = 500 * MILLISECOND_US;
+        cluster.verification_delay_us = 500_000..500_001;
         cluster.wait_for_blocks(6);
         let gap_ms = cluster.find_longest_gap_us(height) / MILLISECOND_US;
         println!("seed {seed}: gap {gap_ms} ms, {} lost views", cluster.count_lost_views(height));
@@ -107,5 +107,23 @@ fn three_regions_lose_no_view_and_a_paused_leader_costs_a_few_rounds() {
             println!("{tier:?} seed {seed}: latency {latency_us} us, gap {gap_us} us");
             assert!(gap_us < 7 * latency_us);
         }
+    }
+}
+
+/// Each voter suddenly needs 100 to 500 ms for a block. No relay or leader is at fault.
+#[test]
+fn saturation_causes_few_dials_and_few_changes_of_leader() {
+    for seed in 0..2 {
+        let mut cluster = create_busy_cluster(Tier::Settlement, 250, seed);
+        cluster.wait_for_blocks(70);
+        let (height, dial_count) = (cluster.get_height(), cluster.dialed_links.len());
+        let message_count = cluster.message_count;
+        cluster.verification_delay_us = 100_000..500_000;
+        cluster.wait_for_blocks(24);
+        let blocks = &cluster.checker.chain[height..];
+        let term_count = blocks.chunk_by(|left, right| left.0.proposer == right.0.proposer).count();
+        let dial_count = cluster.dialed_links.len() - dial_count;
+        let message_count = (cluster.message_count - message_count) / 250;
+        println!("seed {seed}: {term_count} terms, {dial_count} dials, {message_count} messages, lost {} gap {}", cluster.count_lost_views(height), cluster.find_longest_gap_us(height));
     }
 }

@@ -46,7 +46,7 @@ pub struct Cluster {
     /// Tells each node that a record is durable as soon as it is appended.
     pub reports_sync_early: bool,
     pub build_delay_us: u64,
-    pub verification_delay_us: u64,
+    pub verification_delay_us: Range<u64>,
     /// Makes each leader wait as long as it may, and propose an empty block.
     pub is_idle: bool,
     /// The member whose blocks fail verification.
@@ -86,7 +86,7 @@ impl Cluster {
             sync_delay_us: 500,
             reports_sync_early: false,
             build_delay_us: 200,
-            verification_delay_us: 100,
+            verification_delay_us: 100..101,
             is_idle: false,
             invalid_proposer: None,
             forced_absent_mask: None,

@@ -1,6 +1,6 @@
 //! One simulated process: a consensus instance, its disk, and a minimal replica.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use bexley_consensus::{Consensus, ConsensusConfig, Input, Message, Output, VoteRecord};
 use bexley_types::*;
@@ -200,10 +200,13 @@ impl Cluster {
             }
             Output::BlockReceived(_) => {}
             Output::VerifyBlock(block) => {
+                // It is fixed for each member, as its machine is.
+                let Range { start, end } = self.verification_delay_us;
+                let delay_us = start + index as u64 * 7_919_993 % (end - start);
                 let is_valid = Some(block.get_header().proposer) != self.invalid_proposer;
                 self.schedule_input(
                     index,
-                    self.verification_delay_us,
+                    delay_us,
                     Input::BlockVerified { block: block.get_reference(), is_valid },
                 );
             }
