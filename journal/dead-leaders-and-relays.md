@@ -46,6 +46,20 @@ A mistake: the wait for a proposal was allowed two rounds, but a round was still
 latest. Each longer wait then counted as a slower round. A trace of an idle cluster showed its blocks growing from 0.3 to
 1 s apart. A round now starts at the end of the allowed wait at the latest.
 
+## Saturation
+
+When each of 250 voters suddenly needs 100 to 500 ms for a block, nobody is at fault, but the root widened as if relays
+were dead, up to dialing every member. Each leader also found itself slower than the last 64 blocks and ended its term.
+Over 24 blocks, in two seeds:
+
+| Commit | Terms | Dials |
+|---|---|---|
+| Before | 6, 6 | 280, 271 |
+| "Keep a leader's term when the whole committee is slow" | 5, 5 | 281, 271 |
+| "Stop widening while votes are still arriving" | 5, 5 | 124, 127 |
+
+Dials are free of CPU in the harness, so the gaps stayed at 470 ms. Neither change was measured by itself on real machines.
+
 ## Three regions
 
 The same harness with members 1, 35 and 75 ms apart, one way, showed two costs of the changes above, in three seeds of

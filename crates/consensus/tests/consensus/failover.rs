@@ -124,6 +124,8 @@ fn saturation_causes_few_dials_and_few_changes_of_leader() {
         let term_count = blocks.chunk_by(|left, right| left.0.proposer == right.0.proposer).count();
         let dial_count = cluster.dialed_links.len() - dial_count;
         let message_count = (cluster.message_count - message_count) / 250;
-        println!("seed {seed}: {term_count} terms, {dial_count} dials, {message_count} messages, lost {} gap {}", cluster.count_lost_views(height), cluster.find_longest_gap_us(height));
+        println!("seed {seed}: {term_count} terms, {dial_count} dials, {message_count} messages");
+        assert!(term_count <= 5 && dial_count < 170);
+        assert_eq!(cluster.count_lost_views(height), 0);
     }
 }

@@ -4,6 +4,7 @@
 //! quorum, the root asks further relays of each incomplete row after 1, 2 and 4 widening delays,
 //! and after 8 it asks every missing member directly. Once half of the rows have answered, a silent
 //! relay is more likely dead than slow, so the first step comes early and asks more members.
+//! A step waits while votes are still arriving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,7 @@ use crate::{
     Broadcast, Grid, Hop, Message,
     context::Context,
     routing::vote_pools::{Contribution, PoolKey, VotePools, get_pool_key},
-    simplex::Simplex,
+    simplex::{Simplex, Timeouts},
 };
 
 const RELAY_WIDENING_COUNT: u32 = 3;
@@ -22,6 +23,8 @@ const RELAY_WIDENING_COUNT: u32 = 3;
 const MIN_SILENCE_US: u64 = 15 * MILLISECOND_US;
 /// With three in ten members dead, this many substitutes leave one row in 37 without a relay.
 const SUBSTITUTES_PER_SILENT_ROW: usize = 3;
+/// New votes from more than one in this many members postpone a step, so at most this many do.
+const PROGRESS_DIVISOR: usize = 16;
 /// Allows for sums that were in flight when the relay learned of the first rejection.
 const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
@@ -39,6 +42,10 @@ struct Collection {
     /// When a quorum has usually formed. Until then, a silent relay may only be distant.
     expected_at: MonotonicTime,
     answered_rows: BTreeSet<usize>,
+    /// The most signers that any step has seen.
+    max_signer_count: usize,
+    /// From then on, a step that finds new votes repeats the request along the working routes.
+    repeat_at: MonotonicTime,
     widening_count: u32,
     widen_at: MonotonicTime,
 }
@@ -49,8 +56,9 @@ impl Collection {
     }
 
     fn record_answer(&mut self, context: &Context, relay: MemberIndex) {
+        let had_most_rows = self.has_most_rows(&context.grid);
         self.answered_rows.insert(context.grid.get_row_index(relay));
-        if self.widening_count == 0 && self.has_most_rows(&context.grid) {
+        if self.widening_count == 0 && !had_most_rows && self.has_most_rows(&context.grid) {
             let elapsed_us = context.now.get_us_since(self.started_at);
             let wait_us = (elapsed_us / 2).max(MIN_SILENCE_US);
             self.widen_at = self.widen_at.min(context.now.add_us(wait_us).max(self.expected_at));
@@ -64,39 +72,67 @@ impl Collection {
         context.send_broadcast(relays, Hop::ToRelay, self.content.clone());
     }
 
-    /// Asks further relays, or at the last step the missing members.
-    fn widen_routes(&mut self, context: &mut Context, pools: &VotePools, table: &RelayTable) {
-        let step = self.widening_count;
-        self.widening_count += 1;
+    /// Takes the next step, unless votes are still arriving. More routes would then only add load
+    /// to machines that are already slow.
+    fn take_step(
+        &mut self,
+        context: &mut Context,
+        timeouts: &Timeouts,
+        pools: &VotePools,
+        table: &RelayTable,
+    ) {
         let sums = self.sums.values().cloned().collect();
         let (_, signers) = pools.select_disjoint(context, self.vote, sums);
+        let new_count = signers.count_signers().saturating_sub(self.max_signer_count);
+        self.max_signer_count += new_count;
+        let (now, delay_us) = (context.now, timeouts.get_widening_delay_us());
+        if new_count > context.get_member_count() / PROGRESS_DIVISOR {
+            self.widen_at = now.add_us(delay_us);
+            self.add_substitutes(context, table, |_| 0);
+            if now >= self.repeat_at {
+                // This keeps the voters from timing out.
+                self.repeat_at = now.add_us(timeouts.get_view_timeout_us());
+                self.add_relays(context, self.sums.keys().copied().collect());
+            }
+            return;
+        }
+        let step = self.widening_count;
+        self.widening_count += 1;
         let is_missing = |member: &MemberIndex| !signers.contains(*member);
         let Context { grid, peers, .. } = &*context;
         if step >= RELAY_WIDENING_COUNT {
+            self.widen_at = MonotonicTime::MAX;
             let members = grid.list_rows().iter().flatten().copied();
             let missing: Vec<_> = members.filter(is_missing).collect();
             return context.send_broadcast(missing, Hop::Direct, self.content.clone());
         }
+        self.widen_at = now.add_us(delay_us << step);
         // The first step tries only the rows whose relay seems to have failed.
-        let is_incomplete = |row: &[MemberIndex]| {
+        let count_substitutes = |row: &Vec<MemberIndex>| {
             let mut missing = row.iter().copied().filter(is_missing);
-            2 * missing.clone().count() > row.len()
-                || step > 0 && missing.any(|member| peers.is_present(member))
+            let is_incomplete = 2 * missing.clone().count() > row.len()
+                || step > 0 && missing.any(|member| peers.is_present(member));
+            if is_incomplete { step as usize + 1 } else { 0 }
         };
-        let is_untried = |member: &MemberIndex| !self.relays.contains_key(member);
-        let count_substitutes = |row_index| match self.has_most_rows(grid)
-            && !self.answered_rows.contains(&row_index)
-        {
-            true => SUBSTITUTES_PER_SILENT_ROW,
-            false => step as usize + 1,
+        let counts: Vec<_> = grid.list_rows().iter().map(count_substitutes).collect();
+        self.add_substitutes(context, table, |row_index| counts[row_index]);
+    }
+
+    /// Asks `get_count(row_index)` new relays in each row, or more in one that alone is silent.
+    fn add_substitutes(
+        &mut self,
+        context: &mut Context,
+        table: &RelayTable,
+        get_count: impl Fn(usize) -> usize,
+    ) {
+        let Context { grid, peers, .. } = &*context;
+        let select_members = |row_index| {
+            let is_silent = self.has_most_rows(grid) && !self.answered_rows.contains(&row_index);
+            let count = if is_silent { SUBSTITUTES_PER_SILENT_ROW } else { get_count(row_index) };
+            let members = table.list_substitutes(grid, peers, row_index).into_iter();
+            members.filter(|member| !self.relays.contains_key(member)).take(count)
         };
-        let relays = (grid.list_rows().iter().enumerate())
-            .filter(|(_, row)| is_incomplete(row))
-            .flat_map(|(row_index, _)| {
-                let members = table.list_substitutes(grid, peers, row_index).into_iter();
-                members.filter(is_untried).take(count_substitutes(row_index))
-            })
-            .collect();
+        let relays = (0..grid.list_rows().len()).flat_map(select_members).collect();
         self.add_relays(context, relays);
     }
 }
@@ -157,6 +193,8 @@ impl Collector {
                 started_at: now,
                 expected_at: now.add_us(timeouts.get_median_round_us() * 5 / 4),
                 answered_rows: BTreeSet::new(),
+                max_signer_count: 0,
+                repeat_at: now.add_us(timeouts.get_view_timeout_us() / 2),
                 widening_count: 0,
                 widen_at: now.add_us(timeouts.get_widening_delay_us()),
             };
@@ -259,13 +297,10 @@ impl Collector {
         simplex: &Simplex,
         pools: &VotePools,
     ) {
-        let (now, delay_us) = (context.now, simplex.get_timeouts().get_widening_delay_us());
-        for collection in self.collections.values_mut().filter(|open| open.widen_at <= now) {
-            collection.widen_at = match collection.widening_count {
-                step @ ..RELAY_WIDENING_COUNT => now.add_us(delay_us << step),
-                _ => MonotonicTime::MAX,
-            };
-            collection.widen_routes(context, pools, &self.relay_table);
+        for collection in self.collections.values_mut() {
+            if collection.widen_at <= context.now {
+                collection.take_step(context, simplex.get_timeouts(), pools, &self.relay_table);
+            }
         }
     }
 
