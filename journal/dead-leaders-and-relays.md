@@ -59,6 +59,7 @@ Over 24 blocks, in two seeds:
 | "Stop widening while votes are still arriving" | 5, 5 | 124, 127 |
 
 Dials are free of CPU in the harness, so the gaps stayed at 470 ms. Neither change was measured by itself on real machines.
+The first saved one change of leader and let a slow leader that follows another keep its term, so it was **reverted**.
 
 ## Three regions
 

@@ -6,8 +6,6 @@
 use std::collections::VecDeque;
 
 const SAMPLE_COUNT: usize = 64;
-/// These show whether the whole committee has just become slow.
-const RECENT_SAMPLE_COUNT: usize = 3;
 const MIN_OWN_SAMPLE_COUNT: usize = 2;
 
 /// Each sample is the time from a proposal to its finalization.
@@ -33,8 +31,7 @@ impl ViewDurations {
         self.other_samples_us.push_back(duration_us);
     }
 
-    /// Returns whether this node's mean exceeds the others' median, their last blocks, and
-    /// `min_duration_us`.
+    /// Returns whether this node's mean exceeds both the others' median and `min_duration_us`.
     pub fn is_slow_leader(&self, min_duration_us: u64) -> bool {
         let own_count = self.own_samples_us.len();
         if own_count < MIN_OWN_SAMPLE_COUNT || self.other_samples_us.len() < SAMPLE_COUNT {
@@ -43,7 +40,6 @@ impl ViewDurations {
         let mut other_samples_us = Vec::from(self.other_samples_us.clone());
         let (_, median_us, _) = other_samples_us.select_nth_unstable(SAMPLE_COUNT / 2);
         let mean_us = self.own_samples_us.iter().sum::<u64>() / own_count as u64;
-        let recent_us = self.other_samples_us.iter().rev().take(RECENT_SAMPLE_COUNT);
-        mean_us > recent_us.fold(min_duration_us.max(*median_us), |max_us, us| max_us.max(*us))
+        mean_us > min_duration_us.max(*median_us)
     }
 }
