@@ -345,7 +345,9 @@ impl<'a> Dispatcher<'a> {
             if !options.requires_ack_quorum {
                 acked_heights.record_ack(index, ack.log_height, log_height.get());
             }
-            self.router.links[index].record_ack();
+            if self.router.record_ack(index, pending, now) {
+                self.sequencer.start_draining(account, None);
+            }
         } else if self.sequencer.has_successor(account, call_id) {
             self.sequencer.start_draining(account, None);
         }

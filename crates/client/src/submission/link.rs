@@ -33,6 +33,8 @@ const CANCEL_WINDOW_REQUEST_COUNT: usize = 16_384;
 const MIN_WINDOW_REQUEST_COUNT: usize = 16;
 /// An overloaded matcher refuses about one request for this many acks.
 const ACKS_PER_WINDOW_INCREMENT: usize = 32;
+/// Half of what a leader proposes for one matcher while most others are idle.
+const MAX_STEERING_REQUEST_COUNT: usize = 1_024;
 const MIN_PENALTY: Duration = Duration::from_millis(20);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 
@@ -100,6 +102,13 @@ impl Link {
         self.used_window_count < self.scaled_window / ACKS_PER_WINDOW_INCREMENT
             || (self.used_window_count < CANCEL_WINDOW_REQUEST_COUNT
                 && signed.request.is_cancel_only())
+    }
+
+    /// Returns whether the link may take other links' accounts.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.is_usable
+            && self.unanswered_count
+                < MAX_STEERING_REQUEST_COUNT.min(self.scaled_window / ACKS_PER_WINDOW_INCREMENT)
     }
 
     /// The caller then offers every waiting request, oldest first.

@@ -9,6 +9,7 @@ mod pending;
 mod probes;
 mod router;
 mod sequencer;
+mod steering;
 
 use std::{
     sync::{

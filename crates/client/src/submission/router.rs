@@ -1,10 +1,9 @@
 //! Chooses the matchers of each attempt.
 //!
-//! An account keeps its link while it has a pending request, unless the link fails or refuses it.
+//! An account keeps its link while it has a pending request, unless the link fails, refuses it
+//! or is much slower than others. It then moves only after its attempts are answered.
 
-use std::time::Duration;
-
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, time::Duration};
 
 use bexley_types::{
     AccountId, Epoch,
@@ -18,13 +17,24 @@ use super::{
     link::{EventSender, Link},
     pending::{Attempt, PendingRequest, Thresholds},
     sequencer::Sequencer,
+    steering::Steering,
 };
-use crate::{AttemptEvent, AttemptKind, RefusalReason, directory::Directory};
+use crate::{
+    AttemptEvent, AttemptKind, RefusalReason, directory::Directory, options::compute_backoff,
+};
 
-#[derive(Default)]
+/// A move for latency pauses its account for one ack. The interval doubles with each, because an
+/// account may itself be what slows its link.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(32);
+
 struct Route {
     link_index: Option<usize>,
     pending_count: usize,
+    /// The link after the current drain, if that is for latency.
+    next_link_index: Option<usize>,
+    next_move_at: Instant,
+    move_count: u32,
 }
 
 /// The links of one matcher set, and the link of each account with a pending request.
@@ -32,6 +42,7 @@ pub struct Router<'a> {
     pub directory: &'a Directory,
     pub links: Vec<Link>,
     pub thresholds: Thresholds,
+    steering: Steering,
     epoch: Epoch,
     routes: HashMap<AccountId, Route>,
 }
@@ -47,11 +58,26 @@ impl<'a> Router<'a> {
         let rejection_count = compute_fault_limit(links.len()) + 1;
         let ack_count = if directory.options.requires_ack_quorum { rejection_count } else { 1 };
         let thresholds = Thresholds { ack_count, rejection_count };
-        Self { directory, links, thresholds, epoch: set.epoch, routes: HashMap::default() }
+        let steering = Steering::new(links.len(), now);
+        Self {
+            directory,
+            links,
+            thresholds,
+            steering,
+            epoch: set.epoch,
+            routes: HashMap::default(),
+        }
     }
 
     pub fn retain_route(&mut self, pending: &PendingRequest) {
-        self.routes.entry(pending.request.request.account).or_default().pending_count += 1;
+        let create_route = || Route {
+            link_index: None,
+            pending_count: 0,
+            next_link_index: None,
+            next_move_at: pending.submitted_at + MIN_MOVE_INTERVAL,
+            move_count: 0,
+        };
+        self.routes.entry(pending.get_account()).or_insert_with(create_route).pending_count += 1;
     }
 
     pub fn release_route(&mut self, pending: &PendingRequest) {
@@ -88,6 +114,9 @@ impl<'a> Router<'a> {
         let is_usable = |index: &usize| links[*index].is_usable;
         let home_index = Some(number % links.len());
         route.link_index = (route.link_index.filter(is_usable))
+            .or_else(|| {
+                self.steering.find_faster_link(number).filter(|it| links[*it].has_spare_capacity())
+            })
             .or_else(|| home_index.filter(is_usable))
             .or_else(|| {
                 let mut usable = (0..links.len()).filter(is_usable);
@@ -96,10 +125,37 @@ impl<'a> Router<'a> {
         route.link_index
     }
 
-    /// Gives the account the next usable link.
+    /// Returns whether the account, which is never idle, should drain and move to a faster link.
+    pub fn record_ack(
+        &mut self,
+        link_index: usize,
+        pending: &PendingRequest,
+        now: Instant,
+    ) -> bool {
+        self.links[link_index].record_ack();
+        self.steering.record_ack(link_index, now - pending.started_at, now);
+        let account = pending.get_account();
+        let faster_index = self.steering.find_much_faster_link(link_index, account.0 as usize);
+        let Some(faster_index) = faster_index.filter(|it| self.links[*it].has_spare_capacity())
+        else {
+            return false;
+        };
+        let route = self.routes.get_mut(&account).expect("a pending request retains its route");
+        let should_move = route.link_index == Some(link_index) && now >= route.next_move_at;
+        if should_move {
+            (route.next_link_index, route.move_count) = (Some(faster_index), route.move_count + 1);
+            route.next_move_at =
+                now + compute_backoff(MIN_MOVE_INTERVAL, route.move_count, MAX_MOVE_INTERVAL);
+        }
+        should_move
+    }
+
+    /// Gives the account the link that `record_ack` chose, or else the next usable one.
     pub fn advance_route(&mut self, account: AccountId) {
-        if let Some(Route { link_index: Some(index), .. }) = self.routes.get_mut(&account) {
-            let (links, first_index) = (&self.links, *index + 1);
+        if let Some(Route { link_index: Some(index), next_link_index, .. }) =
+            self.routes.get_mut(&account)
+        {
+            let (links, first_index) = (&self.links, next_link_index.take().unwrap_or(*index + 1));
             let mut candidates = (first_index..).take(links.len()).map(|i| i % links.len());
             *index = candidates.find(|candidate| links[*candidate].is_usable).unwrap_or(*index);
         }

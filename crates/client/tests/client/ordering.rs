@@ -173,3 +173,28 @@ async fn trader_submits_in_call_order_whatever_the_order_of_awaiting() {
     assert_eq!(list_executed_ids(&cluster).len(), 2);
     assert_eq!(place.await.unwrap().resting_lots, 1);
 }
+
+#[tokio::test]
+async fn busy_account_leaves_a_slow_matcher_in_order() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    cluster.set_fault([0], Fault::Slow);
+    let has_moved =
+        || cluster.read(|state| state.acked_requests.iter().any(|it| it.0 != 0 && it.1.0 == 0));
+    let mut outcomes = Vec::new();
+    limit_time(async {
+        while !has_moved() {
+            for account in 0..4 {
+                let mut signed = create_request(account, outcomes.len() as u64);
+                signed.request.actions = vec![create_place(signed.request.request_id)];
+                outcomes.push(client.submit_request(signed));
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    for outcome in outcomes {
+        limit_time(outcome).await.unwrap();
+    }
+    check_execution_order(&cluster);
+}

@@ -53,6 +53,9 @@ async fn serve_client(
                 let items = cluster.state.lock().list_items(node, subscription, item_count);
                 items.into_iter().for_each(|item| queue_response(&mut writer, *call_id, item));
             }
+            if fault == Fault::Slow {
+                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            }
             writer.flush().await?;
         }
         let frame = tokio::select! {

@@ -26,6 +26,8 @@ pub enum Fault {
     Down,
     /// Keeps connections open, and reads and sends nothing.
     Paused,
+    /// Sends its responses 200 ms late.
+    Slow,
     /// Answers only `GetStatus`.
     IgnoresCalls,
     RefusesRequests(RequestError),
