@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 
 use bexley_types::{MemberIndex, MonotonicTime, Vote, VoteCertificate};
 
-use super::{Formation, Router, vote_pools::VotePools};
+use super::{Formation, Router, view_durations::ViewDurations, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
 #[derive(Default)]
 pub(super) struct MeshRouter {
     pools: VotePools,
+    view_durations: ViewDurations,
 }
 
 impl Router for MeshRouter {
@@ -66,13 +67,20 @@ impl Router for MeshRouter {
         simplex: &Simplex,
         certificate: &VoteCertificate,
     ) {
-        if matches!(certificate.vote, Vote::Notarize(block) if block.view == simplex.get_view())
-            && simplex.get_rules().is_voting()
-            && simplex.get_view_state().is_abandoned
-        {
+        if !matches!(certificate.vote, Vote::Notarize(block) if block.view == simplex.get_view()) {
+            return;
+        }
+        let duration_us = context.now.get_us_since(simplex.get_view_state().entered_at);
+        self.view_durations
+            .record_duration(duration_us, simplex.get_leader() == context.get_own_index());
+        if simplex.get_rules().is_voting() && simplex.get_view_state().is_abandoned {
             let content = Broadcast::Certificate(certificate.clone());
             context.send_broadcast(context.list_own_row(), Hop::Direct, content);
         }
+    }
+
+    fn should_end_term(&self, _: &Context) -> bool {
+        self.view_durations.is_much_slower_leader()
     }
 
     fn prune_views(&mut self, simplex: &Simplex) {

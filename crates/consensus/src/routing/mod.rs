@@ -5,6 +5,7 @@
 
 mod grid;
 mod mesh;
+mod view_durations;
 mod vote_pools;
 
 use bexley_types::{BlsShare, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate};
@@ -119,9 +120,7 @@ pub(crate) trait Router: Send {
     fn route_around(&mut self, _context: &mut Context, _member: MemberIndex) {}
 
     /// Returns whether this node's next block should be the last of its term.
-    fn should_end_term(&self, _context: &Context) -> bool {
-        false
-    }
+    fn should_end_term(&self, context: &Context) -> bool;
 
     /// Returns whether the leader has failed in a way that a whole quorum observes.
     fn has_leader_failed(&self, _context: &Context, _simplex: &Simplex) -> bool {

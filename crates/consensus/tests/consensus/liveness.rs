@@ -250,18 +250,33 @@ fn absent_members_cost_views_without_reputation() {
     assert!(cluster.count_lost_views(height) >= 6);
 }
 
+/// Returns the next term's block count.
+fn measure_next_term(cluster: &mut Cluster) -> usize {
+    let get_proposer = |cluster: &Cluster| cluster.checker.chain.last().unwrap().0.proposer;
+    let [start_height, end_height] = [(); 2].map(|()| {
+        let proposer = get_proposer(cluster);
+        cluster.wait_until(|cluster| get_proposer(cluster) != proposer);
+        cluster.get_height()
+    });
+    end_height - start_height
+}
+
+#[test]
+fn slow_mesh_leader_ends_its_term_without_losing_a_view() {
+    let mut cluster = Cluster::create_running(Tier::OrderLog, 12, 5);
+    cluster.wait_for_blocks(100);
+    let height = cluster.get_height();
+    assert!(measure_next_term(&mut cluster) >= 200);
+    cluster.build_delay_us = 15 * MILLISECOND_US;
+    let (slow_height, slow_leader) = (cluster.get_height(), cluster.find_leader());
+    cluster.wait_until(|cluster| cluster.find_leader() != slow_leader);
+    assert!(cluster.get_height() - slow_height <= 12);
+    assert_eq!(cluster.count_lost_views(height), 0);
+}
+
 #[test]
 fn slow_leader_ends_its_term_without_losing_a_view() {
     let mut cluster = Cluster::create_running(Tier::Settlement, 23, 5);
-    let measure_next_term = |cluster: &mut Cluster| {
-        let get_proposer = |cluster: &Cluster| cluster.checker.chain.last().unwrap().0.proposer;
-        let [start_height, end_height] = [(); 2].map(|()| {
-            let proposer = get_proposer(cluster);
-            cluster.wait_until(|cluster| get_proposer(cluster) != proposer);
-            cluster.get_height()
-        });
-        end_height - start_height
-    };
     cluster.wait_for_blocks(100);
     let height = cluster.get_height();
     assert_eq!(measure_next_term(&mut cluster), 32);

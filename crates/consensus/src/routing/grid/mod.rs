@@ -7,14 +7,13 @@
 mod collector;
 mod relay;
 mod relay_table;
-mod view_durations;
 
 use bexley_types::{
     BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate,
 };
 
-use self::{collector::Collector, relay::Relay, view_durations::ViewDurations};
-use super::{Formation, Router, vote_pools::VotePools};
+use self::{collector::Collector, relay::Relay};
+use super::{Formation, Router, view_durations::ViewDurations, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
 /// This many upcoming leaders ask half a widening delay apart. The first live one leads next.

@@ -1,14 +1,21 @@
 //! Tells a leader whether it finalizes blocks more slowly than recent leaders did.
 //!
-//! Every vote passes through the leader, so a slow machine delays every block of its term. Such a
-//! leader ends its term early (journal/latency-under-load.md).
+//! A slow machine delays every block of its term, so such a leader ends its term early. See
+//! `journal/latency-under-load.md` for a grid, and `journal/order-path-latency.md` for a mesh.
 
 use std::collections::VecDeque;
 
 const SAMPLE_COUNT: usize = 64;
 const MIN_OWN_SAMPLE_COUNT: usize = 2;
+const MIN_OWN_MEDIAN_SAMPLE_COUNT: usize = 8;
 
-/// Each sample is the time from a proposal to its finalization.
+fn compute_median<'a>(samples_us: impl IntoIterator<Item = &'a u64>) -> u64 {
+    let mut samples_us: Vec<_> = samples_us.into_iter().copied().collect();
+    let middle_index = samples_us.len() / 2;
+    *samples_us.select_nth_unstable(middle_index).1
+}
+
+/// A grid's samples run from a proposal to its finalization, and a mesh's between notarizations.
 #[derive(Default)]
 pub(crate) struct ViewDurations {
     /// Of other members' blocks, oldest first.
@@ -37,9 +44,14 @@ impl ViewDurations {
         if own_count < MIN_OWN_SAMPLE_COUNT || self.other_samples_us.len() < SAMPLE_COUNT {
             return false;
         }
-        let mut other_samples_us = Vec::from(self.other_samples_us.clone());
-        let (_, median_us, _) = other_samples_us.select_nth_unstable(SAMPLE_COUNT / 2);
         let mean_us = self.own_samples_us.iter().sum::<u64>() / own_count as u64;
-        mean_us > min_duration_us.max(*median_us)
+        mean_us > min_duration_us.max(compute_median(&self.other_samples_us))
+    }
+
+    /// Returns whether this node's median exceeds the others' by a quarter, which jitter does not.
+    pub fn is_much_slower_leader(&self) -> bool {
+        self.own_samples_us.len() >= MIN_OWN_MEDIAN_SAMPLE_COUNT
+            && self.other_samples_us.len() == SAMPLE_COUNT
+            && compute_median(&self.own_samples_us) > compute_median(&self.other_samples_us) * 5 / 4
     }
 }
