@@ -76,6 +76,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [latency-under-load](latency-under-load.md) | Order-to-final latency with 1,000 validators |
 | [matcher-throughput](matcher-throughput.md) | Signature cost and overload on the matchers |
 | [order-path-latency](order-path-latency.md) | The time from an order to its ack |
+| [client-steering](client-steering.md) | Moving accounts to faster matchers |
 | [state-machine-tuning](state-machine-tuning.md) | CPU time of the ledger and the matching engine |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
