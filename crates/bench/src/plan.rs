@@ -45,10 +45,12 @@ impl fmt::Display for Shard {
     }
 }
 
+const PEAK_PERIOD_US: u64 = SECOND_US / 10;
+
 pub struct TraceSummary {
     /// The shard's rows.
     pub row_count: u64,
-    /// The shard's rows in its busiest second.
+    /// The shard's rows a second, in its busiest `PEAK_PERIOD_US`.
     pub peak_rate: u64,
     /// The time of the last row of any shard.
     pub duration_us: u64,
@@ -62,7 +64,7 @@ pub fn summarize_trace(path: &Path, shard: Shard, account_count: u32) -> Result<
     let progress = create_progress_bar("Checking the trace", reader.get_byte_count());
     let is_active = vec![false; account_count as usize];
     let mut summary = TraceSummary { row_count: 0, peak_rate: 0, duration_us: 0, is_active };
-    let mut second_row_count = 0;
+    let mut period_row_count = 0;
     while let Some(TraceRow { time_us, account, .. }) = reader.read_row()? {
         let is_active = summary.is_active.get_mut(account.0 as usize).with_context(|| {
             let position = reader.describe_position();
@@ -70,11 +72,11 @@ pub fn summarize_trace(path: &Path, shard: Shard, account_count: u32) -> Result<
         })?;
         *is_active = shard.contains(account);
         summary.row_count += u64::from(*is_active);
-        if time_us / SECOND_US != summary.duration_us / SECOND_US {
-            second_row_count = 0;
+        if time_us / PEAK_PERIOD_US != summary.duration_us / PEAK_PERIOD_US {
+            period_row_count = 0;
         }
-        second_row_count += u64::from(*is_active);
-        summary.peak_rate = summary.peak_rate.max(second_row_count);
+        period_row_count += u64::from(*is_active);
+        summary.peak_rate = summary.peak_rate.max(period_row_count * (SECOND_US / PEAK_PERIOD_US));
         summary.duration_us = time_us;
         if summary.row_count % (1 << 16) == 1 {
             progress.set_position(reader.get_byte_offset());

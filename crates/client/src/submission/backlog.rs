@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::{conflicts::ConflictIndex, pending::PendingRequest};
 
 /// The limit on an order's wait under sustained overload.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Queue {

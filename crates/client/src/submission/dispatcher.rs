@@ -17,7 +17,8 @@ use tokio::time::Instant;
 
 use super::{
     RequestOutcome, Submission,
-    backlog::Backlogs,
+    backlog::{Backlogs, OVERLOAD_QUEUE_DELAY},
+    congestion::Congestion,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::PendingRequest,
     probes::ProbeSchedule,
@@ -79,6 +80,7 @@ pub struct Dispatcher<'a> {
     probes: ProbeSchedule,
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
+    congestion: Congestion,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -94,6 +96,7 @@ impl<'a> Dispatcher<'a> {
         backlogs.set_link_count(router.links.len());
         let probes = ProbeSchedule::new(directory.options.silence_timeout);
         Self {
+            congestion: Congestion::new(router.links.len()),
             router,
             probes,
             events,
@@ -108,6 +111,15 @@ impl<'a> Dispatcher<'a> {
 
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty() && self.backlogs.is_empty()
+    }
+
+    pub fn are_matchers_busy(&self) -> bool {
+        self.congestion.is_busy()
+    }
+
+    /// A matcher refuses only after it has queued a burst itself, so half of the time remains.
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.congestion.is_overloaded(self.router.directory.options.max_burst_duration / 2, now)
     }
 
     pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
@@ -144,7 +156,10 @@ impl<'a> Dispatcher<'a> {
 
     /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
-        let max_burst = self.router.directory.options.max_burst_duration;
+        let max_burst = match self.is_overloaded(now) {
+            true => Duration::ZERO,
+            false => self.router.directory.options.max_burst_duration,
+        };
         for index in 0..self.router.links.len() {
             loop {
                 if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {
@@ -170,6 +185,7 @@ impl<'a> Dispatcher<'a> {
             pending.forget_results();
             router.retain_route(pending);
         }
+        self.congestion = Congestion::new(router.links.len());
         self.router = router;
         let unsent = self.backlogs.take_requests();
         self.backlogs.set_link_count(self.router.links.len());
@@ -190,7 +206,7 @@ impl<'a> Dispatcher<'a> {
         if is_scan_due {
             self.apply_timeouts(now);
         }
-        self.unblock_cancels(now);
+        self.refuse_held_orders(now);
         match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
             true => self.resend_requests(now),
             false => self.resend_held_requests(now),
@@ -218,18 +234,28 @@ impl<'a> Dispatcher<'a> {
     }
 
     /// Refuses the orders that matchers keep refusing ahead of a cancel that may not pass them.
-    fn unblock_cancels(&mut self, now: Instant) {
+    /// In a sustained overload a retry would only be refused again, so no held order waits long.
+    fn refuse_held_orders(&mut self, now: Instant) {
+        let is_overloaded = self.is_overloaded(now);
+        let overload = is_overloaded.then_some(RefusalReason::Request(RequestError::Overloaded));
         let mut blocked_accounts = foldhash::HashSet::default();
         let mut refusals = Vec::new();
         for call_id in self.sequencer.list_held_call_ids().iter().rev() {
             let pending = &self.requests[call_id];
             let account = pending.get_account();
-            let Some(reason) = self.sequencer.get_refusal(account) else { continue };
+            let Some(reason) = self.sequencer.get_refusal(account).or(overload.as_ref()) else {
+                continue;
+            };
+            let is_overdue = is_overloaded
+                && pending.results.is_empty()
+                && now - pending.submitted_at >= OVERLOAD_QUEUE_DELAY;
             if pending.is_cancel_only() {
                 if !pending.may_run_ahead && now - pending.started_at >= MAX_CANCEL_DELAY {
                     blocked_accounts.insert(account);
                 }
-            } else if blocked_accounts.contains(&account) && !pending.may_have_executed() {
+            } else if (is_overdue || blocked_accounts.contains(&account))
+                && !pending.may_have_executed()
+            {
                 refusals.push((*call_id, SubmitError::Refused(reason.clone())));
             }
         }
@@ -321,6 +347,7 @@ impl<'a> Dispatcher<'a> {
                 self.sequencer.start_draining(account, Some(reason.clone()));
                 if reason == RefusalReason::Request(RequestError::Overloaded) {
                     self.router.links[index].record_overload();
+                    self.congestion.record_overload(index, now);
                     let refusal_count = pending.delay_count as usize;
                     if may_refuse && refusal_count >= self.router.thresholds.rejection_count {
                         self.complete_request(call_id, Err(SubmitError::Refused(reason)));
@@ -348,6 +375,8 @@ impl<'a> Dispatcher<'a> {
             if self.router.record_ack(index, pending, now) {
                 self.sequencer.start_draining(account, None);
             }
+            self.router.links[index].record_ack();
+            self.congestion.record_ack(now - pending.started_at);
         } else if self.sequencer.has_successor(account, call_id) {
             self.sequencer.start_draining(account, None);
         }

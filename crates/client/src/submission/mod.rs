@@ -3,6 +3,7 @@
 
 mod backlog;
 mod conflicts;
+mod congestion;
 mod dispatcher;
 mod link;
 mod pending;
@@ -12,6 +13,7 @@ mod sequencer;
 mod steering;
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -29,6 +31,9 @@ use crate::{RefusalReason, SubmitError, directory::Directory};
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The limit on queued responses, and on the items that one step takes from each queue.
 const STEP_CAPACITY: usize = 4_096;
+/// While the matchers are busy, submissions are taken at most this often. That adds up to 4% to the
+/// latency, and saves most packets and wake-ups.
+const COALESCING_DELAY: Duration = Duration::from_millis(1);
 
 type RequestOutcome = Result<RequestAck, SubmitError>;
 type OutcomeCallback = Box<dyn FnOnce(RequestOutcome) + Send>;
@@ -86,15 +91,24 @@ async fn run_dispatcher(
     let mut dispatcher = Dispatcher::new(directory, event_sender, free_slot_count);
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     let (mut new_submissions, mut new_events, mut is_open) = (Vec::new(), Vec::new(), true);
+    let mut coalescing = pin!(tokio::time::sleep(Duration::ZERO));
+    let mut is_coalescing = false;
     while is_open || !dispatcher.is_idle() {
         tokio::select! {
             _ = events.recv_many(&mut new_events, STEP_CAPACITY) => {
                 dispatcher.handle_events(new_events.drain(..), Instant::now());
             }
-            count = submissions.recv_many(&mut new_submissions, STEP_CAPACITY), if is_open => {
+            count = submissions.recv_many(&mut new_submissions, STEP_CAPACITY),
+                if is_open && !is_coalescing =>
+            {
                 is_open = count > 0;
                 dispatcher.add_requests(new_submissions.drain(..), Instant::now());
+                if count < STEP_CAPACITY && dispatcher.are_matchers_busy() {
+                    is_coalescing = true;
+                    coalescing.as_mut().reset(Instant::now() + COALESCING_DELAY);
+                }
             }
+            () = &mut coalescing, if is_coalescing => is_coalescing = false,
             Ok(()) = sets.changed() => dispatcher.replace_links(Instant::now()),
             _ = ticks.tick() => {
                 let now = Instant::now();
