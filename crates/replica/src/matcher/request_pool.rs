@@ -19,12 +19,12 @@ const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
 const COMMITTED_DIGEST_COUNT: usize = 16_384;
-/// A signature costs 15 µs in a group of 8 and 7 µs in a group of 256, so a longer job gains nothing.
-const JOB_SIGNATURE_TARGET: usize = 256;
+/// A signature costs a fifth less in a group of this size than in one of 256.
+const JOB_SIGNATURE_TARGET: usize = 1_024;
 /// A view's batches arrive together, and a proposal waits for them. Each further job needs a longer
 /// queue.
 const BASE_JOB_COUNT: usize = 4;
-const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 384;
+const QUEUED_SIGNATURES_PER_EXTRA_JOB: usize = 2_048;
 const MAX_JOB_COUNT: usize = 8;
 pub(super) const MAX_BATCH_ACTION_COUNT: usize = 8_192;
 const INVALID_BATCHES_PER_SECOND: u64 = 2;

@@ -31,10 +31,8 @@ pub(crate) use self::inspection::Inspection;
 use self::{cancels::CancelClaims, meter::UsageMeter, queue::FairQueue, window::Window};
 use crate::Caller;
 
-/// The window applies from this much unanswered work, so that ordinary jitter holds no order.
+/// Until an overload is sustained, the window is at least this, so that jitter holds no order.
 const OVERLOAD_WORK: usize = 2_048;
-/// The window follows the throughput, so a burst gets `OVERLOAD_WORK` until it has been measured.
-const BURST_ONSET_US: u64 = 100 * MILLISECOND_US;
 /// Cancels of accounts within their allowance need no look at the book below this many windows.
 const CANCEL_WINDOW_COUNT: usize = 4;
 /// Even a cancel that can remove an order waits above this.
@@ -58,6 +56,8 @@ const MAX_WAIT_US: u64 = 1_500 * MILLISECOND_US;
 /// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WAIT_US`.
 const MAX_BURST_US: u64 = 2 * SECOND_US;
 const SUSTAINED_WAIT_US: u64 = 150 * MILLISECOND_US;
+/// A sustained overload ends once no request has expired for this long.
+const OVERLOAD_MEMORY_US: u64 = SECOND_US;
 pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The time in which the excess lane's queue usually drains.
 const EXCESS_RETRY_DELAY_US: u64 = SECOND_US;
@@ -165,6 +165,7 @@ pub(super) struct Admission {
     pipeline: PipelineWork,
     /// Since when the normal lane has had a queue.
     backlogged_at: Option<MonotonicTime>,
+    overloaded_until: MonotonicTime,
     excess_shared_until: MonotonicTime,
     /// A leaky bucket of the log's unexecuted actions.
     unexecuted_drained_at: MonotonicTime,
@@ -271,7 +272,7 @@ impl Admission {
     fn add_cancel(&mut self, now: MonotonicTime, cancel: WaitingRequest, lane: Lane) {
         if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
             let is_refused = lane == Lane::Excess
-                || (self.get_backlog_us(now) >= MAX_BURST_US
+                || (self.is_overload_sustained(now)
                     && self.pipeline.normal >= self.window.get_size() * 3 / 2);
             let key = cancel.get_flow_key();
             while is_refused || self.has_cancel_capacity() {
@@ -312,20 +313,19 @@ impl Admission {
         self.answered.push((waiting.caller, Err(error)));
     }
 
-    fn get_backlog_us(&self, now: MonotonicTime) -> u64 {
-        self.backlogged_at.map_or(0, |backlogged_at| now.get_us_since(backlogged_at))
+    /// Refusals make clients back off, which empties the queue for a moment.
+    fn is_overload_sustained(&self, now: MonotonicTime) -> bool {
+        now < self.overloaded_until
+            || self.backlogged_at.is_some_and(|at| now.get_us_since(at) >= MAX_BURST_US)
     }
 
     fn has_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
         let (pipeline, queued_work) = (self.pipeline, self.queue.get_lane_work(Lane::Normal));
         match lane {
-            Lane::Normal if self.get_backlog_us(now) < BURST_ONSET_US => {
-                pipeline.normal < self.window.get_size().max(OVERLOAD_WORK)
-            }
-            Lane::Normal => {
+            Lane::Normal if self.is_overload_sustained(now) => {
                 pipeline.normal < self.window.get_size()
-                    || pipeline.normal + queued_work < OVERLOAD_WORK
             }
+            Lane::Normal => pipeline.normal < self.window.get_size().max(OVERLOAD_WORK),
             Lane::Excess if queued_work > 0 => false,
             Lane::Excess if now < self.excess_shared_until => {
                 pipeline.excess < SHARED_EXCESS_WINDOW_WORK
@@ -375,13 +375,16 @@ impl Admission {
     /// Refuses each flow whose oldest request has waited too long. Its later requests would
     /// execute out of order.
     pub fn expire_requests(&mut self, now: MonotonicTime) {
-        let is_sustained = self.get_backlog_us(now) >= MAX_BURST_US;
+        let is_sustained = self.is_overload_sustained(now);
         let max_wait_us = if is_sustained { SUSTAINED_WAIT_US } else { MAX_WAIT_US };
         for (key, lane, received_at) in self.queue.refresh_flows(&self.meter) {
             while now.get_us_since(received_at) > max_wait_us
                 && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
             {
                 self.refuse_queued(&waiting, lane);
+                if is_sustained && lane == Lane::Normal {
+                    self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
+                }
             }
         }
         self.release_queued(now);
@@ -414,7 +417,8 @@ impl Admission {
 
     /// Adapts the window to a batch that executed `latency_us` after its release.
     pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, work: PipelineWork) {
-        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal);
+        let is_overloaded = self.is_overload_sustained(now);
+        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal, is_overloaded);
     }
 
     /// Takes `work` out of the pipeline, and releases the queued requests that fit.
