@@ -163,6 +163,7 @@ impl<A: Application> Chain<A> {
             self.backlog.reset_final_height(self.get_height());
         }
         self.history.poll_repair(context, &self.state);
+        self.synchronizer.poll_continuation(context, &self.state);
         self.backlog.begin_fetch_round();
         if !self.commit_next_block(context, application) {
             self.poll_proposals(context, application);

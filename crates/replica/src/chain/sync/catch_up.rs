@@ -1,5 +1,7 @@
 //! Decides when a node that is behind asks for history, and whom.
 
+use std::ops::RangeInclusive;
+
 use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
 use rand::Rng;
 
@@ -31,6 +33,8 @@ pub(super) struct CatchUp {
     productive_peer: Option<NodeKey>,
     /// The `from_height` of the last history with blocks.
     last_history_start: Option<BlockHeight>,
+    /// The heights of the last history, if its peer has more.
+    partial_history: Option<RangeInclusive<BlockHeight>>,
     is_urgent: bool,
     prefers_archive: bool,
     /// A follower's sync peers may all have left their committee and stopped.
@@ -79,6 +83,13 @@ impl CatchUp {
             2 * config.idle_block_interval_us + config.min_view_timeout_us
         };
         context.is_due(state.committed_at.add_us(stall_us))
+    }
+
+    /// Returns the height after the last history, once that history is the next to be committed. The
+    /// next one then arrives while it executes, and at most two are held.
+    pub fn take_continuation(&mut self, committed_height: BlockHeight) -> Option<BlockHeight> {
+        let heights = self.partial_history.take_if(|it| *it.start() <= committed_height.next())?;
+        Some(heights.end().next()).filter(|height| *height > committed_height)
     }
 
     /// Sends one request, unless one is in progress or the last one was too recent. With
@@ -143,6 +154,8 @@ impl CatchUp {
         {
             (self.productive_peer, self.next_request_at) = (Some(peer), MonotonicTime(0));
             self.is_urgent = tip_height > last_height;
+            self.partial_history =
+                last_height.filter(|_| self.is_urgent).map(|last_height| from_height..=last_height);
         }
         self.prefers_archive |= tip_height.is_some() && last_height.is_none();
     }

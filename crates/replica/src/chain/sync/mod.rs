@@ -126,6 +126,13 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
+    /// Asks for the blocks after those that await their commit.
+    pub fn poll_continuation(&mut self, context: &mut Context<'_>, state: &ChainState) {
+        if let Some(from_height) = self.catch_up.take_continuation(state.get_height()) {
+            self.request_history(context, state, from_height, from_height);
+        }
+    }
+
     pub fn request_history(
         &mut self,
         context: &mut Context<'_>,
@@ -257,7 +264,9 @@ impl<A: Application> Synchronizer<A> {
                 let tip_height = tip.as_ref().map(get_height);
                 self.catch_up.finish_verification(sender, from_height, last_height, tip_height);
                 if let Some(tip) = tip.filter(|tip| application.is_trusted_tip(&tip.block)) {
-                    events = self.handle_trusted_tip(state, tip.block, last_height.is_some());
+                    let has_next_block =
+                        last_height.is_some() || from_height > state.get_height().next();
+                    events = self.handle_trusted_tip(state, tip.block, has_next_block);
                 }
             }
         }
