@@ -6,7 +6,7 @@
 
 #![allow(unsafe_code)]
 
-use bexley_node::{NodeHandle, NodeRole};
+use bexley_node::{NodeConfig, NodeHandle, NodeRole};
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// `mi_option_purge_delay`, which the bindings omit.
@@ -17,6 +17,17 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 pub fn disable_purging() {
     // SAFETY: no other thread exists that could read the option.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) };
+}
+
+/// Maps the heap that a matcher or a gateway is about to load its state into, on several threads.
+/// Faults otherwise take 40% of a restart. It does nothing except on Linux.
+pub fn prefault_for_loading(config: &NodeConfig) {
+    #[cfg(target_os = "linux")]
+    if config.role != NodeRole::Validator
+        && let Ok(metadata) = std::fs::metadata(&config.genesis_snapshot_file)
+    {
+        prefault::start_loading_threads(metadata.len() as usize);
+    }
 }
 
 /// Starts a thread that keeps free heap memory mapped, once `node` has loaded its state. It does
@@ -62,6 +73,28 @@ mod prefault {
     const MAX_INITIAL_HEADROOM_BYTES: usize = 1_024 * MIB;
     /// A free range this far above the previous one is in another arena.
     const MAX_STEP_BYTES: usize = 1_024 * MIB;
+
+    /// Two ledgers, and the books and results of a replay.
+    const LOADED_BYTES_PER_GENESIS_BYTE: usize = 5;
+    const MAX_LOADED_BYTES: usize = 1_280 * MIB;
+    const LOADING_THREAD_COUNT: usize = 4;
+
+    /// The threads take the pages in turn, so that the lowest ones are mapped first.
+    pub fn start_loading_threads(genesis_bytes: usize) {
+        let loaded_bytes = (LOADED_BYTES_PER_GENESIS_BYTE * genesis_bytes).min(MAX_LOADED_BYTES);
+        if loaded_bytes < 2 * MIN_RESIDENT_BYTES {
+            return;
+        }
+        let ranges = find_free_ranges(loaded_bytes);
+        for index in 0..LOADING_THREAD_COUNT {
+            let pages = ranges.clone().into_iter().flat_map(|range| range.step_by(HUGE_PAGE_BYTES));
+            // The node works without the thread, so a failure to start it is ignored.
+            drop(thread::Builder::new().name("prefault".to_owned()).spawn(move || {
+                let _ = rustix::process::nice(NICE_INCREMENT);
+                pages.skip(index).step_by(LOADING_THREAD_COUNT).for_each(populate_page);
+            }));
+        }
+    }
 
     /// For a process with a memory limit. The loaded tables keep their huge pages, and later growth
     /// uses 4 KiB pages, so that a partly used size class or a missed fault costs little.
@@ -116,13 +149,15 @@ mod prefault {
         starts.map(|start| start..start + LARGE_HEADROOM_BYTES).collect()
     }
 
-    /// Each call maps one page, so that the kernel's address space lock is held briefly.
     fn populate_range(range: Range<usize>) {
-        for address in range.step_by(HUGE_PAGE_BYTES) {
-            let page = ptr::without_provenance_mut(address - address % HUGE_PAGE_BYTES);
-            // SAFETY: populating changes no contents, and fails for an address that is not mapped.
-            let _ = unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
-        }
+        range.step_by(HUGE_PAGE_BYTES).for_each(populate_page);
+    }
+
+    /// Each call maps one page, so that the kernel's address space lock is held briefly.
+    fn populate_page(address: usize) {
+        let page = ptr::without_provenance_mut(address - address % HUGE_PAGE_BYTES);
+        // SAFETY: populating changes no contents, and fails for an address that is not mapped.
+        let _ = unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
     }
 
     fn get_peak_resident_bytes() -> usize {

@@ -34,6 +34,7 @@ impl NodeCommand {
         let config = NodeConfig::load(&self.config)?;
         init_logging(&config.log);
         install_initial_data(&self.config, &config)?;
+        crate::heap::prefault_for_loading(&config);
         if config.role != NodeRole::Validator {
             shorten_time_slice();
         }
