@@ -51,6 +51,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [retired-key-blocks](retired-key-blocks.md) | Order log blocks that retired keys forged |
 | [fixed-validator-set](fixed-validator-set.md) | Why release 0.1.0 could not change its validators |
 | [validator-changes](validator-changes.md) | How the validator set changes |
+| [restart](restart.md) | Restarting after more than f validators lose their disks |
 | [rules-versions](rules-versions.md) | How the rules change on a running chain |
 | [history-retention](history-retention.md) | How archives keep every block |
 

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf, process, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bexley_gateway::run_gateway;
 use bexley_node::{
     NodeConfig, NodeOptions, NodeRole, init_logging, restore_time_slice, shorten_time_slice,
@@ -20,6 +20,10 @@ pub struct NodeCommand {
     /// Exit at the end of standard input, so that the node cannot outlive its parent
     #[arg(long)]
     exit_on_stdin_close: bool,
+    /// Restart a chain that has stalled because more than f validators lost their disks: vote once
+    /// COUNT validators with intact disks agree. At least f + 1 are always required
+    #[arg(long, value_name = "COUNT")]
+    restart_with_survivors: Option<usize>,
 }
 
 impl NodeCommand {
@@ -31,7 +35,12 @@ impl NodeCommand {
                 process::exit(0);
             });
         }
-        let config = NodeConfig::load(&self.config)?;
+        let mut config = NodeConfig::load(&self.config)?;
+        config.restart_survivor_count = self.restart_with_survivors;
+        ensure!(
+            config.role == NodeRole::Validator || self.restart_with_survivors.is_none(),
+            "--restart-with-survivors is for validators; for matchers, close the epoch"
+        );
         init_logging(&config.log);
         install_initial_data(&self.config, &config)?;
         crate::heap::prefault_for_loading(&config);

@@ -24,6 +24,8 @@ pub struct ConsensusConfig {
     /// Whether this very process provably ran before the epoch began, and has not joined it yet. No
     /// disk can then hide a vote of the epoch, so the node signs without a recovery.
     pub is_first_start: bool,
+    /// Enables the restart rule of [`crate::VotingRules`] with this many members, and at least `f + 1`.
+    pub restart_survivor_count: Option<usize>,
     /// The longest time that a correct leader takes to answer [`Output::BuildBlock`].
     pub idle_block_interval_us: u64,
     /// The least time between two proposals of this node.

@@ -118,6 +118,8 @@ message_types! {
         pub certified_view: View,
         /// Whether the member has completed its own recovery.
         pub is_voting: bool,
+        /// Whether its nullify vote of the view after `certified_view` is durable.
+        pub has_nullified: bool,
         /// By the member's node key, over [`RecoveryAnswer::create_signing_message`].
         pub signature: Ed25519Signature,
     }
@@ -190,7 +192,7 @@ impl RecoveryAnswer {
         committee: &Committee,
         batch_digest: &Digest,
     ) -> SigningMessage {
-        let state = (self.member, self.certified_view, self.is_voting);
+        let state = (self.member, self.certified_view, self.is_voting, self.has_nullified);
         let payload = (committee.get_tier(), committee.get_epoch(), batch_digest, state);
         SigningMessage::new(SigningDomain::RecoveryResponse, committee.get_chain_id(), &payload)
     }

@@ -65,6 +65,8 @@ pub struct ChainConfig {
     pub required_archive_count: usize,
     /// The least time between the starts of two passes in which an archive reads every block.
     pub scrub_interval_us: u64,
+    /// See `ConsensusConfig`. It is an argument of one start, so no file holds it.
+    pub restart_survivor_count: Option<usize>,
 }
 
 impl ChainConfig {
@@ -81,6 +83,7 @@ impl ChainConfig {
             archives: Vec::new(),
             required_archive_count: 3,
             scrub_interval_us: 3_600_000 * MILLISECOND_US,
+            restart_survivor_count: None,
         }
     }
 

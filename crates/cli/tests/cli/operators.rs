@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use bexley_client::{NodeConnection, NodeEndpoint};
@@ -62,17 +62,17 @@ impl Network {
 
     fn start_nodes(&mut self) {
         self.workspace.run_json(&self.assemble_command);
-        NODE_NAMES[..8].iter().for_each(|name| self.start_node(name));
+        NODE_NAMES[..8].iter().for_each(|name| self.start_node(name, ""));
     }
 
-    fn start_node(&mut self, name: &str) {
+    fn start_node(&mut self, name: &str, options: &str) {
         for file in ["genesis.json", "genesis.snapshot"] {
             fs::copy(self.workspace.get_path(file), self.workspace.get_path(name).join(file))
                 .unwrap();
         }
-        let mut command = self
-            .workspace
-            .create_command(&format!("node --config {name}/config.toml --exit-on-stdin-close"));
+        let mut command = self.workspace.create_command(&format!(
+            "node --config {name}/config.toml --exit-on-stdin-close{options}"
+        ));
         self.nodes.push(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
     }
 
@@ -220,7 +220,7 @@ fn audits_from_an_archive_on_the_ledger_after_the_genesis_matchers_stop() {
     );
     network.workspace.assert_failure(&repeated, "repeat a node_key");
     network.call(&network.sign_proposal(0, operation));
-    network.start_node("m4");
+    network.start_node("m4", "");
     let genesis = read_genesis(network.workspace.get_path("genesis.json")).unwrap();
     let member: Member = read_versioned_file(&network.workspace.get_path("m4.json")).unwrap();
     wait_until("the new archive follows the order log", || {
@@ -229,6 +229,38 @@ fn audits_from_an_archive_on_the_ledger_after_the_genesis_matchers_stop() {
         status.is_ok_and(|it| it.is_ready && it.order_log.is_some_and(|log| log.height.0 > 1))
     });
     network.nodes[4..8].iter_mut().for_each(|node| node.kill().unwrap());
+    assert_eq!(network.call("audit --rematch")["passed"], true);
+}
+
+#[test]
+fn restarts_after_one_validator_loses_its_disk_and_another_restores_a_backup() {
+    let mut network = Network::create_records();
+    network.start_nodes();
+    let issuer_key = network.workspace.create_key("issuer.key");
+    let list_asset = |network: &Network, nonce| {
+        let operation =
+            format!("list-asset --symbol A{nonce} --decimals 2 --issuer-key {issuer_key}");
+        network.call(&network.sign_proposal(nonce, &operation));
+    };
+    let stop_node = |node: &mut Child| node.kill().and_then(|()| node.wait()).unwrap();
+    let [lost, restored, backup] =
+        ["v0/data", "v1/data", "backup"].map(|name| network.workspace.get_path(name));
+    list_asset(&network, 0);
+    stop_node(&mut network.nodes[1]);
+    assert!(Command::new("cp").arg("-a").args([&restored, &backup]).status().unwrap().success());
+    fs::remove_dir_all(backup.join("vote_log")).unwrap();
+    network.start_node("v1", "");
+    list_asset(&network, 1);
+    for index in [0, 8] {
+        stop_node(&mut network.nodes[index]);
+    }
+    [&lost, &restored].into_iter().try_for_each(fs::remove_dir_all).unwrap();
+    fs::rename(backup, restored).unwrap();
+    for name in ["v0", "v1"] {
+        network.start_node(name, " --restart-with-survivors 2");
+    }
+    list_asset(&network, 2);
+    assert_eq!(network.call("ledger")["assets"].as_array().unwrap().len(), 3);
     assert_eq!(network.call("audit --rematch")["passed"], true);
 }
 

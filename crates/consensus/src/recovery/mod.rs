@@ -8,7 +8,10 @@ mod relay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bexley_types::{Digest, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View, Vote};
+use bexley_types::{
+    Digest, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View, Vote,
+    compute_fault_limit,
+};
 
 pub(crate) use self::relay::RecoveryRelay;
 use crate::{
@@ -29,6 +32,8 @@ const MAX_WAIT_VIEW_DURATIONS: u64 = 10;
 pub(crate) struct Recovery {
     nonce: Digest,
     answers: BTreeMap<MemberIndex, MemberState>,
+    /// For a restart: the `certified_view` of each voting member that has nullified the next view.
+    survivors: BTreeMap<MemberIndex, View>,
     /// Responses to `nonce` that await verification, with their senders.
     responses: VecDeque<(MemberIndex, RecoveryResponse)>,
     /// The members that were asked again since the last attempt, because they just appeared.
@@ -46,6 +51,7 @@ impl Recovery {
         Self {
             nonce: Digest(blake3::derive_key("bexley recovery nonce", seed)),
             answers: BTreeMap::new(),
+            survivors: BTreeMap::new(),
             responses: VecDeque::new(),
             requeried_members: BTreeSet::new(),
             attempt_count: 0,
@@ -93,14 +99,14 @@ impl Recovery {
             self.retry_at = context.now.add_us(interval_us);
             self.attempt_count += 1;
             self.requeried_members.clear();
-            if !simplex.get_rules().has_floor() {
+            if needs_answers(context, simplex) {
                 self.send_queries(context, simplex, attempt);
             }
         }
     }
 
-    fn needs_answer(&self, member: MemberIndex) -> bool {
-        self.answers.get(&member).is_none_or(|answer| !answer.is_voting)
+    fn needs_answer(&self, context: &Context, member: MemberIndex) -> bool {
+        is_restarting(context) || self.answers.get(&member).is_none_or(|answer| !answer.is_voting)
     }
 
     fn create_query(&self, route: QueryRoute) -> Message {
@@ -112,7 +118,7 @@ impl Recovery {
         let mut row = context.list_own_row();
         row.rotate_left(context.grid.get_column_index(own_index));
         let mut direct: Vec<_> =
-            row.iter().copied().filter(|member| self.needs_answer(*member)).collect();
+            row.iter().copied().filter(|member| self.needs_answer(context, *member)).collect();
         if attempt >= GRID_ATTEMPT_COUNT {
             direct.extend(self.select_members_to_dial(context, simplex, attempt));
         }
@@ -141,7 +147,7 @@ impl Recovery {
         let has_timed_out = simplex.get_view_state().has_timed_out;
         (start..start + DIALS_PER_LATE_ATTEMPT)
             .map(|index| MemberIndex((index % context.get_member_count()) as u16))
-            .filter(|member| !context.is_in_own_row(*member) && self.needs_answer(*member))
+            .filter(|member| !context.is_in_own_row(*member) && self.needs_answer(context, *member))
             .filter(move |member| !has_timed_out || !self.answers.contains_key(member))
     }
 
@@ -186,7 +192,7 @@ impl Recovery {
         }
         let limit = if context.is_neighbor(sender) { MAX_QUEUED_RESPONSES_PER_NEIGHBOR } else { 1 };
         let queued_count = self.responses.iter().filter(|(member, _)| *member == sender).count();
-        if !simplex.get_rules().has_floor() && queued_count < limit {
+        if needs_answers(context, simplex) && queued_count < limit {
             self.responses.push_back((sender, response));
         }
     }
@@ -197,8 +203,13 @@ impl Recovery {
         let RecoveryResponse { nonces, mut answers, .. } = response;
         answers.retain(|answer| {
             let known = self.answers.get(&answer.member);
+            let is_new_survivor = is_restarting(context)
+                && answer.is_voting
+                && answer.has_nullified
+                && self.survivors.get(&answer.member) < Some(&answer.certified_view);
             context.is_peer(answer.member)
-                && known.is_none_or(|known| answer.is_voting && !known.is_voting)
+                && (is_new_survivor
+                    || known.is_none_or(|known| answer.is_voting && !known.is_voting))
         });
         let (committee, batch_digest) = (context.get_committee(), hash_nonces(&nonces));
         let checks = answers.iter().filter_map(|answer| {
@@ -210,6 +221,9 @@ impl Recovery {
         {
             let (certified_view, is_voting) = (answer.certified_view, answer.is_voting);
             self.answers.insert(answer.member, MemberState { certified_view, is_voting });
+            if is_voting && answer.has_nullified {
+                self.survivors.insert(answer.member, certified_view);
+            }
             context.peers.record_view_claim(sender, View(certified_view.0.saturating_add(1)));
             self.request_review();
         }
@@ -228,6 +242,15 @@ impl Recovery {
         // another review.
         let is_caught_up = simplex.get_chain().get_commit_lag() == 0;
         simplex.apply_answers(context, &answers, is_stalled && is_caught_up);
+        if let Some(survivor_count) = context.config.restart_survivor_count
+            && is_stalled
+            && is_caught_up
+            && !simplex.get_rules().is_voting()
+        {
+            let min_count = compute_fault_limit(context.get_member_count()) + 1;
+            let certified_views: Vec<_> = self.survivors.values().copied().collect();
+            simplex.apply_restart(context, &certified_views, survivor_count.max(min_count));
+        }
     }
 
     /// Returns when the node stops waiting for the others to make progress without it.
@@ -269,6 +292,16 @@ impl Recovery {
             *self = Self::new(seed.as_bytes(), context.now);
         }
     }
+}
+
+fn is_restarting(context: &Context) -> bool {
+    context.config.restart_survivor_count.is_some()
+}
+
+/// A restart may have to sign below a floor that the stalled views never reach.
+fn needs_answers(context: &Context, simplex: &Simplex) -> bool {
+    let rules = simplex.get_rules();
+    !rules.has_floor() || (is_restarting(context) && !rules.is_voting())
 }
 
 /// A millisecond per member, which keeps a simultaneous start of 1,000 within a few cores.

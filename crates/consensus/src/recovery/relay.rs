@@ -179,7 +179,8 @@ fn get_batch_interval_us(context: &Context) -> u64 {
 fn create_answer(context: &Context, simplex: &Simplex, batch_digest: &Digest) -> RecoveryAnswer {
     let MemberState { certified_view, is_voting } = simplex.get_rules().get_state();
     let (member, signature) = (context.get_own_index(), Ed25519Signature::ZERO);
-    let answer = RecoveryAnswer { member, certified_view, is_voting, signature };
+    let has_nullified = simplex.has_nullified_view();
+    let answer = RecoveryAnswer { member, certified_view, is_voting, has_nullified, signature };
     let message = answer.create_signing_message(context.get_committee(), batch_digest);
     RecoveryAnswer { signature: context.config.node_signer.sign_message(&message), ..answer }
 }

@@ -565,6 +565,23 @@ impl Simplex {
         }
     }
 
+    /// See `VotingRules::apply_restart`.
+    pub fn apply_restart(
+        &mut self,
+        context: &mut Context,
+        certified_views: &[View],
+        survivor_count: usize,
+    ) {
+        self.voter.apply_restart(context, certified_views, survivor_count);
+        if self.get_rules().is_voting() {
+            self.enter_view(context, false);
+        }
+    }
+
+    pub fn has_nullified_view(&self) -> bool {
+        self.voter.has_nullified_view()
+    }
+
     /// Returns whether this node's signature on `vote` would show that the vote log is old.
     pub fn is_vote_missing(&self, vote: &Vote) -> bool {
         self.get_rules().is_vote_missing(vote.into(), vote.get_view())

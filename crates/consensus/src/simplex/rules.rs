@@ -24,6 +24,13 @@
 //!    that vote is durable, once a vote in view `v - 1` is.
 //! 10. After a start whose log ends in view `l`, propose only above `l + 1`. With rule 9, no node
 //!     proposes two blocks in one view.
+//!
+//! Restart, which only an operator enables, after more than `f` members have lost their logs:
+//! 11. If views stall, and enough voting members answered that they hold a certificate of `c` and a
+//!     durable nullify vote of `c + 1`, sign only nullify votes in `c + 1` and `c + 2`, and store
+//!     `c + 2` as a floor. More than `f` of them must be honest, so every quorum has one. Then `c + 1`
+//!     can never be finalized, and `c + 2` had no certificate, so this node has not finalized it and
+//!     has signed nothing above it.
 
 use bexley_types::{View, Vote};
 
@@ -204,6 +211,22 @@ impl VotingRules {
                 self.nullify_only_view = compute_signing_limit(confirmed);
             }
         }
+    }
+
+    /// Applies rule 11. `certified_views` are those of distinct members that have nullified their next
+    /// view. `survivor_count` exceeds `f`.
+    pub fn apply_restart(&mut self, certified_views: &[View], survivor_count: usize) {
+        let view = self.certified_view;
+        if !self.is_voting()
+            && certified_views.iter().filter(|it| **it == view).count() >= survivor_count
+        {
+            self.record_binding_floor(view.next().next().max(self.missing_vote_view));
+            (self.floor, self.nullify_only_view) = (Some(view), self.binding_floor);
+        }
+    }
+
+    pub fn has_nullified_view(&self) -> bool {
+        self.signed_views[VoteKind::Nullify as usize] == self.get_view()
     }
 
     /// Returns whether the log is assumed to hold every vote above `binding_floor`.

@@ -163,6 +163,22 @@ impl Voter {
         self.persist_new_floor(context, previous_floor);
     }
 
+    pub fn apply_restart(
+        &mut self,
+        context: &mut Context,
+        certified_views: &[View],
+        survivor_count: usize,
+    ) {
+        let previous_floor = self.rules.get_binding_floor();
+        self.rules.apply_restart(certified_views, survivor_count);
+        self.persist_new_floor(context, previous_floor);
+    }
+
+    /// Returns whether a nullify vote of the current view is durable.
+    pub fn has_nullified_view(&self) -> bool {
+        self.rules.has_nullified_view() && self.pending_votes.is_empty()
+    }
+
     pub fn record_missing_vote(&mut self, context: &mut Context, view: View) {
         if self.rules.has_signed_above(view) {
             self.rules.record_gap(view);

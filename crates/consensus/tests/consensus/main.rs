@@ -9,4 +9,5 @@ mod model;
 mod proposal_model;
 mod random_faults;
 mod recovery;
+mod restart;
 mod single_node;

@@ -72,8 +72,13 @@ impl Subject {
         certified_view: View,
         is_voting: bool,
     ) {
-        let mut answer =
-            RecoveryAnswer { member, certified_view, is_voting, signature: Ed25519Signature::ZERO };
+        let mut answer = RecoveryAnswer {
+            member,
+            certified_view,
+            is_voting,
+            has_nullified: false,
+            signature: Ed25519Signature::ZERO,
+        };
         let message =
             answer.create_signing_message(&self.cluster.keys.committee, &hash_nonces(&[nonce]));
         answer.signature = self.sign_message(member, &message);

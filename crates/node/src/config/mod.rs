@@ -50,6 +50,9 @@ pub struct NodeConfig {
     pub limits: LimitSettings,
     /// Present exactly if `role` is `Gateway`.
     pub gateway: Option<GatewaySettings>,
+    /// An argument of one start, so the file cannot hold it.
+    #[serde(skip)]
+    pub restart_survivor_count: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +205,7 @@ impl NodeConfig {
             order_log: ChainSettings::for_order_log(),
             limits: LimitSettings::default(),
             gateway: None,
+            restart_survivor_count: None,
         }
     }
 
@@ -290,6 +294,7 @@ impl NodeConfig {
         let mut config = ReplicaConfig::new(role);
         self.settlement.apply_to(&mut config.settlement);
         self.order_log.apply_to(&mut config.order_log);
+        config.settlement.restart_survivor_count = self.restart_survivor_count;
         config.followers = self.followers.iter().map(Into::into).collect();
         config.clock_tolerance_us = self.clock_tolerance_us;
         config.publishes_book_events = self.role == NodeRole::Gateway;

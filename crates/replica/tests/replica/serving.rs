@@ -45,7 +45,11 @@ fn serves_a_repeated_payload_once() {
 }
 
 /// Restarts an archive from a snapshot after five blocks, and asks it twice.
-fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHeight> {
+fn request_durable_end(
+    is_archive: bool,
+    damaged_height: u64,
+    first_height: u64,
+) -> Option<BlockHeight> {
     let (mut chain, store) = (create_chain(), std::sync::Arc::<MemoryStore>::default());
     for height in (1..=5).map(BlockHeight) {
         let block = chain.commit_block(1, &[], &[]).unwrap();
@@ -57,7 +61,7 @@ fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHe
         .write_snapshot(SnapshotId { tier: Tier::Settlement, height: BlockHeight(5) }, &mut chunks);
     store.damaged_heights.lock().unwrap().insert(BlockHeight(damaged_height));
     let mut config = ReplicaConfig::new(Role::Validator);
-    config.settlement.is_archive = true;
+    config.settlement.is_archive = is_archive;
     let mut node = TestNode::start(&chain, config, store);
     let request =
         ChainMessage::GetDurableHeights { heights: BlockHeight(first_height)..BlockHeight(9) };
@@ -72,8 +76,14 @@ fn request_durable_end(damaged_height: u64, first_height: u64) -> Option<BlockHe
 
 #[test]
 fn archive_confirms_only_blocks_that_it_can_read() {
-    assert_eq!(request_durable_end(0, 1), Some(BlockHeight(6)));
-    assert_eq!(request_durable_end(2, 3), Some(BlockHeight(6)));
-    assert_eq!(request_durable_end(2, 2), None);
-    assert_eq!(request_durable_end(3, 1), Some(BlockHeight(3)));
+    assert_eq!(request_durable_end(true, 0, 1), Some(BlockHeight(6)));
+    assert_eq!(request_durable_end(true, 2, 3), Some(BlockHeight(6)));
+    assert_eq!(request_durable_end(true, 2, 2), None);
+    assert_eq!(request_durable_end(true, 3, 1), Some(BlockHeight(3)));
+}
+
+/// The ledger may list such a node as an archive, but it prunes.
+#[test]
+fn a_node_that_is_not_configured_as_an_archive_confirms_nothing() {
+    assert_eq!(request_durable_end(false, 0, 1), None);
 }

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub region_delays_us: [u64; 3],
     pub loss_probability: f64,
     pub sync_delay_us: u64,
+    /// For the nodes that start from now on.
+    pub restart_survivor_count: Option<usize>,
     /// Tells each node that a record is durable as soon as it is appended.
     pub reports_sync_early: bool,
     pub build_delay_us: u64,
@@ -84,6 +86,7 @@ impl Cluster {
             region_delays_us: [0; 3],
             loss_probability: 0.0,
             sync_delay_us: 500,
+            restart_survivor_count: None,
             reports_sync_early: false,
             build_delay_us: 200,
             verification_delay_us: 100..101,

@@ -96,6 +96,7 @@ impl Cluster {
             if is_validator { [25, 200, 250] } else { [3, 100, 150] };
         ConsensusConfig {
             is_first_start: false,
+            restart_survivor_count: self.restart_survivor_count,
             committee: self.keys.committee.clone(),
             member_index: node.member,
             node_signer: self.keys.node_signers[member].clone(),

@@ -138,6 +138,7 @@ impl<A: Application> Voter<A> {
             committed: state.get_header().clone(),
             has_complete_vote_log: key.has_complete_vote_log,
             is_first_start,
+            restart_survivor_count: state.config.restart_survivor_count,
             idle_block_interval_us: state.config.idle_block_interval_us,
             min_block_interval_us: state.config.min_block_interval_us,
             min_view_timeout_us: state.config.min_view_timeout_us,
