@@ -23,6 +23,6 @@ f to R − f − 1, so a node must not apply it unless an operator has counted t
 ## Limits
 
 - A quorum of keys must remain. Lost keys need the second option.
-- The rule is tested in the consensus harness and with real processes, but is not in the exhaustive model or the simulator.
+- The rule is tested in the exhaustive model, the consensus harness and with real processes, but not in the simulator.
 - A node that starts empty passes through old epochs. Until it learns the handovers, R stolen keys of a retired set could make
   it vote in that set's epoch, where it otherwise takes a quorum of them.

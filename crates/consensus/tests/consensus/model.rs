@@ -12,6 +12,9 @@
 //! votes at any time. Once it has been shown one that it recognizes as missing, its only possible
 //! conflict is a nullify vote after a lost finalize vote, and only after views have stalled.
 //!
+//! In a restart, members 1 and 2 are the survivors, and the Byzantine member stands for another lost
+//! one. Member 0 may then both finalize and nullify a view, but only one that both survivors nullified.
+//!
 //! By symmetry it is checked for member 0. The others matter only through the views in which they
 //! signed, so a nullify vote stands for any of theirs, and any two votes in a view certify it.
 
@@ -32,6 +35,7 @@ enum PlantedBug {
     VoteBeforeSync,
     EvidenceIsIgnored,
     GapIsIgnored,
+    RestartBeforeNullify,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -142,6 +146,7 @@ struct RulesModel {
     /// The votes that member 0 may sign.
     ballots: &'static [Ballot],
     has_partial_rollback: bool,
+    has_restart_rule: bool,
 }
 
 impl State {
@@ -340,6 +345,18 @@ impl Model for RulesModel {
             answers.push(FALSE_ANSWER);
         }
         member.rules.apply_answers(&answers, action == Action::DetectStall);
+        if self.has_restart_rule && index == 0 && action == Action::DetectStall {
+            let views: Vec<_> = (member.answers.iter().zip(&previous.members))
+                .filter_map(|(answer, sender)| {
+                    let view = answer.filter(|answer| answer.is_voting)?.certified_view;
+                    let has_nullified =
+                        sender.signed.iter().any(|vote| vote == (view.next(), Ballot::Nullify));
+                    (has_nullified || self.has_bug(PlantedBug::RestartBeforeNullify))
+                        .then_some(view)
+                })
+                .collect();
+            member.rules.apply_restart(&views, HONEST_COUNT - 1);
+        }
         member.disk.record_binding_floor(member.rules.get_binding_floor());
         if member.rules.is_voting() {
             member.answers = [None; HONEST_COUNT];
@@ -352,6 +369,26 @@ impl Model for RulesModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.has_restart_rule {
+            return vec![
+                Property::<Self>::always(RESTART_PROPERTY, |_, state| {
+                    let [restarted, survivors @ ..] = &state.members;
+                    let signed = restarted.signed;
+                    signed
+                        .iter()
+                        .filter(|(view, ballot)| signed.conflicts_with(*view, *ballot))
+                        .all(|(view, ballot)| {
+                            OUTCOME_BALLOTS.contains(&ballot)
+                                && survivors
+                                    .iter()
+                                    .all(|it| it.signed.contains(view, Ballot::Nullify))
+                        })
+                }),
+                Property::<Self>::sometimes("nullifies a lost finalize", |_, state| {
+                    state.members[0].signed.has_conflict()
+                }),
+            ];
+        }
         if self.has_partial_rollback {
             let mut properties = vec![Property::<Self>::always(INFORMED_PROPERTY, |_, state| {
                 state.informed_conflict.is_none_or(|it| it == Ballot::Nullify && state.has_stalled)
@@ -378,6 +415,7 @@ impl Model for RulesModel {
 
 const INFORMED_PROPERTY: &str =
     "after evidence, only a stall causes a conflict, and only a nullify";
+const RESTART_PROPERTY: &str = "a conflict is only in a view that every survivor has nullified";
 const NOTARIZE_BALLOTS: &[Ballot] = &[Ballot::NotarizeFirst, Ballot::NotarizeSecond];
 const OUTCOME_BALLOTS: &[Ballot] = &[Ballot::Nullify, Ballot::Finalize];
 
@@ -390,7 +428,13 @@ fn rules_allow_no_conflicting_votes() {
         ([1, 1, 0], NOTARIZE_BALLOTS),
         ([1, 1, 0], OUTCOME_BALLOTS),
     ] {
-        let model = RulesModel { bug: None, restart_counts, ballots, has_partial_rollback: false };
+        let model = RulesModel {
+            bug: None,
+            restart_counts,
+            ballots,
+            has_partial_rollback: false,
+            has_restart_rule: false,
+        };
         let checker = model.checker().threads(4).spawn_dfs().join();
         println!(
             "{restart_counts:?} restarts, {ballots:?}: {} states",
@@ -414,6 +458,7 @@ fn model_finds_each_planted_bug() {
             restart_counts: [1, 1, 0],
             ballots: NOTARIZE_BALLOTS,
             has_partial_rollback: false,
+            has_restart_rule: false,
         };
         let checker = model.checker().spawn_bfs().join();
         println!("{bug:?}: {} states", checker.unique_state_count());
@@ -426,7 +471,13 @@ fn evidence_of_a_partial_rollback_prevents_conflicts() {
     for (restart_counts, ballots) in
         [([1, 0, 0], &BALLOTS[..3]), ([1, 0, 0], OUTCOME_BALLOTS), ([2, 0, 0], OUTCOME_BALLOTS)]
     {
-        let model = RulesModel { bug: None, restart_counts, ballots, has_partial_rollback: true };
+        let model = RulesModel {
+            bug: None,
+            restart_counts,
+            ballots,
+            has_partial_rollback: true,
+            has_restart_rule: false,
+        };
         let checker = model.checker().threads(4).spawn_dfs().join();
         println!(
             "{restart_counts:?} restarts, {ballots:?}: {} states",
@@ -439,7 +490,27 @@ fn evidence_of_a_partial_rollback_prevents_conflicts() {
 #[test]
 fn model_finds_the_conflict_if_a_gap_is_ignored() {
     let (bug, ballots) = (Some(PlantedBug::GapIsIgnored), &BALLOTS[..3]);
-    let model = RulesModel { bug, restart_counts: [1, 0, 0], ballots, has_partial_rollback: true };
+    let model = RulesModel {
+        bug,
+        restart_counts: [1, 0, 0],
+        ballots,
+        has_partial_rollback: true,
+        has_restart_rule: false,
+    };
     let checker = model.checker().spawn_bfs().join();
     println!("{:?}", checker.assert_any_discovery(INFORMED_PROPERTY).into_actions());
+}
+
+#[test]
+fn a_restart_causes_no_conflict_in_a_view_that_can_be_finalized() {
+    let create_model = |bug| RulesModel {
+        bug,
+        restart_counts: [1, 0, 0],
+        ballots: &BALLOTS,
+        has_partial_rollback: false,
+        has_restart_rule: true,
+    };
+    create_model(None).checker().threads(4).spawn_dfs().join().assert_properties();
+    let checker = create_model(Some(PlantedBug::RestartBeforeNullify)).checker().spawn_bfs().join();
+    checker.assert_any_discovery(RESTART_PROPERTY);
 }
