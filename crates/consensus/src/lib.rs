@@ -25,3 +25,4 @@ pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit};
+pub mod experiment;

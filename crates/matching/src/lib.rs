@@ -13,3 +13,5 @@ pub use engine::{
     AdmissionRule, BookEvent, EngineRestorer, LARGE_ACCOUNT_ORDER_COUNT, LogBlockResult,
     MatchingEngine, PayloadUsage, RestoreError,
 };
+#[path = "../../consensus/src/experiment.rs"]
+mod experiment;

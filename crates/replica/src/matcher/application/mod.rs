@@ -70,6 +70,7 @@ pub(crate) struct OrderLogApplication {
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
     last_speculated_digest: Digest,
+    pub speculated: Option<(View, Vec<ReceiptBatch>)>,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
 }
 
@@ -103,6 +104,7 @@ impl OrderLogApplication {
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
             last_speculated_digest: Digest::ZERO,
+            speculated: None,
             first_build_attempt: None,
         }
     }
@@ -231,7 +233,7 @@ impl Application for OrderLogApplication {
 
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
         match outcome {
-            EngineOutcome::Speculated => {}
+            EngineOutcome::Speculated(view, batches) => self.speculated = Some((view, batches)),
             EngineOutcome::RequestsExecuted {
                 block,
                 committed_at,
