@@ -28,7 +28,6 @@ pub struct RequestOutcome {
 
 pub struct Recorder {
     measurements: Measurements,
-    samples: BTreeMap<(&'static str, u64), Vec<u64>>,
     /// The scheduled send of each acked order, by its last fill, while that fill is unresolved.
     waiting_orders: BTreeMap<FillId, u64>,
     last_resolved_sequences: HashMap<(BookGeneration, MarketId), u64>,
@@ -40,7 +39,6 @@ impl Recorder {
     pub fn new(measurements: Measurements) -> Self {
         Self {
             measurements,
-            samples: BTreeMap::new(),
             waiting_orders: BTreeMap::new(),
             last_resolved_sequences: HashMap::new(),
             unsettled_ranges: BTreeMap::new(),
@@ -51,21 +49,7 @@ impl Recorder {
         !self.waiting_orders.is_empty()
     }
 
-    fn record_sample(&mut self, name: &'static str, scheduled_us: u64, latency_us: Option<u64>) {
-        use bexley_client::experiment::{SLOT_US, get_mask};
-        let settings = self.measurements.settings;
-        let wall_us = settings.start_time.0 + scheduled_us;
-        if scheduled_us > settings.warmup_us && (70_000..SLOT_US - 40_000).contains(&(wall_us % SLOT_US)) {
-            self.samples.entry((name, get_mask(wall_us))).or_default().push(latency_us.unwrap_or(9_999_999));
-        }
-    }
-
-    pub fn into_measurements(mut self) -> Measurements {
-        for ((name, mask), samples) in &mut self.samples {
-            samples.sort_unstable();
-            let at = |percent: usize| samples[samples.len() * percent / 100] as f64 / 1e3;
-            eprintln!("VARIANT {name} {mask:4} n={} p10={:.1} p50={:.1} p90={:.1} p99={:.1}", samples.len(), at(10), at(50), at(90), at(99));
-        }
+    pub fn into_measurements(self) -> Measurements {
         self.measurements
     }
 
@@ -81,7 +65,6 @@ impl Recorder {
             self.measurements.increment_counter(counter);
             let latency_us =
                 (counter == Counter::Acked).then(|| now_us.saturating_sub(row.time_us));
-            self.record_sample("ack", row.time_us, latency_us);
             let last_action_us = &mut self.measurements.last_action_us;
             *last_action_us = (row.time_us + latency_us.unwrap_or(0)).max(*last_action_us);
             let second = self.measurements.get_second(row.time_us);
@@ -198,7 +181,6 @@ impl Recorder {
         let timeout_us = self.measurements.settings.timeout_us;
         let latency_us = Some(now_us.saturating_sub(scheduled_us))
             .filter(|latency_us| is_settled && *latency_us <= timeout_us);
-        self.record_sample("final", scheduled_us, latency_us);
         self.measurements.get_second(scheduled_us).finality.record_latency(latency_us);
         if latency_us.is_none() {
             self.measurements.increment_counter(Counter::FinalMissed);

@@ -98,9 +98,6 @@ async fn write_frames(
             writer.queue_frame(&encoded);
         }
         writer.flush().await?;
-        if crate::experiment::is_enabled(4096) {
-            tokio::time::sleep(std::time::Duration::from_micros(900)).await;
-        }
     }
     Err("closed by the client".into())
 }

@@ -37,5 +37,3 @@ pub use verification::*;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/sdk.md")]
 struct ManualExamples;
-#[path = "../../consensus/src/experiment.rs"]
-pub mod experiment;

@@ -25,4 +25,3 @@ pub use instance::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use simplex::{LeaderSchedule, MemberState, VoteKind, VotingRules, compute_proposal_limit};
-pub mod experiment;

@@ -13,5 +13,3 @@ pub use engine::{
     AdmissionRule, BookEvent, EngineRestorer, LARGE_ACCOUNT_ORDER_COUNT, LogBlockResult,
     MatchingEngine, PayloadUsage, RestoreError,
 };
-#[path = "../../consensus/src/experiment.rs"]
-mod experiment;

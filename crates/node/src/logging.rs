@@ -19,7 +19,6 @@ pub fn init_logging(settings: &LogSettings) {
         LogLevel::Debug => Level::DEBUG,
         LogLevel::Trace => Level::TRACE,
     };
-    let level = if std::env::var("BEXLEY_TRACE").is_ok() { Level::TRACE } else { level };
     let database_level = if level > Level::INFO { level } else { Level::ERROR };
     let filter = Targets::new()
         .with_default(level)

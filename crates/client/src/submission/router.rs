@@ -112,7 +112,7 @@ impl<'a> Router<'a> {
         let (links, number) = (&self.links, account.0 as usize);
         let route = self.routes.get_mut(&account).expect("a pending request retains its route");
         let is_usable = |index: &usize| links[*index].is_usable;
-        let home_index = Some(number % if crate::experiment::is_enabled(16) { 4 } else { links.len() });
+        let home_index = Some(number % links.len());
         route.link_index = (route.link_index.filter(is_usable))
             .or_else(|| {
                 self.steering.find_faster_link(number).filter(|it| links[*it].has_spare_capacity())

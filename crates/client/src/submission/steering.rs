@@ -92,7 +92,7 @@ impl Steering {
     /// Returns a link for an account whose home link is slow.
     pub fn find_faster_link(&mut self, account_number: usize) -> Option<usize> {
         self.selection_count += 1;
-        let is_sample = !crate::experiment::is_enabled(32) || self.selection_count.is_multiple_of(SELECTIONS_PER_SAMPLE);
+        let is_sample = self.selection_count.is_multiple_of(SELECTIONS_PER_SAMPLE);
         let is_slow = self.links[account_number % self.links.len()].is_slow;
         self.select_fast_link(account_number).filter(|_| is_slow && !is_sample)
     }

@@ -139,7 +139,7 @@ impl Voter {
 
     /// Returns the oldest unsent proposal if rule 9 allows it, as it does once its vote is durable.
     pub fn take_releasable_proposal(&mut self) -> Option<Block> {
-        let max_view = if crate::experiment::is_enabled(1) && self.pending_votes.iter().any(|it| it.proposal.is_some() && it.record_count > self.synced_count) { View(0) } else { compute_proposal_limit(self.durable_view) };
+        let max_view = compute_proposal_limit(self.durable_view);
         let pending = self.pending_votes.iter_mut().find(|pending| pending.proposal.is_some())?;
         pending.proposal.take_if(|block| block.get_header().view <= max_view)
     }

@@ -205,8 +205,6 @@ impl MatchingEngine {
 
     fn get_batch_close_time(&self) -> Option<Timestamp> {
         let interval_us = self.clearing.ledger.get_parameters().receipt_batch_interval_us;
-        let is_short = crate::experiment::get_mask(self.clearing.get_log_time().0) & 512 != 0;
-        let interval_us = if is_short { 5_000 } else { interval_us };
         self.clearing.batcher.get_close_time(interval_us)
     }
 

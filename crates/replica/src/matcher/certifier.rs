@@ -67,7 +67,6 @@ pub(super) struct Certifier {
     uncertified: BTreeSet<u64>,
     /// The batches that have closed since the last `sign_new_batches`.
     unsigned: Vec<u64>,
-    pub holds_all_shares: bool,
     /// Each with its deadline and its remaining recipients, oldest first.
     held_shares: Vec<(MonotonicTime, Vec<NodeKey>, PeerMessage)>,
     resolved_end: u64,
@@ -125,7 +124,6 @@ impl Certifier {
             slots: BTreeMap::new(),
             uncertified: BTreeSet::new(),
             unsigned: Vec::new(),
-            holds_all_shares: false,
             held_shares: Vec::new(),
             resolved_end: 0,
             closed_end: 0,
@@ -169,9 +167,6 @@ impl Certifier {
 
     /// Takes a batch that the log has just closed.
     pub fn add_batch(&mut self, now: MonotonicTime, batch: &ReceiptBatch) {
-        if batch.get_header().batch_sequence < self.closed_end {
-            return;
-        }
         self.insert_batch(now, batch);
         self.unsigned.push(batch.get_header().batch_sequence);
     }
@@ -187,14 +182,13 @@ impl Certifier {
             {
                 self.last_share_sequences.insert(node_key, sequence);
                 let committee = &epochs[&batch.get_header().epoch].committee;
-                let disseminators = if self.holds_all_shares { Vec::new() } else { self.list_disseminators(context, committee, sequence) };
+                let disseminators = self.list_disseminators(context, committee, sequence);
                 let others = committee.iter_node_keys().filter(|it| !disseminators.contains(it));
                 let (due_at, others) = (context.now.add_us(MAX_SHARE_DELAY_US), others.collect());
                 context.send_message(disseminators, &message);
                 self.held_shares.push((due_at, others, message));
             }
         }
-        self.holds_all_shares = false;
         if self.held_shares.first().is_some_and(|(due_at, ..)| context.is_due(*due_at)) {
             self.send_held_shares(context);
         }

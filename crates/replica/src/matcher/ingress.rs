@@ -187,9 +187,6 @@ impl Ingress {
 
     fn is_batch_due(&mut self, context: &mut Context<'_>, is_vote_syncing: bool) -> bool {
         let interval_us = context.environment.config.order_log.min_block_interval_us;
-        if bexley_consensus::experiment::is_enabled(4) {
-            return !self.admission.released.is_empty() && self.checks.len() < MAX_CHECK_COUNT && context.take_interval(&mut self.next_check_at, 1000);
-        }
         let overdue_at = self.next_check_at.add_us((MAX_BATCH_DELAY_INTERVALS - 1) * interval_us);
         let request_count = self.admission.released.len();
         request_count > 0
@@ -213,7 +210,7 @@ impl Ingress {
             }
             let environment = &context.environment;
             let (crypto, chain_id) = (environment.crypto.clone(), environment.chain_id);
-            let is_inline = requests.len() <= (if bexley_consensus::experiment::is_enabled(1024) { 160 } else { MAX_INLINE_SIGNATURE_COUNT }) && self.checks.is_empty();
+            let is_inline = requests.len() <= MAX_INLINE_SIGNATURE_COUNT && self.checks.is_empty();
             let sequence = self.finished_check_count + self.checks.len();
             let check_signatures = move || {
                 let signed_requests = requests.iter().map(|waiting| &waiting.signed);
@@ -297,7 +294,6 @@ impl Ingress {
             created_at: context.now,
         });
         self.unsent_count += 1;
-        tracing::trace!("tier=OrderLog batch wait={}", context.now.get_us_since(oldest_at));
     }
 
     /// Sends the new batches to `matchers`, unless a vote is about to leave.
@@ -312,7 +308,7 @@ impl Ingress {
         let Some(oldest) = self.pending.get(indexes.start) else { return };
         let interval_us = context.environment.config.order_log.min_block_interval_us;
         let overdue_at = oldest.created_at.add_us(MAX_BATCH_DELAY_INTERVALS * interval_us);
-        if bexley_consensus::experiment::is_enabled(4) || !is_vote_syncing || context.is_due(overdue_at) {
+        if !is_vote_syncing || context.is_due(overdue_at) {
             self.unsent_count = 0;
             indexes.for_each(|index| self.send_batch(context, pool, matchers, index));
         }
@@ -376,7 +372,6 @@ impl Ingress {
         if let Some(pending) = index.and_then(|index| self.pending.remove(index)) {
             let latency_us = context.now.get_us_since(pending.created_at);
             context.record_duration("stage_order_log_seconds", latency_us);
-            tracing::trace!("tier=OrderLog ack latency={latency_us} count={}", pending.callers.len());
             let pipeline_us = context.now.get_us_since(pending.released_at);
             self.admission.record_batch(context.now, pipeline_us, pending.work);
             self.finish_work(context, pending.work);

@@ -32,7 +32,7 @@ pub(crate) enum EngineCommand {
 }
 
 pub(crate) enum EngineOutcome {
-    Speculated(bexley_types::View, Vec<ReceiptBatch>),
+    Speculated,
     RequestsExecuted {
         block: Block,
         committed_at: MonotonicTime,
@@ -161,9 +161,8 @@ impl StateMachine for EngineMachine {
         Ok(match command {
             EngineCommand::Speculate(CompleteBlock { block, payloads }) => {
                 let result = self.engine.speculate_block_requests(&block, &payloads);
-                let batches = result.closed_batches.clone();
                 self.speculation = Some((block.get_digest(), result));
-                EngineOutcome::Speculated(block.get_header().view, batches)
+                EngineOutcome::Speculated
             }
             EngineCommand::ExecuteRequests { block: finalized, committed_at, ends_block } => {
                 let block = finalized.block.clone();

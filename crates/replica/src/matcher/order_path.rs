@@ -105,7 +105,7 @@ impl Matcher {
         let Chains { order_log, books, .. } = &mut self.chains;
         books.get_executor().release_overdue_requests(context);
         // An executor that is behind has no idle time to use, and the undo log would slow it.
-        if order_log.is_ready() && !bexley_consensus::experiment::is_enabled(8)
+        if order_log.is_ready()
             && order_log.count_queued_blocks() <= 1
             && let Some(child) = order_log.find_voted_child(books.get_last_speculated_digest())
         {
@@ -151,13 +151,6 @@ impl Matcher {
 
     /// Certify: signs the closed batches. It waits for a poll, so that their acks leave first.
     pub(super) fn sign_batches(&mut self, context: &mut Context<'_>) {
-        let view = self.chains.order_log.get_status().view;
-        if let Some((_, batches)) = self.chains.books.speculated.take_if(|(it, _)| *it < view)
-            && bexley_consensus::experiment::is_enabled(256)
-        {
-            batches.iter().for_each(|batch| self.certifier.add_batch(context.now, batch));
-            self.certifier.holds_all_shares = true;
-        }
         self.certifier.sign_new_batches(context, self.membership.get_epochs());
     }
 

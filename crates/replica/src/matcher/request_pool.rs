@@ -216,7 +216,6 @@ impl RequestPool {
         mut included: BTreeSet<Digest>,
         member_count: usize,
     ) -> impl Iterator<Item = &RequestBatch> {
-        let is_optimistic = bexley_consensus::experiment::is_enabled(2);
         let demands =
             self.entries.values().filter_map(|entry| Some((entry.origin?, entry.action_count)));
         let mut shares = OriginShares::new(member_count, demands);
@@ -229,7 +228,7 @@ impl RequestPool {
                 || (entry.previous).is_none_or(|previous| {
                     included.contains(&previous) || self.committed.contains(&previous)
                 });
-            let is_ready = (entry.state == CheckState::Valid || (is_optimistic && entry.state != CheckState::Invalid))
+            let is_ready = entry.state == CheckState::Valid
                 && is_next
                 && !included.contains(digest)
                 && shares.try_charge(entry.iter_origins(), entry.action_count);

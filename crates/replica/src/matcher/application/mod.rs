@@ -70,7 +70,6 @@ pub(crate) struct OrderLogApplication {
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
     last_unverified_digest: Digest,
     last_speculated_digest: Digest,
-    pub speculated: Option<(View, Vec<ReceiptBatch>)>,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
 }
 
@@ -104,7 +103,6 @@ impl OrderLogApplication {
             settlement_blocks: BTreeMap::new(),
             last_unverified_digest: Digest::ZERO,
             last_speculated_digest: Digest::ZERO,
-            speculated: None,
             first_build_attempt: None,
         }
     }
@@ -233,7 +231,7 @@ impl Application for OrderLogApplication {
 
     fn apply_outcome(&mut self, context: &mut Context<'_>, outcome: EngineOutcome) {
         match outcome {
-            EngineOutcome::Speculated(view, batches) => self.speculated = Some((view, batches)),
+            EngineOutcome::Speculated => {}
             EngineOutcome::RequestsExecuted {
                 block,
                 committed_at,

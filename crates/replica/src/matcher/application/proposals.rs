@@ -50,7 +50,7 @@ impl OrderLogApplication {
         mut header: BlockHeader,
         allows_empty: bool,
     ) -> Option<CompleteBlock<LogPayload>> {
-        if !bexley_consensus::experiment::is_enabled(2) && self.awaits_checks(context, &header) {
+        if self.awaits_checks(context, &header) {
             return None;
         }
         let parent = branch.parent.get_header();
