@@ -19,6 +19,8 @@ const ALERTING_COUNTERS: [&str; 7] = [
     "batches_refused_total",
     "requests_refused_total",
 ];
+/// The replica reports these only when they change from 0.
+const ALERTING_GAUGES: [&str; 1] = ["ignored_clock_step_seconds"];
 
 pub(crate) struct ReplicaMetrics {
     registry: MetricRegistry,
@@ -32,7 +34,8 @@ impl ReplicaMetrics {
         let registry = node_metrics.registry.clone();
         let counters =
             ALERTING_COUNTERS.map(|name| (name, registry.create_counter(name, HELP))).into();
-        Self { registry, counters, gauges: HashMap::new(), histograms: HashMap::new() }
+        let gauges = ALERTING_GAUGES.map(|name| (name, registry.create_gauge(name, HELP))).into();
+        Self { registry, counters, gauges, histograms: HashMap::new() }
     }
 
     pub fn record_metric(&mut self, metric: Metric) {
