@@ -375,7 +375,6 @@ impl<'a> Dispatcher<'a> {
             if self.router.record_ack(index, pending, now) {
                 self.sequencer.start_draining(account, None);
             }
-            self.router.links[index].record_ack();
             self.congestion.record_ack(now - pending.started_at);
         } else if self.sequencer.has_successor(account, call_id) {
             self.sequencer.start_draining(account, None);
