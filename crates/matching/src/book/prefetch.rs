@@ -1,7 +1,7 @@
 //! Cache hints for an upcoming action. Each stage reads only memory that the stage before it
 //! started to load. They accept any argument and affect no result.
 
-use bexley_types::{AccountId, Action, ClientOrderId, MarketId, NewOrder};
+use bexley_types::{AccountId, Action, ClientOrderId, MarketId, NewOrder, Timestamp};
 
 use super::{Order, OrderBooks, OrderSlot, levels::LevelKey};
 
@@ -53,6 +53,24 @@ impl OrderBooks {
         self.levels.prefetch_neighbors(slot);
         self.accounts.prefetch_neighbors(slot);
         Some(self.get_order(slot))
+    }
+
+    /// Yields about the resting orders that an order with `terms` would fill, after starting to load
+    /// what their removal writes. Only the step to the next order waits for memory.
+    pub(crate) fn iter_probable_makers(&self, terms: NewOrder) -> impl Iterator<Item = &Order> {
+        let taker = Order::new(AccountId(0), terms, Timestamp(0));
+        let mut slots = (self.levels.iter_levels(terms.market, terms.side.get_opposite()))
+            .take_while(move |level| taker.accepts_price(level.price_ticks))
+            .flat_map(|level| self.levels.iter_queue(level));
+        let mut remaining_lots = terms.quantity_lots;
+        std::iter::from_fn(move || {
+            let slot = (remaining_lots > 0).then(|| slots.next())??;
+            self.prefetch_slot(slot);
+            let maker = self.get_order(slot);
+            remaining_lots = remaining_lots.saturating_sub(maker.remaining_lots);
+            self.accounts.prefetch_neighbors(slot);
+            Some(maker)
+        })
     }
 
     pub(crate) fn prefetch_slot(&self, slot: OrderSlot) {

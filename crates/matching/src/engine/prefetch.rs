@@ -12,6 +12,8 @@ use crate::book::{Order, OrderHint, OrderSlot};
 /// The first two take groups, so that their own misses (page pointers, address translations)
 /// overlap. The last two read the books, which each request changes.
 const STAGES: [(usize, usize); 4] = [(8, 14), (8, 6), (1, 4), (1, 2)];
+/// Bounds the work for an order that is then rejected, and keeps the loaded lines in the cache.
+const MAX_MAKER_COUNT: usize = 16;
 
 impl MatchingEngine {
     /// Precedes the execution of `requests[index]`.
@@ -70,13 +72,15 @@ impl MatchingEngine {
         if let Some(order) = self.books.prefetch_neighbors(hint) {
             self.prefetch_claims(order.account, &order.terms);
         }
-        if let Some(slot) = self.find_first_maker(action) {
-            let Order { account, terms, .. } = *self.books.get_order(slot);
-            let cancel =
-                Action::Cancel { client_order_id: terms.client_order_id, market: terms.market };
-            OrderHint::from_action(account, &cancel)
-                .inspect(|hint| self.prefetch_indexes(*hint, &cancel));
-            self.prefetch_claims(account, &terms);
+        if let (Action::Place(taker), Some(_)) = (action, self.find_first_maker(action)) {
+            for maker in self.books.iter_probable_makers(*taker).take(MAX_MAKER_COUNT) {
+                let Order { account, terms, .. } = *maker;
+                let cancel =
+                    Action::Cancel { client_order_id: terms.client_order_id, market: terms.market };
+                OrderHint::from_action(account, &cancel)
+                    .inspect(|hint| self.prefetch_indexes(*hint, &cancel));
+                self.prefetch_claims(account, &terms);
+            }
         }
     }
 
