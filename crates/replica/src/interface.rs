@@ -119,6 +119,9 @@ pub enum JobPriority {
     Execution,
     /// A matcher's execution of settlement blocks, for which its acks must not wait. One thread.
     Following,
+    /// The settlement leader's execution, for which every validator waits. One thread, which goes
+    /// ahead of other nodes' execution on its machine.
+    Leading,
     /// Signature checks that no vote waits for. They yield the CPU to those above.
     Deferred,
     /// Disk reads for peers and clients, and a state sync.

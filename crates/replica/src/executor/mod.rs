@@ -200,6 +200,11 @@ impl<M: StateMachine> Executor<M> {
         Self { shared, view, priority, create_completion }
     }
 
+    /// Jobs of the old and the new priority take turns, so the order of execution stays the same.
+    pub fn set_priority(&mut self, priority: JobPriority) {
+        self.priority = priority;
+    }
+
     /// Returns the view as of the last event that `take_event` returned.
     pub fn get_view(&self) -> &M::View {
         &self.view

@@ -18,8 +18,9 @@ use self::{
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
 use crate::{
-    BatchDelivery, Caller, ChainRecord, PeerMessage, StartError,
+    BatchDelivery, Caller, ChainRecord, JobPriority, PeerMessage, StartError,
     budget::Budget,
+    chain::Application,
     completion::{Completion, ValidatorCompletion},
     context::Context,
     role::{RoleLogic, create_status},
@@ -295,6 +296,9 @@ impl RoleLogic for Validator {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
+        let priority =
+            if self.chain.is_leader() { JobPriority::Leading } else { JobPriority::Execution };
+        self.ledger.get_executor_mut().set_priority(priority);
         self.chain.poll(context, &mut self.ledger);
         self.handle_ledger_events(context);
         if let Some(report) = self.membership.poll_report(context, &mut self.chain, &self.ledger) {

@@ -176,9 +176,10 @@ impl Simulation {
     fn schedule_job(&mut self, node: NodeId, priority: JobPriority, job: Job) {
         let now_us = self.get_now_us();
         let duration_us = match priority {
-            JobPriority::Critical | JobPriority::Execution | JobPriority::Following => {
-                self.random.draw_integer(50..4_000)
-            }
+            JobPriority::Critical
+            | JobPriority::Execution
+            | JobPriority::Following
+            | JobPriority::Leading => self.random.draw_integer(50..4_000),
             JobPriority::Deferred => self.random.draw_integer(50..30_000),
             JobPriority::Read => self.draw_disk_delay(),
             JobPriority::Background => self.random.draw_duration(1..300) + self.draw_disk_delay(),
