@@ -16,6 +16,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [bad-receipt-isolation](bad-receipt-isolation.md) | How one forged batch is kept from delaying the others |
 | [state-commitment](state-commitment.md) | What a block header hashes, and why not a Merkle tree |
 | [dissemination](dissemination.md) | Whole batches against chunks and erasure coding |
+| [payload-under-stress](payload-under-stress.md) | How batches get around dead relays, and what a crash and a backlog cost |
+| [pacing](pacing.md) | How validators choose the block interval |
 
 ## Matching
 
