@@ -28,3 +28,14 @@ accounts would send every order to another region first.
 
 On one site, steering of idle accounts, switched on and off within a run, changed nothing beyond the noise: ack p50
 was 31.5 against 30.4 ms, and in another pair 29.2 against 29.8.
+
+On one overloaded machine, three of 12 matchers were paused for 100 ms of every 120, at 2,000 actions/s. The results
+disagree, so the gain is not established. Figures are ack p99 in ms.
+
+| Comparison | Without | With |
+|---|---|---|
+| Steering switched off or on, in clusters that ran at the same time | 1,343, 1,688, 983, 831 | 418, 643, 627, 344 |
+| The same, together with shorter terms for slow leaders | 2,163, 942, 155 | 1,098, 578, 189 |
+| Builds from before and after both changes, one after the other | 99, 106, 163 | 169, 227, 383 |
+
+Steering across regions, where it should gain most, was not measured.
