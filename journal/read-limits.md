@@ -54,3 +54,16 @@ calm in some row of every run, so those runs neither confirm nor refute it. No h
 | Unread order lists | The gateway's growth, where 1,024 MiB ends the flood | 1,030, 1,032, 1,054 MiB | 146, 132, at most 62 MiB |
 | Unread order lists | Ack p99 through the gateway | 2,776, 1,041, 2,793 ms | 472, 248, 141 ms |
 | Order lists | Ack p99 through the gateway | 5,215, 5,504, 7,041 ms | 760, 160, 127 ms |
+
+The same full-size runs on an idle 32-core machine, alternately, gave these ratios of ack p99 to the calm one of 29 to 43 ms. Each is
+the worse of the two paths, direct and through the gateway. No honest call failed.
+
+| Flood | Before | After |
+|---|---|---|
+| Unread order lists | 1.84, 2.18, 1.47 | 1.39, 0.96, **1.77** |
+| Order lists | 4.34, 1.23, 1.23 | 1.23, 1.08, 1.06 |
+| Account views | 2.85, 1.97, 1.23 | 1.25, 0.93, **1.52** |
+| History subscribers | 1.06, 1.44, 1.31 | 1.07, 1.05, 1.17 |
+
+The third run after the change missed the limit of 1.5 in two rows, and the cause was not found. Under the unread lists the gateway grew
+by 84, 118 and 106 MiB, where before it passed 1,024 MiB in about 3 s.
