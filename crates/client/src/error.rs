@@ -36,6 +36,8 @@ pub enum RefusalReason {
     NoMatcherAvailable,
     #[error("the client already has max_pending_request_count requests without an outcome")]
     QueueFull,
+    #[error("the account has its whole share of the gateway's requests without an outcome")]
+    AccountQueueFull,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

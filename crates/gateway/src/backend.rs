@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_client::{Client, ClientError, ClientOptions, FinalTransaction};
+use bexley_client::{
+    Client, ClientError, ClientOptions, FinalTransaction, RefusalReason, SubmitError,
+};
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
     BlockHeight, ChainId, Epoch, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier,
@@ -15,9 +17,12 @@ use futures_util::{
     future::{BoxFuture, ready},
     stream::{self, BoxStream},
 };
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
-use crate::signatures::{verify_request, verify_transaction};
+use crate::{
+    account_shares::AccountShares,
+    signatures::{verify_request, verify_transaction},
+};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How long a relayed call waits for the first connection to the cluster.
@@ -81,11 +86,17 @@ pub struct NodeBackend {
     node: NodeHandle,
     chain_id: ChainId,
     client: SetOnce<Client>,
+    account_shares: AccountShares,
 }
 
 impl NodeBackend {
     pub fn new(node: NodeHandle) -> Self {
-        Self { chain_id: node.get_genesis().compute_chain_id(), node, client: SetOnce::new() }
+        Self {
+            chain_id: node.get_genesis().compute_chain_id(),
+            node,
+            client: SetOnce::new(),
+            account_shares: AccountShares::default(),
+        }
     }
 
     /// Retries until a node answers, because a gateway may start before the cluster.
@@ -99,6 +110,22 @@ impl NodeBackend {
             }
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
+    }
+
+    /// The request holds its part of its account's share even if the caller stops waiting.
+    fn enqueue_request(
+        &self,
+        signed: SignedRequest,
+    ) -> Result<oneshot::Receiver<Result<RequestAck, SubmitError>>, ClientError> {
+        verify_request(&self.chain_id, &signed)?;
+        let permit = (self.account_shares.acquire_permit(&signed.request))
+            .ok_or(SubmitError::Refused(RefusalReason::AccountQueueFull))?;
+        let (sender, receiver) = oneshot::channel();
+        self.get_client()?.enqueue_request(signed, move |outcome| {
+            drop(permit);
+            _ = sender.send(outcome);
+        });
+        Ok(receiver)
     }
 
     fn get_client(&self) -> Result<&Client, CallError> {
@@ -149,9 +176,8 @@ impl Backend for NodeBackend {
         &self,
         request: SignedRequest,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
-        let outcome = verify_request(&self.chain_id, &request)
-            .and_then(|()| Ok(self.get_client()?.submit_request(request)));
-        async { Ok(outcome?.await?) }.boxed()
+        let outcome = self.enqueue_request(request);
+        async { Ok(outcome?.await.unwrap_or(Err(SubmitError::Timeout))?) }.boxed()
     }
 
     fn submit_transaction(

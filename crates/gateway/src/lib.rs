@@ -3,6 +3,7 @@
 //! Nothing trusts a gateway. It holds no trader's key, and its fills and balances have proofs.
 //! Everything on its disk can be recomputed from the archives. See `docs/gateway.md`.
 
+mod account_shares;
 mod api;
 mod backend;
 mod backfill;

@@ -140,4 +140,9 @@ impl Request {
     pub fn is_cancel_only(&self) -> bool {
         self.actions.iter().all(Action::is_cancel)
     }
+
+    /// Weighs the work of decoding, checking and refusing the request, in single-action requests.
+    pub fn estimate_refusal_cost(&self) -> usize {
+        1 + self.actions.len() / 4
+    }
 }

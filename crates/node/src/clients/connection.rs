@@ -1,7 +1,7 @@
 //! One client connection. Its submissions reach the replica in the order of their frames, and never
 //! wait for its reads.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bexley_network::{FrameReader, FrameWriter, NetworkError};
 use bexley_types::{
@@ -9,10 +9,11 @@ use bexley_types::{
     decode_value,
 };
 use prometheus::IntCounter;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
-    ClientService, Destination, Outbox, PacedSender, reads::ReadQueue, subscriptions::Subscriptions,
+    ClientService, Destination, Outbox, PacedSender, Throttle, reads::ReadQueue,
+    subscriptions::Subscriptions,
 };
 
 /// After a group of this size, the writer and the other connections run first.
@@ -31,18 +32,22 @@ type DropReason = &'static str;
 pub(super) async fn serve_connection(
     service: &ClientService,
     connection_id: u64,
-    source: IpAddr,
+    throttle: Arc<Throttle>,
     reader: FrameReader,
     writer: FrameWriter,
 ) -> Result<(), DropReason> {
     let outbox = Arc::new(Outbox::new(Arc::clone(&service.outbox_byte_count)));
-    let sender =
-        Arc::new(PacedSender::new(Arc::clone(&service.context), Arc::clone(&outbox), source));
+    let sender = Arc::new(PacedSender::new(
+        Arc::clone(&service.context),
+        Arc::clone(&outbox),
+        throttle.source,
+    ));
     let (reads, answer_reads) = ReadQueue::new(&sender);
     let calls = CallHandler {
         service,
         connection_id,
         sender: &sender,
+        throttle,
         reads,
         subscriptions: Subscriptions::default(),
         queries: Vec::new(),
@@ -67,6 +72,7 @@ struct CallHandler<'a> {
     service: &'a ClientService,
     connection_id: u64,
     sender: &'a Arc<PacedSender>,
+    throttle: Arc<Throttle>,
     reads: ReadQueue<'a>,
     subscriptions: Subscriptions,
     /// The queries of one socket read, which go to the replica together.
@@ -90,12 +96,14 @@ impl CallHandler<'_> {
                 if std::mem::take(&mut group_bytes) >= YIELD_BYTES {
                     tokio::task::yield_now().await;
                 }
+                self.throttle.wait_until_readable().await;
             }
         };
         self.submit_queries();
         if let Err(NetworkError::FrameTooLarge { frame_bytes, limit_bytes }) = outcome {
             let (byte_count, limit) = (frame_bytes as u64, limit_bytes as u64);
-            self.refuse_call(UNKNOWN_CALL_ID, CallError::FrameTooLarge { byte_count, limit });
+            let response = Response::Error(CallError::FrameTooLarge { byte_count, limit });
+            self.sender.outbox.push_response(UNKNOWN_CALL_ID, &response);
             context.metrics.record_dropped_client("frame_too_large");
         }
         self.sender.outbox.close();
@@ -124,8 +132,8 @@ impl CallHandler<'_> {
                 }
             }
             Call::Query(query) => {
-                let outbox = Arc::clone(&self.sender.outbox);
-                self.queries.push((query, Destination::Connection { outbox, call_id }));
+                let (outbox, throttle) = (self.sender.outbox.clone(), self.throttle.clone());
+                self.queries.push((query, Destination::Connection { outbox, throttle, call_id }));
             }
             Call::Subscribe(subscription) => {
                 let outcome = self.subscriptions.start_subscription(
@@ -143,7 +151,8 @@ impl CallHandler<'_> {
     }
 
     fn refuse_call(&self, call_id: u64, error: CallError) {
-        self.sender.outbox.push_response(call_id, &Response::Error(error));
+        let call = (call_id, Instant::now());
+        self.throttle.send_charged_response(&self.sender.outbox, call, 1, Response::Error(error));
     }
 }
 

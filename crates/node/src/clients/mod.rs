@@ -8,6 +8,7 @@ mod pacer;
 mod reads;
 mod router;
 mod subscriptions;
+mod throttle;
 
 use std::{
     net::IpAddr,
@@ -25,6 +26,7 @@ use tokio::{
     time::sleep,
 };
 
+use self::throttle::{AddressBacklogs, Throttle};
 use crate::context::NodeContext;
 pub use connection_limit::{ConnectionLimit, ConnectionPermit};
 
@@ -37,6 +39,7 @@ struct ClientService {
     /// The backlog of all outboxes.
     outbox_byte_count: Arc<AtomicUsize>,
     subscription_permits: Arc<Semaphore>,
+    address_backlogs: Arc<AddressBacklogs>,
 }
 
 /// Accepts up to `max_connection_count` connections at a time, until the runtime stops.
@@ -51,9 +54,14 @@ pub(crate) async fn serve_clients(
         ConnectionLimit::new(max_connection_count, limits.max_client_connections_per_address);
     let subscription_permits =
         Arc::new(Semaphore::new(limits.max_subscriptions.min(Semaphore::MAX_PERMITS)));
-    let outbox_byte_count = Arc::default();
-    let service =
-        Arc::new(ClientService { context, acceptor, outbox_byte_count, subscription_permits });
+    let (outbox_byte_count, address_backlogs) = Default::default();
+    let service = Arc::new(ClientService {
+        context,
+        acceptor,
+        outbox_byte_count,
+        subscription_permits,
+        address_backlogs,
+    });
     for connection_id in LOCAL_CONNECTION_ID + 1.. {
         let (stream, address) = match listener.accept().await {
             Ok(connection) => connection,
@@ -79,13 +87,15 @@ pub(crate) async fn serve_clients(
 impl ClientService {
     async fn serve_stream(&self, stream: TcpStream, connection_id: u64, source: IpAddr) {
         let metrics = &self.context.metrics;
+        let throttle = Arc::new(Throttle::new(Arc::clone(&self.address_backlogs), source));
+        throttle.wait_until_readable().await;
         // Boxed, so that the handshake's state is freed when it ends.
         let Ok((reader, writer)) = Box::pin(self.acceptor.accept(stream)).await else {
             return metrics.record_dropped_client("handshake");
         };
         metrics.client_connections.inc();
         let outcome =
-            connection::serve_connection(self, connection_id, source, reader, writer).await;
+            connection::serve_connection(self, connection_id, throttle, reader, writer).await;
         metrics.client_connections.dec();
         if let Err(reason) = outcome {
             tracing::debug!(connection_id, reason, "dropped a client");

@@ -11,31 +11,45 @@ use std::{
 
 use bexley_replica::{Caller, Input};
 use bexley_types::{
-    RequestError,
+    BlockHeight, RequestError,
     client_protocol::{CallError, Query, Response},
 };
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
-use super::outbox::Outbox;
+use super::{Outbox, Throttle, throttle::find_wasted_cost};
 use crate::{LimitSettings, context::NodeContext, disk_space::DiskSpaceMonitor};
 
 /// The `connection_id` of paced reads and of queries from within the process, which have only the node-wide limit.
 pub(crate) const LOCAL_CONNECTION_ID: u64 = 0;
 
 pub(crate) enum Destination {
-    Connection { outbox: Arc<Outbox>, call_id: u64 },
+    Connection { outbox: Arc<Outbox>, throttle: Arc<Throttle>, call_id: u64 },
     Local(oneshot::Sender<Response>),
 }
 
 impl Destination {
-    fn send_response(self, response: Response) {
+    fn send_response(self, response: Response, received_at: Instant, wasted_cost: Option<usize>) {
         match self {
-            Self::Connection { outbox, call_id } => outbox.push_response(call_id, &response),
+            Self::Connection { outbox, throttle, call_id } => match wasted_cost {
+                Some(cost) => {
+                    throttle.send_charged_response(&outbox, (call_id, received_at), cost, response);
+                }
+                None => outbox.push_response(call_id, &response),
+            },
             // The caller may have stopped waiting.
             Self::Local(sender) => _ = sender.send(response),
         }
     }
+}
+
+struct PendingCall {
+    destination: Destination,
+    cost: usize,
+    refusal_cost: usize,
+    received_at: Instant,
+    /// `PendingQueries::acked_height` at that time.
+    acked_height: Option<BlockHeight>,
 }
 
 #[derive(Default)]
@@ -43,8 +57,9 @@ pub(crate) struct QueryRouter(Mutex<PendingQueries>);
 
 #[derive(Default)]
 struct PendingQueries {
-    /// The destination and the cost of each call ID.
-    calls: HashMap<u64, (Destination, usize)>,
+    calls: HashMap<u64, PendingCall>,
+    /// The highest `log_height` of any ack so far.
+    acked_height: Option<BlockHeight>,
     connection_costs: HashMap<u64, usize>,
     /// The client connections with a pending `GetStatus`.
     probing_connections: HashSet<u64>,
@@ -63,7 +78,7 @@ impl QueryRouter {
         queries: Vec<(Query, Destination)>,
     ) {
         let mut inputs = Vec::with_capacity(queries.len());
-        let mut refusals = Vec::new();
+        let (mut refusals, received_at) = (Vec::new(), Instant::now());
         if queries.iter().any(|(query, _)| query.get_request().is_some()) {
             context.read_limits.record_trading();
         }
@@ -74,25 +89,35 @@ impl QueryRouter {
             if !pending.is_open {
                 let refusal =
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
-                refusals.push((destination, refusal));
+                refusals.push((destination, refusal, None));
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
                 && !(is_disk_low && is_new_order(&query))
             {
                 if query == Query::GetStatus && connection_id != LOCAL_CONNECTION_ID {
                     pending.probing_connections.insert(connection_id);
                 }
-                let caller = pending.insert_call(connection_id, destination, cost);
+                let acked_height = pending.acked_height;
+                let refusal_cost = query
+                    .get_request()
+                    .map_or(cost, |signed| signed.request.estimate_refusal_cost());
+                let call =
+                    PendingCall { destination, cost, refusal_cost, received_at, acked_height };
+                let caller = pending.insert_call(connection_id, call);
                 inputs.push((Input::QueryReceived { caller, query }, cost));
             } else {
                 context.metrics.queries_overloaded.inc();
                 let refusal =
                     refuse_query(context, &query, RequestError::Overloaded, CallError::Overloaded);
-                refusals.push((destination, refusal));
+                // An honest client's orders overflow too, and its cancels must not wait for that.
+                let wasted_cost = query.get_request().is_none().then_some(cost);
+                refusals.push((destination, refusal, wasted_cost));
             }
         }
         drop(pending);
         context.inbox.push_queries(inputs);
-        refusals.into_iter().for_each(|(destination, refusal)| destination.send_response(refusal));
+        for (destination, refusal, wasted_cost) in refusals {
+            destination.send_response(refusal, received_at, wasted_cost);
+        }
     }
 
     pub fn route_responses(&self, responses: Vec<(Caller, Response)>) {
@@ -102,12 +127,16 @@ impl QueryRouter {
                 if matches!(response, Response::Status(_)) {
                     pending.probing_connections.remove(&caller.connection_id);
                 }
+                if let Response::Request(Ok(ack)) = &response {
+                    pending.acked_height = pending.acked_height.max(Some(ack.log_height));
+                }
                 Some((pending.remove_call(caller)?, response))
             })
             .collect();
         drop(pending);
-        for (destination, response) in deliveries {
-            destination.send_response(response);
+        for (call, response) in deliveries {
+            let wasted_cost = find_wasted_cost(&response, call.refusal_cost, call.acked_height);
+            call.destination.send_response(response, call.received_at, wasted_cost);
         }
     }
 
@@ -134,33 +163,36 @@ impl PendingQueries {
         }
         let has_headroom =
             query.get_request().is_some_and(|signed| signed.request.is_cancel_only());
-        let is_below = |cost: usize, limit: usize| {
-            cost < limit.saturating_add(if has_headroom { limit.div_ceil(4) } else { 0 })
-        };
+        let [total_limit, connection_limit] =
+            [limits.max_pending_queries, limits.max_pending_queries_per_connection].map(|limit| {
+                limit.saturating_add(if has_headroom { limit.div_ceil(4) } else { 0 })
+            });
+        let free_cost = total_limit.saturating_sub(self.total_cost);
         let connection_cost = self.connection_costs.get(&connection_id).copied().unwrap_or(0);
-        is_below(self.total_cost, limits.max_pending_queries)
+        // The connections that hold the most are refused first, so they leave room for the others.
+        free_cost > 0
             && (connection_id == LOCAL_CONNECTION_ID
-                || is_below(connection_cost, limits.max_pending_queries_per_connection))
+                || connection_cost < connection_limit.min(free_cost.saturating_mul(2)))
     }
 
-    fn insert_call(&mut self, connection_id: u64, destination: Destination, cost: usize) -> Caller {
-        let call_id = self.next_call_id;
+    fn insert_call(&mut self, connection_id: u64, call: PendingCall) -> Caller {
+        let (call_id, cost) = (self.next_call_id, call.cost);
         self.next_call_id += 1;
         self.total_cost += cost;
         *self.connection_costs.entry(connection_id).or_default() += cost;
-        self.calls.insert(call_id, (destination, cost));
+        self.calls.insert(call_id, call);
         Caller { connection_id, call_id }
     }
 
-    fn remove_call(&mut self, caller: Caller) -> Option<Destination> {
-        let (destination, cost) = self.calls.remove(&caller.call_id)?;
+    fn remove_call(&mut self, caller: Caller) -> Option<PendingCall> {
+        let call @ PendingCall { cost, .. } = self.calls.remove(&caller.call_id)?;
         self.total_cost -= cost;
         let connection_cost = self.connection_costs.get_mut(&caller.connection_id)?;
         *connection_cost -= cost;
         if *connection_cost == 0 {
             self.connection_costs.remove(&caller.connection_id);
         }
-        Some(destination)
+        Some(call)
     }
 }
 
