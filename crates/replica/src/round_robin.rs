@@ -37,13 +37,18 @@ impl<K: Copy + Ord, T> RoundRobinQueue<K, T> {
     }
 
     pub fn pop_front(&mut self) -> Option<T> {
+        self.take_turn(VecDeque::pop_front)?
+    }
+
+    /// Lets `pop_items` remove items of the next source.
+    pub fn take_turn<R>(&mut self, pop_items: impl FnOnce(&mut VecDeque<T>) -> R) -> Option<R> {
         let source = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&source)?;
-        let item = queue.pop_front();
+        let output = pop_items(queue);
         match queue.is_empty() {
             true => _ = self.queues.remove(&source),
             false => self.turns.push_back(source),
         }
-        item
+        Some(output)
     }
 }

@@ -137,7 +137,7 @@ impl Ingress {
                 false => Some(waiting),
             };
             match undecided {
-                Some(waiting) if deferred.is_full() => {
+                Some(waiting) if deferred.is_full_for(&waiting) => {
                     refuse_request(context, waiting.caller, RequestError::Overloaded);
                 }
                 Some(waiting) => {

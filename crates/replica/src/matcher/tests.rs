@@ -201,14 +201,15 @@ fn a_request_that_needs_the_engine_delays_only_its_own_flow() {
 #[test]
 fn one_connections_inspections_do_not_delay_those_of_another() {
     let (mut fixture, mut ingress) = (Fixture::new(), Ingress::new());
-    for (connection_id, action_count) in [(0, 256); 64].into_iter().chain([(1, 1)]) {
-        let signed = sign_request(&fixture, vec![CANCEL; action_count]);
+    for (connection_id, action_count) in [(0, 256); 1_024].into_iter().chain([(1, 1); 200]) {
+        let signed = sign_request(&fixture, vec![create_amend(1); action_count]);
         ingress
             .add_request(START, Caller { connection_id, call_id: 0 }, signed, Vec::new())
             .unwrap();
     }
     let task = ingress.validate_requests(&mut fixture.create_context(), |_| false).unwrap();
-    assert!(task.len() < 16 && task[1].1.actions.len() == 1);
+    let small_count = task.iter().filter(|(_, request)| request.actions.len() == 1).count();
+    assert!(small_count == 200 && task.len() < 216 && task[1].1.actions.len() == 1);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The requests that wait for an inspection, or for a large `cancel_all` of another account.
 //!
 //! Only their own flows wait behind them. One task of inspections runs at a time, and it is short,
-//! because a final block waits for it. Connections take turns in it.
+//! because a final block waits for it. Connections take turns of equal work in it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +14,8 @@ use crate::round_robin::RoundRobinQueue;
 const MAX_ACTION_COUNT: usize = 262_144;
 /// A task looks up this many orders, in about 0.2 ms.
 const MAX_TASK_LOOKUP_COUNT: usize = 4_096;
+/// A turn takes one full request, or as many small ones.
+const LOOKUPS_PER_TURN: usize = 256;
 const LOOKUPS_PER_REQUEST: usize = 4;
 const LOOKUPS_PER_CANCEL_ALL: usize = 256;
 
@@ -25,6 +27,7 @@ pub(in crate::matcher) struct DeferredRequests {
     /// No queue is empty.
     flows: BTreeMap<FlowKey, VecDeque<Entry>>,
     action_count: usize,
+    connection_action_counts: BTreeMap<u64, usize>,
     inspections: Inspections,
 }
 
@@ -59,13 +62,17 @@ impl DeferredRequests {
         self.flows.contains_key(&waiting.get_flow_key())
     }
 
-    pub fn is_full(&self) -> bool {
-        self.action_count >= MAX_ACTION_COUNT
+    /// A connection may hold twice the free room, so those that hold the most leave some.
+    pub fn is_full_for(&self, waiting: &WaitingRequest) -> bool {
+        let held_count = self.connection_action_counts.get(&waiting.caller.connection_id);
+        held_count.copied().unwrap_or(0) >= 2 * MAX_ACTION_COUNT.saturating_sub(self.action_count)
     }
 
     pub fn push_request(&mut self, waiting: WaitingRequest, needs_inspection: bool) {
         let inspection_id = needs_inspection.then(|| self.inspections.add_request(&waiting));
         self.action_count += waiting.count_actions();
+        *self.connection_action_counts.entry(waiting.caller.connection_id).or_default() +=
+            waiting.count_actions();
         self.flows.entry(waiting.get_flow_key()).or_default().push_back((waiting, inspection_id));
     }
 
@@ -76,11 +83,14 @@ impl DeferredRequests {
             return None;
         }
         let (mut requests, mut lookup_count) = (Vec::new(), 0);
-        while lookup_count < MAX_TASK_LOOKUP_COUNT
-            && let Some((id, request)) = unstarted.pop_front()
-        {
-            lookup_count += count_lookups(&request);
-            requests.push((id, request));
+        while lookup_count < MAX_TASK_LOOKUP_COUNT && !unstarted.is_empty() {
+            let turn_end = lookup_count + LOOKUPS_PER_TURN;
+            unstarted.take_turn(|queue| {
+                while let Some((id, request)) = queue.pop_front_if(|_| lookup_count < turn_end) {
+                    lookup_count += count_lookups(&request);
+                    requests.push((id, request));
+                }
+            });
         }
         Some(requests)
     }
@@ -97,8 +107,8 @@ impl DeferredRequests {
         &mut self,
         mut decide_request: impl FnMut(WaitingRequest) -> Option<WaitingRequest>,
     ) {
-        let Self { flows, action_count, inspections } = self;
-        flows.retain(|_, entries| {
+        let Self { flows, action_count, connection_action_counts, inspections } = self;
+        flows.retain(|key, entries| {
             while let Some((mut waiting, inspection_id)) = entries
                 .pop_front_if(|(_, id)| id.is_none_or(|id| inspections.finished.contains_key(&id)))
             {
@@ -113,14 +123,17 @@ impl DeferredRequests {
                     break;
                 }
                 *action_count -= decided_count;
+                *connection_action_counts.entry(key.connection_id).or_default() -= decided_count;
             }
             !entries.is_empty()
         });
+        connection_action_counts.retain(|_, count| *count > 0);
     }
 
     pub fn take_requests(&mut self) -> impl Iterator<Item = WaitingRequest> + use<> {
         let Inspections { unstarted, finished, next_id, first_live_id, .. } = &mut self.inspections;
         (*unstarted, *finished, self.action_count) = Default::default();
+        self.connection_action_counts.clear();
         *first_live_id = *next_id;
         std::mem::take(&mut self.flows).into_values().flatten().map(|(waiting, _)| waiting)
     }
