@@ -8,7 +8,8 @@ use std::ops::Range;
 use anyhow::{Result, bail};
 use bexley_types::{
     AccountId, Amount, AssetId, CertifiedBatch, Ed25519PublicKey, Ed25519Signature, Fill, MarketId,
-    MatcherSet, OwnerCommand, OwnerOperation, Timestamp, Transaction, TransactionError,
+    MatcherSet, NodeKey, OwnerCommand, OwnerOperation, RequestBatch, Timestamp, Transaction,
+    TransactionError,
     client_protocol::{Query, Response},
     decode_value, encode_value,
 };
@@ -26,6 +27,8 @@ pub enum FaultCommand {
     CrashAfter(HandoverStep),
     Forge(ForgeryPlan),
     Rewrite(RewritePlan),
+    /// Sends the batch to these matchers as the node's own, without admitting its requests.
+    SendRequests(RequestBatch, Vec<NodeKey>),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

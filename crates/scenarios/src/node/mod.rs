@@ -13,7 +13,9 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use bexley_cluster::{Cluster, manifest::CHAIN_NAME_PREFIX, node::NodeCommand};
 use bexley_node::{NodeConfig, NodeOptions, read_genesis};
-use bexley_replica::{Input, Now, Output, Replica, ReplicaSetup, Role, create_replica};
+use bexley_replica::{
+    Input, MatcherMessage, Now, Output, PeerMessage, Replica, ReplicaSetup, Role, create_replica,
+};
 use bexley_types::{MonotonicTime, client_protocol::NodeStatus, decode_value, encode_value};
 
 use self::{control::FaultCommand, deliveries::DeliveryFilter, rewriter::Rewriter};
@@ -76,6 +78,11 @@ impl FaultyReplica {
             }
             FaultCommand::Deliver(certified) => {
                 outputs.push(self.deliveries.deliver_batch(now.wall, certified));
+            }
+            FaultCommand::SendRequests(batch, recipients) => {
+                let message = MatcherMessage::Requests { batch, previous: None };
+                let frame = encode_value(&PeerMessage::Matcher(message)).into();
+                outputs.push(Output::SendFrame { recipients, frame });
             }
             FaultCommand::CrashAfter(step) => self.crash_step = Some(step),
             FaultCommand::Forge(plan) => {

@@ -55,6 +55,9 @@ pub struct RunArguments {
     /// The size of the temporary cluster's validator set [default: by size]
     #[arg(long, conflicts_with = "directory", value_parser = value_parser!(u16).range(4..=MAX_VALIDATOR_COUNT as i64))]
     validators: Option<u16>,
+    /// The size of the temporary cluster's matcher set [default: by size]
+    #[arg(long, conflicts_with = "directory", value_parser = value_parser!(u16).range(4..=12))]
+    matchers: Option<u16>,
     /// In `bad-receipts`, forge only 1% of the deliveries: no matcher or client floods
     #[arg(long)]
     no_floods: bool,
@@ -84,6 +87,7 @@ pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
 async fn run_checks(arguments: RunArguments) -> Result<()> {
     let RunArguments { name, size, no_floods, .. } = arguments;
     let floods = arguments.floods.clone();
+    let flood_cores = (name == Scenario::Flood).then(flood::reserve_flood_cores).transpose()?;
     let harness = &start_harness(arguments).await?;
     match name {
         Scenario::Rotation => rotation::run_checks(harness, size).await?,
@@ -93,7 +97,9 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::Upgrade => governance::check_upgrade(harness).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
-        Scenario::Flood => flood::run_checks(harness, size, &floods).await?,
+        Scenario::Flood => {
+            flood::run_checks(harness, size, &floods, flood_cores.unwrap_or_default()).await?
+        }
     }
     let failure_count = harness.report.get_failure_count();
     ensure!(failure_count == 0, "{failure_count} checks failed");
@@ -102,7 +108,8 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
 }
 
 async fn start_harness(arguments: RunArguments) -> Result<Harness> {
-    let RunArguments { name, size, rate, validators, directory, keep_directory, .. } = arguments;
+    let RunArguments { name, size, rate, validators, matchers, directory, keep_directory, .. } =
+        arguments;
     let report = Report::new(size == Size::Full);
     let (deployment, account_count) = if let Some(directory) = directory {
         let is_supported = matches!(
@@ -117,6 +124,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
     } else {
         let mut options = create_options(size);
         options.validators = validators.map_or(options.validators, usize::from);
+        options.matchers = matchers.map_or(options.matchers, usize::from);
         let account_count = options.accounts;
         match name {
             Scenario::Rotation | Scenario::ForcedRotation => {

@@ -13,19 +13,19 @@ use anyhow::Result;
 use bexley_client::{NodeConnection, Trader};
 use bexley_node::NodeRole;
 use bexley_types::{
-    AccountId, Action, BlockHeight, SignedRequest,
+    AccountId, Action, BlockHeight, MAX_ACTIONS_PER_REQUEST, RequestBatch, SignedRequest,
     client_protocol::{Query, Response, Subscription},
 };
 use futures_util::future::join_all;
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::{
     runtime::{Builder, Runtime},
     time::{interval, sleep},
 };
 
-use super::{accounts::Accounts, http::GatewayClient};
-use crate::harness::Harness;
+use super::{accounts::Accounts, cores::FLOOD_CORE_COUNT, http::GatewayClient};
+use crate::{harness::Harness, node::control::FaultCommand};
 
-const THREAD_COUNT: usize = 2;
 const IN_FLIGHT_COUNT: usize = 64;
 /// Bounds this process's sockets.
 const MAX_UNREAD_CALL_COUNT: usize = 2_000;
@@ -72,9 +72,12 @@ impl FloodCounts {
 }
 
 impl<'a> Flood<'a> {
-    pub fn new(harness: &'a Harness) -> Result<Self> {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
+    pub fn new(harness: &'a Harness, cores: CpuSet) -> Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(FLOOD_CORE_COUNT)
+            .on_thread_start(move || sched_setaffinity(None, &cores).expect("the cores exist"))
+            .enable_all()
+            .build()?;
         Ok(Self { harness, counts: Arc::default(), runtime: Some(runtime) })
     }
 
@@ -111,11 +114,7 @@ impl<'a> Flood<'a> {
     }
 
     pub fn send_full_requests(&self, trader: Trader, action: Action) {
-        self.send_requests(
-            trader,
-            &[action; bexley_types::MAX_ACTIONS_PER_REQUEST],
-            IN_FLIGHT_COUNT,
-        );
+        self.send_requests(trader, &[action; MAX_ACTIONS_PER_REQUEST], IN_FLIGHT_COUNT);
     }
 
     /// Spawns `call(index)` `rate` times a second, whatever the earlier calls do.
@@ -141,6 +140,31 @@ impl<'a> Flood<'a> {
         });
     }
 
+    /// Makes the last matcher send `rate` batches a second, each of `request_count` full requests.
+    pub fn bypass_admission(
+        &self,
+        trader: Trader,
+        action: Action,
+        request_count: usize,
+        rate: u32,
+    ) {
+        let connection =
+            self.open_connections(NodeRole::Matcher).pop().expect("there are matchers");
+        let members = &self.harness.get_cluster().genesis.matchers.members;
+        let recipients: Vec<_> = (members.iter().map(|member| member.node_key))
+            .filter(|node_key| *node_key != connection.get_endpoint().node_key)
+            .collect();
+        let counts = self.counts.clone();
+        self.spawn_at_rate(rate, move |_| {
+            let sign_request = |_| trader.sign_actions(vec![action; MAX_ACTIONS_PER_REQUEST]);
+            let requests = (0..request_count).map(sign_request).collect();
+            let batch = RequestBatch::new(rand::random(), requests);
+            let query = FaultCommand::SendRequests(batch, recipients.clone()).to_query();
+            let (counts, connection) = (counts.clone(), connection.clone());
+            async move { _ = counts.send_query(&connection, query).await }
+        });
+    }
+
     /// Keeps `in_flight_count` copies of `query` in flight on each matcher.
     pub fn repeat_query(&self, query: &Query, in_flight_count: usize) {
         for connection in self.open_connections(NodeRole::Matcher) {
@@ -154,6 +178,35 @@ impl<'a> Flood<'a> {
                 });
             }
         }
+    }
+
+    /// Keeps `connection_count` connections to each matcher, and replaces each after one answer.
+    pub fn repeat_after_reconnecting(&self, query: &Query, connection_count: usize) {
+        let chain_id = self.harness.get_cluster().genesis.compute_chain_id();
+        for first_connection in self.open_connections(NodeRole::Matcher) {
+            for _ in 0..connection_count {
+                let (counts, query) = (self.counts.clone(), query.clone());
+                let endpoint = first_connection.get_endpoint().clone();
+                self.spawn_loop(async move {
+                    loop {
+                        let connection = NodeConnection::open(endpoint.clone(), chain_id);
+                        counts.send_query(&connection, query.clone()).await;
+                    }
+                });
+            }
+        }
+    }
+
+    /// Uses a connection of its own to a random matcher.
+    pub fn send_once(&self, trader: Trader, action: Action) {
+        let matchers = self.harness.list_nodes(NodeRole::Matcher);
+        let _guard = self.get_runtime().enter();
+        let connection =
+            self.harness.open_connection(matchers[rand::random_range(..matchers.len())]);
+        let counts = self.counts.clone();
+        self.spawn_loop(async move {
+            counts.send_request(&connection, trader.sign_actions(vec![action])).await;
+        });
     }
 
     /// Each subscriber has a connection of its own, and reads the order log from its start.

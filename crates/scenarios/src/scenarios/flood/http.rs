@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
-use bexley_cluster::Cluster;
+use bexley_cluster::{Cluster, NodeProcess};
 use bexley_node::NodeRole;
 use bexley_types::{SignedRequest, encode_value};
 use tokio::{
@@ -23,10 +23,12 @@ pub struct GatewayClient {
 impl GatewayClient {
     /// A gateway limits each source address separately.
     pub fn new(cluster: &Cluster, source_address: Ipv4Addr) -> Result<Self> {
-        let url = cluster.list_nodes(NodeRole::Gateway).find_map(|node| node.url.as_deref());
-        let url = url.context("the cluster has no gateway")?;
-        let gateway_address: SocketAddr = url.trim_start_matches("http://").parse()?;
-        ensure!(gateway_address.ip().is_loopback(), "gateway {url} is not on a loopback address");
+        let url = (cluster.list_nodes(NodeRole::Gateway))
+            .filter(|node| NodeProcess::find(&cluster.get_node_directory(node)).is_some())
+            .find_map(|node| node.url.as_deref())
+            .context("the cluster has no gateway that runs on this machine")?;
+        let port = url.rsplit(':').next().unwrap_or_default().parse()?;
+        let gateway_address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         Ok(Self { gateway_address, source_address })
     }
 

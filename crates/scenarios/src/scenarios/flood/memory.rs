@@ -1,4 +1,4 @@
-//! Watches the resident memory of the cluster's nodes.
+//! Watches the resident memory of the cluster's nodes on this machine.
 
 use std::{fs, time::Duration};
 
@@ -20,13 +20,15 @@ fn read_resident_mib(cluster: &Cluster, node: &NodeEntry) -> Result<u64> {
 /// Returns the largest growth of any node during `duration`, with the node's name. It returns early
 /// above `MAX_GROWTH_MIB`, so that the caller ends the flood before the machine runs out of memory.
 pub async fn measure_growth_mib(cluster: &Cluster, duration: Duration) -> Result<(u64, &str)> {
-    let nodes = &cluster.manifest.nodes;
+    let is_local =
+        |node: &&NodeEntry| NodeProcess::find(&cluster.get_node_directory(node)).is_some();
+    let nodes: Vec<_> = cluster.manifest.nodes.iter().filter(is_local).collect();
     let read_sizes = || nodes.iter().map(|node| read_resident_mib(cluster, node));
     let initial_sizes: Vec<_> = read_sizes().collect::<Result<_>>()?;
     let (deadline, mut largest) = (tokio::time::Instant::now() + duration, (0, ""));
     while tokio::time::Instant::now() < deadline && largest.0 <= MAX_GROWTH_MIB {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        for ((size, initial_size), node) in read_sizes().zip(&initial_sizes).zip(nodes) {
+        for ((size, initial_size), node) in read_sizes().zip(&initial_sizes).zip(&nodes) {
             largest = largest.max((size?.saturating_sub(*initial_size), node.name.as_str()));
         }
     }

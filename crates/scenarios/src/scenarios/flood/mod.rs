@@ -1,12 +1,13 @@
 //! One account, or 100, flood the exchange in each known way, beside honest traffic.
 
 mod accounts;
+mod cores;
 mod floods;
 mod honest;
 mod http;
 mod memory;
 
-use std::{net::Ipv4Addr, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{cell::Cell, net::Ipv4Addr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::Result;
 use bexley_client::Trader;
@@ -14,13 +15,15 @@ use bexley_cluster::accounts::QUOTE_ASSET;
 use bexley_node::NodeRole;
 use bexley_types::{
     ALLOWED_TRANSACTIONS_PER_SECOND, ALLOWED_WORK_PER_SECOND, Action, Amount, BlockHeight,
-    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEBT_US, NewOrder, SECOND_US, Side,
-    TimeInForce, client_protocol::Query,
+    ClientOrderId, GovernanceOperation, MAX_ALLOWANCE_DEBT_US, NewOrder, RulesVersion, SECOND_US,
+    Side, TimeInForce, client_protocol::Query,
 };
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use rustix::thread::CpuSet;
 use tokio::time::{Instant, sleep};
 
+pub use self::cores::reserve_flood_cores;
 use self::{
     accounts::{Accounts, place_bids},
     floods::Flood,
@@ -33,6 +36,7 @@ use crate::harness::Harness;
 
 const MAX_P99_RATIO: f64 = 1.5;
 const COLLUDER_COUNT: usize = 100;
+const PIPELINED_CONNECTION_COUNT: usize = 8;
 const OPEN_ORDER_COUNT: u64 = 10_000;
 /// What one account's locked funds can bid for at the deep book's prices.
 const LEVELS_PER_BOOK_MAKER: u64 = 2_000;
@@ -47,7 +51,11 @@ pub enum FloodKind {
     Unlocks,
     IdleIocs,
     Retries,
+    Pipelined,
+    InvalidSignatures,
+    StatusProbes,
     GatewayOrders,
+    GatewayAddresses,
     UnreadOrderLists,
     OrderLists,
     AccountViews,
@@ -55,7 +63,9 @@ pub enum FloodKind {
     Transfers,
     ColludingOrders,
     ColludingTransfers,
+    ByzantineMatcher,
     UnfillableFoks,
+    MassCancels,
 }
 
 struct FloodScenario<'a> {
@@ -65,6 +75,8 @@ struct FloodScenario<'a> {
     honest: HonestLoad,
     /// It has `OPEN_ORDER_COUNT` orders.
     large_account: Trader,
+    flood_cores: CpuSet,
+    has_deep_book: Cell<bool>,
 }
 
 struct Measurement {
@@ -74,11 +86,16 @@ struct Measurement {
 }
 
 /// An empty `kinds` selects all.
-pub async fn run_checks(harness: &Harness, size: Size, kinds: &[FloodKind]) -> Result<()> {
+pub async fn run_checks(
+    harness: &Harness,
+    size: Size,
+    kinds: &[FloodKind],
+    flood_cores: CpuSet,
+) -> Result<()> {
     let (accounts, rate) = (Accounts::new(&harness.sender)?, size.select_value(500, 10_000));
     let gateway = GatewayClient::new(harness.get_cluster(), Ipv4Addr::LOCALHOST)?;
     // A cluster from `--directory` may run rules without allowances.
-    if harness.deployment.owns_processes() {
+    if harness.get_client().get_ledger().await?.rules_version >= RulesVersion::V2 {
         let (account, multiplier) =
             (Some(accounts.get_honest(0)), (rate / 10 / ALLOWED_WORK_PER_SECOND) as u32);
         harness
@@ -90,7 +107,15 @@ pub async fn run_checks(harness: &Harness, size: Size, kinds: &[FloodKind]) -> R
     let is_ready = async || gateway.complete_call("GET /v1/markets/0/book", "").await.ok();
     harness.wait_for("the gateway", is_ready).await?;
     let honest = HonestLoad::start(harness, &accounts, rate, gateway).await?;
-    let scenario = FloodScenario { harness, size, accounts, honest, large_account };
+    let scenario = FloodScenario {
+        harness,
+        size,
+        accounts,
+        honest,
+        large_account,
+        flood_cores,
+        has_deep_book: Cell::new(false),
+    };
 
     let mut measurements = Vec::new();
     for &kind in if kinds.is_empty() { FloodKind::value_variants() } else { kinds } {
@@ -106,7 +131,9 @@ impl FloodScenario<'_> {
     async fn measure_flood(&self, kind: FloodKind) -> Result<Measurement> {
         let (harness, report) = (self.harness, &self.harness.report);
         let duration = Duration::from_secs(self.size.select_value(2, 10));
-        if kind == FloodKind::UnfillableFoks {
+        if matches!(kind, FloodKind::UnfillableFoks | FloodKind::MassCancels)
+            && !self.has_deep_book.replace(true)
+        {
             self.build_deep_book().await?;
         }
         // The previous flood's queues drain first.
@@ -114,7 +141,7 @@ impl FloodScenario<'_> {
         let calm_start = Instant::now();
         sleep(duration / 2).await;
 
-        let (flood, flood_start) = (Flood::new(harness)?, Instant::now());
+        let (flood, flood_start) = (Flood::new(harness, self.flood_cores)?, Instant::now());
         self.honest.take_refused_attempt_count();
         let account_count = self.start_flood(&flood, kind)?;
         let (growth_mib, node_name) = measure_growth_mib(harness.get_cluster(), duration).await?;
@@ -194,6 +221,32 @@ impl FloodScenario<'_> {
             FloodKind::Retries => {
                 flood.repeat_query(&Query::SubmitRequest(trader.sign_actions(vec![ioc; 256])), 64);
             }
+            FloodKind::Pipelined => {
+                for _ in 0..PIPELINED_CONNECTION_COUNT {
+                    let copy = harness.sender.create_trader(trader.get_account_id());
+                    flood.send_requests(copy, &[ioc; 16], 2_048);
+                }
+            }
+            FloodKind::InvalidSignatures => {
+                let mut forged = trader.sign_actions(vec![ioc]);
+                forged.request.request_id += 1;
+                flood.repeat_after_reconnecting(&Query::SubmitRequest(forged), 16);
+            }
+            FloodKind::StatusProbes => flood.repeat_query(&Query::GetStatus, 1_024),
+            FloodKind::GatewayAddresses => {
+                for (colluder, index) in create_colluders().zip(1..) {
+                    let source_address = Ipv4Addr::new(127, 0, 1, index);
+                    let gateway = GatewayClient::new(harness.get_cluster(), source_address)?;
+                    flood.send_through_gateway(gateway, colluder?, vec![unlock], 40);
+                }
+            }
+            FloodKind::ByzantineMatcher => flood.bypass_admission(trader, ioc, 8, 120),
+            FloodKind::MassCancels => {
+                for index in 0..self.count_book_makers() as u32 {
+                    let maker = self.accounts.create_book_maker(index);
+                    flood.send_once(maker, Action::CancelAll { market: None });
+                }
+            }
             FloodKind::GatewayOrders => {
                 flood.send_through_gateway(gateway, trader, vec![ioc; 256], 1_000)
             }
@@ -249,9 +302,13 @@ impl FloodScenario<'_> {
         })
     }
 
+    fn count_book_makers(&self) -> u64 {
+        self.size.select_value(20_000, 900_000) / LEVELS_PER_BOOK_MAKER
+    }
+
     async fn build_deep_book(&self) -> Result<()> {
-        let level_count = self.size.select_value(20_000, 900_000);
-        let maker_count = level_count / LEVELS_PER_BOOK_MAKER;
+        let maker_count = self.count_book_makers();
+        let level_count = maker_count * LEVELS_PER_BOOK_MAKER;
         let place_levels = async |index: u64| {
             let prices = (index + 1..=level_count).step_by(maker_count as usize);
             place_bids(self.harness, &self.accounts.create_book_maker(index as u32), prices).await
