@@ -28,6 +28,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [retry-record](retry-record.md) | How a retry gets its first result |
 | [account-order](account-order.md) | How an account's requests keep their order |
 | [fair-admission](fair-admission.md) | Allowances, and who is refused under overload |
+| [calls-that-execute-nothing](calls-that-execute-nothing.md) | Limiting refusals and replays, and shares of common queues |
 
 ## Consensus and cryptography
 

@@ -63,7 +63,5 @@ The cancel target of 150 ms was missed, and the cause was not measured.
 
 - One order can still remove every expired or own order in its way, or fill against a whole book. Each of those orders
   was paid for when it was placed, but the block is long.
-- Invalid signatures are limited per connection, so a client that reconnects gets a new budget.
-- A gateway's users share one SDK window per matcher. Accounts above their allowance that come from many addresses can
-  fill it while they wait.
+- Reconnections and a gateway's shared window were left to [a later decision](calls-that-execute-nothing.md).
 - A Byzantine matcher can admit accounts beyond their allowance, up to its share.
