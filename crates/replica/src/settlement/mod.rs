@@ -7,6 +7,7 @@ mod epoch_end;
 mod forwarder;
 mod machine;
 mod preexecutor;
+mod proposal_timer;
 mod queries;
 #[cfg(test)]
 mod tests;
