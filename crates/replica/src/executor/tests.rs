@@ -43,7 +43,11 @@ impl StateMachine for Counter {
     }
 
     fn capture_snapshot(&self) -> CapturedState {
-        CapturedState { chunks: Box::new(std::iter::empty()), estimated_bytes: self.0 }
+        CapturedState {
+            chunks: Box::new(std::iter::empty()),
+            estimated_bytes: self.0,
+            may_extend_delay: false,
+        }
     }
 
     fn create_view(&self) -> u64 {
