@@ -427,7 +427,7 @@ impl Application for SettlementApplication {
             return Build::Waiting;
         }
         let arrival = self.batches.find_run_arrival(&view.tip);
-        if (header.height.0 / 10) % 2 == 1 && arrival.is_some_and(|arrival| self.proposal_timer.should_wait(context, key, arrival)) {
+        if arrival.is_some_and(|arrival| self.proposal_timer.should_wait(context, key, arrival)) {
             // The block counts as begun, so the delay does not lengthen the block interval.
             return Build::Running;
         }
@@ -472,12 +472,6 @@ impl Application for SettlementApplication {
         source: CommitSource,
     ) -> Vec<Command<LedgerMachine>> {
         if source == CommitSource::Network {
-            if self.feeds_order_log {
-                let header = finalized.block.get_header();
-                let log_times: Vec<_> = finalized.payloads.iter().map(|it| (it.get_header().log_time.0 / 1000).to_string()).collect();
-                let (height, started_height) = (header.height, header.checkpoints.started_height);
-                eprintln!("PRB {height} {started_height} {} {}", context.wall_time.0 / 1000, log_times.join(" "));
-            }
             context.outputs.push(Output::Publish(Event::SettlementFinalized(finalized.clone())));
         }
         self.report_final_block(finalized.clone());

@@ -345,8 +345,7 @@ impl StateMachine for LedgerMachine {
         let chunks = Box::new(self.ledger.clone().into_chunks());
         let estimated_bytes = self.ledger.estimate_snapshot_bytes();
         // Under rules version 1, a leader may run a release that publishes after the plain delay.
-        static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-        let may_extend_delay = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 2 == 1 && self.ledger.get_view().rules_version >= RulesVersion::V2;
+        let may_extend_delay = self.ledger.get_view().rules_version >= RulesVersion::V2;
         CapturedState { chunks, estimated_bytes, may_extend_delay }
     }
 
