@@ -14,37 +14,13 @@ use bexley_types::{
 
 use crate::{
     Ledger, ReplayRecord,
-    account_store::{
-        AccountStore,
-        BalanceKind::{Available, Locked},
-    },
+    account_store::BalanceKind::{Available, Locked},
     listings::Listings,
     write_set::{WriteLog, WriteSet},
 };
 
 /// Receipts are decoded until they have this many fills, whose cache misses then overlap.
 const PREFETCH_FILL_COUNT: usize = 64;
-
-/// A fill's amounts start loading this many fills before it settles.
-const PREFETCH_DISTANCE: usize = 6;
-
-struct FillAmounts {
-    accounts: [AccountId; 2],
-    assets: [AssetId; 2],
-}
-
-/// The amounts of a group that are not prefetched yet, last first.
-#[derive(Default)]
-struct UpcomingAmounts(Vec<FillAmounts>);
-
-impl UpcomingAmounts {
-    #[inline(always)]
-    fn prefetch_next(&mut self, store: &AccountStore) {
-        if let Some(FillAmounts { accounts, assets }) = self.0.pop() {
-            accounts.into_iter().for_each(|account| store.prefetch_locked_amounts(account, assets));
-        }
-    }
-}
 
 struct DecodedReceipt<'a> {
     bytes: &'a [u8],
@@ -105,7 +81,6 @@ pub(super) struct Settlement<'a> {
     clock: LedgerTime,
     replay_record: &'a mut ReplayRecord,
     writes: WriteSet<'a>,
-    upcoming: UpcomingAmounts,
     totals: SettlementTotals,
     failures: Vec<ReceiptFailureRange>,
     /// Whether an unlock read an account without writing to it, or paid the fee account.
@@ -124,7 +99,6 @@ impl<'a> Settlement<'a> {
             clock,
             replay_record,
             writes,
-            upcoming: UpcomingAmounts::default(),
             totals: SettlementTotals::new(listings),
             failures: Vec::new(),
             has_order_dependent_unlock: false,
@@ -159,11 +133,7 @@ impl Settlement<'_> {
         let (mut receipts, mut receipt_index) = (batch.get_body().iter(), 0);
         while receipt_index < batch.get_header().receipt_count {
             self.decode_group(&mut receipts, group);
-            let mut amounts = std::mem::take(&mut self.upcoming.0);
-            self.list_amounts(group, &mut amounts);
-            self.upcoming.0 = amounts;
-            (0..PREFETCH_DISTANCE)
-                .for_each(|_| self.upcoming.prefetch_next(self.writes.get_accounts()));
+            self.prefetch_amounts(group);
             for receipt in &group.receipts {
                 let fills = &group.fills[receipt.fill_range.clone()];
                 let outcome = (self.resolve_receipt(receipt, fills, batch.get_header().deadline))
@@ -202,24 +172,22 @@ impl Settlement<'_> {
         }
     }
 
-    /// Lists the amounts of each fill in `group`, and starts loading the rows that a snapshot shares.
-    fn list_amounts(&self, group: &ReceiptGroup<'_>, amounts: &mut Vec<FillAmounts>) {
+    fn prefetch_amounts(&self, group: &ReceiptGroup<'_>) {
         let (accounts, markets) = (self.writes.get_accounts(), &self.listings.markets);
-        amounts.clear();
+        for fill in &group.fills {
+            accounts.prefetch_overlay_lock(fill.maker_account);
+            accounts.prefetch_overlay_lock(fill.taker_account);
+        }
         for DecodedReceipt { receipt, fill_range, .. } in &group.receipts {
             let market =
                 receipt.as_ref().and_then(|receipt| markets.get(usize::from(receipt.market.0)));
             let Some(market) = market else { continue };
+            let assets = [market.base_asset, market.quote_asset];
             for fill in &group.fills[fill_range.clone()] {
-                accounts.prefetch_overlay_lock(fill.maker_account);
-                accounts.prefetch_overlay_lock(fill.taker_account);
-                amounts.push(FillAmounts {
-                    accounts: [fill.maker_account, fill.taker_account],
-                    assets: [market.base_asset, market.quote_asset],
-                });
+                accounts.prefetch_locked_amounts(fill.maker_account, assets);
+                accounts.prefetch_locked_amounts(fill.taker_account, assets);
             }
         }
-        amounts.reverse();
     }
 
     fn credit_fees(&mut self) {
@@ -290,7 +258,6 @@ impl Settlement<'_> {
         let market = &self.listings.markets[usize::from(market.0)];
         let [base_fee, quote_fee] = self.writes.run_atomically(|writes| {
             fills.iter().try_fold([0, 0], |[base_total, quote_total], fill| {
-                self.upcoming.prefetch_next(writes.get_accounts());
                 let [base_fee, quote_fee] =
                     transfer_fill(writes, market, fee_rates, fill, deadline)?;
                 // Each fee left a balance, so the supply bounds the totals.
