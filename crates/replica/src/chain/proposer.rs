@@ -154,7 +154,7 @@ impl<A: Application> ProposalInputs<'_, A> {
             return None;
         }
         let height = parent.height.next();
-        let root = self.checkpoints.get_due_root(parent.checkpoints.started_height, timestamp);
+        let root = self.checkpoints.get_root(parent.checkpoints.started_height);
         let parameters = &context.environment.genesis.parameters;
         let header = BlockHeader {
             epoch,

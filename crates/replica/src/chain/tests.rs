@@ -5,18 +5,15 @@ use bexley_types::{
 };
 
 use super::{
-    Chain, ChainCompletion, Verdict,
+    Chain, Verdict,
     backlog::{BlockPool, BranchError},
-    checkpoints::{
-        Checkpoints, ScanSchedule, SnapshotStride, advance_checkpoints, apply_checkpoint_suspension,
-    },
+    checkpoints::{ScanSchedule, SnapshotStride, advance_checkpoints, apply_checkpoint_suspension},
     proposer::{ProposalInputs, VerificationRequest},
     sync::ChunkSpool,
 };
 use crate::{
     ChainConfig,
     completion::Completion,
-    executor::CapturedState,
     settlement::{SettlementApplication, SettlementChain},
     tests::{Fixture, START},
 };
@@ -171,34 +168,6 @@ fn a_small_late_or_underestimated_scan_ends_in_time() {
     ] {
         let jobs = list_scan_jobs(elapsed_us, estimated_bytes, total_bytes);
         assert!(jobs[jobs.len() - 1].0 < max_end_us, "total_bytes {total_bytes}");
-    }
-}
-
-#[test]
-fn a_large_ledger_is_published_later_but_within_the_interval() {
-    for (estimated_mib, may_extend_delay, expected_seconds) in
-        [(100, true, 20), (400, true, 50), (4_000, true, 57), (400, false, 20)]
-    {
-        let mut fixture = Fixture::new();
-        let header = BlockHeader::from_genesis(&fixture.genesis.header);
-        let (height, started_at) = (header.height, header.timestamp);
-        let config = ChainConfig::for_settlement();
-        let context = &mut fixture.create_context();
-        let mut checkpoints = Checkpoints::load(context, header.get_tier(), &config);
-        let (chunks, estimated_bytes) = (Box::new(std::iter::empty()), estimated_mib << 20);
-        let state = CapturedState { chunks, estimated_bytes, may_extend_delay };
-        checkpoints.queue_scan::<SettlementApplication>(context, header, state);
-        for completion in fixture.run_jobs() {
-            let Completion::Settlement(ChainCompletion::SliceScanned(result)) = completion else {
-                unreachable!()
-            };
-            assert!(checkpoints.handle_scanned_slice(&mut fixture.create_context(), result));
-        }
-        let is_due = |seconds: &u64| {
-            checkpoints.get_due_root(height, started_at.add_us(seconds * SECOND_US)).is_some()
-        };
-        assert_eq!((0..60).find(is_due), Some(expected_seconds));
-        assert!(checkpoints.get_root(height).is_some(), "a voter accepts an earlier publication");
     }
 }
 

@@ -34,8 +34,6 @@ pub(crate) struct CapturedState {
     pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     /// About the total length of `chunks`. It only paces the scan.
     pub estimated_bytes: u64,
-    /// Whether a large state postpones its publication, so that its scan is no faster.
-    pub may_extend_delay: bool,
 }
 
 pub(crate) trait StateMachine: Send + 'static {

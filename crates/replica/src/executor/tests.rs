@@ -43,11 +43,7 @@ impl StateMachine for Counter {
     }
 
     fn capture_snapshot(&self) -> CapturedState {
-        CapturedState {
-            chunks: Box::new(std::iter::empty()),
-            estimated_bytes: self.0,
-            may_extend_delay: false,
-        }
+        CapturedState { chunks: Box::new(std::iter::empty()), estimated_bytes: self.0 }
     }
 
     fn create_view(&self) -> u64 {

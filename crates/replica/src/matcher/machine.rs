@@ -206,8 +206,6 @@ impl StateMachine for EngineMachine {
 
     fn capture_snapshot(&self) -> CapturedState {
         CapturedState {
-            // A restarted matcher replays from its newest snapshot, which must be recent.
-            may_extend_delay: false,
             chunks: self.engine.capture_snapshot(),
             estimated_bytes: self.engine.estimate_snapshot_bytes(),
         }

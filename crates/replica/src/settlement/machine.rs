@@ -9,8 +9,8 @@ use bexley_ledger::{
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, RulesVersion, SettlementBlock, Transaction,
-    TransactionError, View,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError,
+    View,
     client_protocol::{EpochStart, Response},
 };
 
@@ -343,10 +343,7 @@ impl StateMachine for LedgerMachine {
 
     fn capture_snapshot(&self) -> CapturedState {
         let chunks = Box::new(self.ledger.clone().into_chunks());
-        let estimated_bytes = self.ledger.estimate_snapshot_bytes();
-        // Under rules version 1, a leader may run a release that publishes after the plain delay.
-        let may_extend_delay = self.ledger.get_view().rules_version >= RulesVersion::V2;
-        CapturedState { chunks, estimated_bytes, may_extend_delay }
+        CapturedState { chunks, estimated_bytes: self.ledger.estimate_snapshot_bytes() }
     }
 
     fn create_view(&self) -> SettlementView {

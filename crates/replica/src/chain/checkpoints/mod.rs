@@ -1,9 +1,8 @@
 //! Checkpoints: when they start and are published, and the snapshots behind them.
 //!
 //! A block starts a checkpoint of the state after it. Each node scans that state in the
-//! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, or
-//! later for a large state, and voters compare it with their own.
-//! A snapshot's chunk 0 is the block's header.
+//! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
+//! voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
 mod loading;
 mod rules;
@@ -13,11 +12,11 @@ mod stride;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, Checkpoint, Digest, SnapshotId, Tier, Timestamp, encode_value,
+    BlockHeader, BlockHeight, Checkpoint, Digest, SnapshotId, Tier, encode_value,
     merkle::MerkleTree,
 };
 
-use self::scan::{SnapshotScan, compute_publication_delay_us};
+use self::scan::SnapshotScan;
 pub(super) use self::{
     loading::restore_snapshot,
     rules::advance_checkpoints,
@@ -48,8 +47,6 @@ pub(super) struct Checkpoints {
     /// The newest checkpoint that this node only hashed.
     unstored: Option<Checkpoint>,
     captured_height: Option<BlockHeight>,
-    /// The newest scanned checkpoint, and when every voter should have its root.
-    publication: Option<(BlockHeight, Timestamp)>,
     /// No job runs during a replay, so a captured state would duplicate each account that changes.
     /// While this is set, a captured state is not scanned, and is dropped once it is published.
     skips_published: bool,
@@ -72,7 +69,6 @@ impl Checkpoints {
             roots: roots.collect(),
             unstored: None,
             captured_height: None,
-            publication: None,
             skips_published: false,
             active: None,
             queued: None,
@@ -90,12 +86,6 @@ impl Checkpoints {
     pub fn get_root(&self, height: BlockHeight) -> Option<Digest> {
         let unstored = self.unstored.filter(|unstored| unstored.height == height);
         self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
-    }
-
-    /// Returns the root that this node publishes in a block with `timestamp`, if the rules allow.
-    pub fn get_due_root(&self, height: BlockHeight, timestamp: Timestamp) -> Option<Digest> {
-        let is_early = self.publication.is_some_and(|due| due.0 == height && timestamp < due.1);
-        self.get_root(height).filter(|_| !is_early)
     }
 
     /// Returns whether the state after `header` must be captured, and counts it as captured.
@@ -132,11 +122,9 @@ impl Checkpoints {
         let (BlockHeader { height, timestamp, .. }, state) = self.queued.take()?;
         let parameters = &context.environment.genesis.parameters;
         let is_stored = self.stride.stores_checkpoint(parameters, timestamp);
-        let delay_us = compute_publication_delay_us(parameters, &state);
-        self.publication = Some((height, timestamp.add_us(delay_us)));
         let schedule = ScanSchedule::new(
             context.now,
-            (context.wall_time.get_us_since(timestamp), delay_us),
+            (context.wall_time.get_us_since(timestamp), parameters.checkpoint_delay_us),
             state.estimated_bytes,
             self.slice_bytes,
         );

@@ -1,13 +1,12 @@
 //! Hashes, and optionally writes, a captured state in short background jobs.
 //!
-//! The jobs are spread evenly over most of the delay until the publication, so that a checkpoint adds a small
+//! The jobs are spread evenly over most of `checkpoint_delay_us`, so that a checkpoint adds a small
 //! constant load instead of a burst on every node at once. Pacing affects no result. A state
 //! smaller than one slice, and a checkpoint that is already due, wait for no timer. See
 //! `journal/checkpoint-pacing.md`.
 
 use bexley_types::{
-    ChainParameters, Digest, MILLISECOND_US, MonotonicTime, SECOND_US, SnapshotId, SnapshotWriter,
-    Store,
+    Digest, MILLISECOND_US, MonotonicTime, SnapshotId, SnapshotWriter, Store,
     merkle::{MerkleTree, hash_leaf},
 };
 
@@ -20,22 +19,6 @@ const SCAN_PERCENT_OF_DELAY: u64 = 80;
 const MAX_SLICE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// A late scan does this many slices per job.
 const MAX_SLICES_PER_JOB: u64 = 16;
-
-/// A larger state extends its delay. The scan then takes about 1.5% of a core.
-const BYTES_PER_SECOND_OF_DELAY: u64 = 8 << 20;
-/// The next checkpoint cannot start before this one is published.
-const MAX_DELAY_PERCENT_OF_INTERVAL: u64 = 95;
-
-/// Returns the time from a checkpoint's start until an honest leader publishes it.
-pub(super) fn compute_publication_delay_us(
-    parameters: &ChainParameters,
-    state: &CapturedState,
-) -> u64 {
-    let paced_bytes = if state.may_extend_delay { state.estimated_bytes } else { 0 };
-    (paced_bytes.saturating_mul(SECOND_US) / BYTES_PER_SECOND_OF_DELAY)
-        .min(parameters.checkpoint_interval_us / 100 * MAX_DELAY_PERCENT_OF_INTERVAL)
-        .max(parameters.checkpoint_delay_us)
-}
 
 /// What a slice's job borrows.
 pub(crate) struct SnapshotScan {
