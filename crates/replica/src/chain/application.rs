@@ -45,7 +45,7 @@ pub(crate) enum Verdict {
 
 pub(crate) enum Build<P> {
     Finished(CompleteBlock<P>),
-    /// The block is begun, and will be finished soon. The chain asks again at each poll.
+    /// The executor is building the block. The chain asks again at each poll.
     Running,
     /// There is nothing to propose yet.
     Waiting,

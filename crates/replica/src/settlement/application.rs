@@ -20,7 +20,6 @@ use super::{
         LedgerMachine, LedgerOutcome, SettlementView,
     },
     preexecutor::Preexecutor,
-    proposal_timer::ProposalTimer,
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -77,7 +76,6 @@ pub(crate) struct SettlementApplication {
     build: Option<(BuildKey, BuildState)>,
     forwarder: Forwarder,
     preexecutor: Preexecutor,
-    proposal_timer: ProposalTimer,
 }
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
@@ -113,7 +111,6 @@ impl SettlementApplication {
             build: None,
             forwarder: Forwarder::default(),
             preexecutor: Preexecutor::new(),
-            proposal_timer: ProposalTimer::default(),
         };
         application.apply_outcome(context, installed);
         Ok(application)
@@ -425,11 +422,6 @@ impl Application for SettlementApplication {
                 self.start_execution(context, &branch.ancestors, None);
             }
             return Build::Waiting;
-        }
-        let arrival = self.batches.find_run_arrival(&view.tip);
-        if arrival.is_some_and(|arrival| self.proposal_timer.should_wait(context, key, arrival)) {
-            // The block counts as begun, so the delay does not lengthen the block interval.
-            return Build::Running;
         }
         self.batches.check_newest_certificate(context, &view.tip, &mut self.verifier);
         let run = self.batches.select_run(context, &view.tip, &mut self.verifier);

@@ -82,16 +82,6 @@ struct ReachableBatch<'a> {
     run_bytes: usize,
 }
 
-/// The timing of the batches that the next block could hold. They may be forged.
-#[derive(Clone, Copy)]
-pub(super) struct RunArrival {
-    pub last_sequence: u64,
-    /// When the batch of `last_sequence` arrived.
-    pub received_at: MonotonicTime,
-    /// The mean time between two of the batches, by the order log's clock.
-    pub period_us: u64,
-}
-
 impl BatchPool {
     pub fn new() -> Self {
         Self {
@@ -251,19 +241,6 @@ impl BatchPool {
         let keys = (batch_sequence - 1, FIRST_SOURCE)..(batch_sequence, FIRST_SOURCE);
         self.find_batch(&parent_digest).is_some()
             || self.candidates.range(keys).any(|(_, candidate)| candidate.is_verified)
-    }
-
-    /// Returns `None` unless the next block could hold two batches or more.
-    pub(super) fn find_run_arrival(&self, ledger: &LedgerHead) -> Option<RunArrival> {
-        let (ends, _) = self.find_reachable(ledger);
-        let (first, last) = (ends.first()?.1.batch.get_header(), ends.last()?.1.batch.get_header());
-        let copies = ends.iter().filter(|(key, _)| key.0 == last.batch_sequence);
-        Some(RunArrival {
-            last_sequence: last.batch_sequence,
-            received_at: copies.map(|(_, copy)| copy.received_at).min()?,
-            period_us: (last.log_time.get_us_since(first.log_time))
-                .checked_div(last.batch_sequence - first.batch_sequence)?,
-        })
     }
 
     /// Returns the longest run that ends in a verified certificate.

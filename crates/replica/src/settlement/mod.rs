@@ -7,7 +7,6 @@ mod epoch_end;
 mod forwarder;
 mod machine;
 mod preexecutor;
-mod proposal_timer;
 mod queries;
 #[cfg(test)]
 mod tests;

@@ -5,15 +5,12 @@ use bexley_ledger::{
 use bexley_types::{
     AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, GovernanceKeys, GovernanceOperation,
     GovernanceProposal, LedgerTime, OwnerCommand, OwnerOperation, Payload, ReceiptBatch, SECOND_US,
-    Transaction, TransactionError, View,
+    Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
 use super::{
-    BatchSource, Submission, Submitter,
-    batch_pool::{BatchPool, RunArrival},
-    preexecutor::Preexecutor,
-    proposal_timer::ProposalTimer,
+    BatchSource, Submission, Submitter, batch_pool::BatchPool, preexecutor::Preexecutor,
     transaction_pool::TransactionPool,
 };
 use crate::{
@@ -416,29 +413,4 @@ fn forgeries_from_many_sources_share_one_preexecution_budget() {
     pools.add_batch(1, &genuine, &genuine);
     pools.select_run();
     assert_eq!(select_batch(&pools, preexecutor, 0), Some(genuine));
-}
-
-#[test]
-fn a_proposal_waits_once_for_an_imminent_batch() {
-    let mut fixture = Fixture::new();
-    let interval_us = fixture.genesis.header.parameters.receipt_batch_interval_us;
-    // Each row has the period, the age of the newest batch, the next arrival and the expected delay.
-    for [period_us, age_us, arrival_us, expected_us] in [
-        [100, 60, 40, 40],
-        [100, 60, 1_000, 90],
-        [100, 10, 90, 0],
-        [100, 200, 10, 0],
-        [300, 200, 100, 0],
-    ]
-    .map(|row| row.map(|percent| interval_us * percent / 100))
-    {
-        let mut timer = ProposalTimer::default();
-        let delay_us = (0..2 * interval_us).find(|&elapsed_us| {
-            fixture.now = START.add_us(age_us + elapsed_us);
-            let last_sequence = u64::from(elapsed_us >= arrival_us);
-            let arrival = RunArrival { last_sequence, received_at: START, period_us };
-            !timer.should_wait(&mut fixture.create_context(), (View(1), Digest::ZERO), arrival)
-        });
-        assert_eq!(delay_us, Some(expected_us));
-    }
 }
