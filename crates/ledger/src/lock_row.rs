@@ -25,14 +25,17 @@ impl AssetBitmap {
     }
 
     /// Returns the number of set bits below `asset`, and its own bit if it has one.
-    #[inline]
+    #[inline(always)]
     fn rank_asset(&self, asset: AssetId) -> (usize, Option<bool>) {
         let (word_index, bit) = (usize::from(asset.0 / 64), 1 << (asset.0 % 64));
-        let word = self.0.get(word_index);
-        let lower_words = self.0.iter().take(word_index).copied();
-        let rank: u32 =
-            lower_words.chain(word.map(|word| word & (bit - 1))).map(u64::count_ones).sum();
-        (rank as usize, word.map(|word| word & bit != 0))
+        let mut rank = 0;
+        for (index, word) in self.0.into_iter().enumerate() {
+            if index == word_index {
+                return (rank + (word & (bit - 1)).count_ones() as usize, Some(word & bit != 0));
+            }
+            rank += word.count_ones() as usize;
+        }
+        (rank, None)
     }
 }
 
@@ -61,9 +64,13 @@ impl LockRow {
             let amounts = std::array::from_fn(|index| *entries.get(index).unwrap_or(&PADDING));
             return Self::Inline { lock, amounts };
         }
+        Self::create_spilled(lock, entries.into())
+    }
+
+    fn create_spilled(lock: PackedLock, amounts: Box<[AssetAmount]>) -> Self {
         let mut bitmap = AssetBitmap::default();
-        entries.iter().for_each(|entry| bitmap.toggle_asset(entry.asset));
-        Self::Spilled { lock, amounts: entries.into(), bitmap }
+        amounts.iter().for_each(|entry| bitmap.toggle_asset(entry.asset));
+        Self::Spilled { lock, amounts, bitmap }
     }
 
     #[inline]
@@ -148,9 +155,9 @@ impl LockRow {
                 amounts.copy_within(index..INLINE_AMOUNT_COUNT - 1, index + 1);
                 amounts[index] = entry;
             }
-            Self::Inline { amounts, .. } => {
+            Self::Inline { lock, amounts } => {
                 let entries = [&amounts[..index], &[entry], &amounts[index..]].concat();
-                *self = Self::new(self.get_lock(), &entries);
+                *self = Self::create_spilled(*lock, entries.into());
             }
             Self::Spilled { amounts, bitmap, .. } => {
                 bitmap.toggle_asset(entry.asset);
@@ -188,7 +195,11 @@ impl LockRow {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn count_lower_assets(amounts: &[AssetAmount; INLINE_AMOUNT_COUNT], asset: AssetId) -> usize {
-    amounts.iter().filter(|entry| entry.asset.0 < asset.0).count()
+    let mut count = 0;
+    for entry in amounts {
+        count += usize::from(entry.asset.0 < asset.0);
+    }
+    count
 }
