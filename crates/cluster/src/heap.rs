@@ -64,9 +64,7 @@ mod prefault {
     /// In mimalloc's small pages. It exceeds what a checkpoint allocates in one interval.
     const SMALL_HEADROOM_BYTES: usize = 4 * MIB;
     /// The first large blocks and the first checkpoint under load add about an eighth to the heap.
-    /// mimalloc keeps these block sizes in separate ranges. Each has a divisor of the loaded size.
-    const INITIAL_HEADROOM_SHARES: [(usize, usize); 4] =
-        [(PAGE_BYTES, 16), (32 << 10, 64), (256 << 10, 64), (MIB, 32)];
+    const INITIAL_SMALL_HEADROOM_DIVISOR: usize = 8;
     const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
 
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
@@ -106,31 +104,25 @@ mod prefault {
     pub fn maintain_small_headroom() {
         let loaded_bytes = get_peak_resident_bytes();
         if loaded_bytes >= MIN_RESIDENT_BYTES {
-            for (block_bytes, divisor) in INITIAL_HEADROOM_SHARES {
-                map_free_blocks(block_bytes, loaded_bytes / divisor);
-            }
+            map_free_blocks(loaded_bytes / INITIAL_SMALL_HEADROOM_DIVISOR);
         }
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         wait_for_large_heap();
         loop {
-            map_free_blocks(PAGE_BYTES, SMALL_HEADROOM_BYTES);
+            map_free_blocks(SMALL_HEADROOM_BYTES);
             thread::sleep(SMALL_HEADROOM_INTERVAL);
         }
     }
 
     /// mimalloc reuses the lowest free pages first, which these blocks leave mapped.
-    fn map_free_blocks(block_bytes: usize, total_bytes: usize) {
-        let blocks = (0..total_bytes / block_bytes).map(|_| create_mapped_block(block_bytes));
+    fn map_free_blocks(byte_count: usize) {
+        let blocks = (0..byte_count / PAGE_BYTES).map(|_| touch_new_page());
         drop(black_box(blocks.collect::<Vec<_>>()));
     }
 
-    fn create_mapped_block(block_bytes: usize) -> Vec<u8> {
-        let mut block = Vec::with_capacity(block_bytes);
-        block
-            .spare_capacity_mut()
-            .iter_mut()
-            .step_by(PAGE_BYTES)
-            .for_each(|byte| _ = byte.write(0));
+    fn touch_new_page() -> Vec<u8> {
+        let mut block = Vec::with_capacity(PAGE_BYTES);
+        block.push(0);
         block
     }
 
