@@ -63,8 +63,6 @@ mod prefault {
 
     /// In mimalloc's small pages. It exceeds what a checkpoint allocates in one interval.
     const SMALL_HEADROOM_BYTES: usize = 4 * MIB;
-    /// The first large blocks and the first checkpoint under load add about an eighth to the heap.
-    const INITIAL_SMALL_HEADROOM_DIVISOR: usize = 8;
     const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
 
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
@@ -98,26 +96,17 @@ mod prefault {
         }
     }
 
-    /// For a process with a memory limit. The loaded tables and the initial headroom keep their huge
-    /// pages, and later growth uses 4 KiB pages, so that a partly used size class or a missed fault
-    /// costs little.
+    /// For a process with a memory limit. The loaded tables keep their huge pages, and later growth
+    /// uses 4 KiB pages, so that a partly used size class or a missed fault costs little.
     pub fn maintain_small_headroom() {
-        let loaded_bytes = get_peak_resident_bytes();
-        if loaded_bytes >= MIN_RESIDENT_BYTES {
-            map_free_blocks(loaded_bytes / INITIAL_SMALL_HEADROOM_DIVISOR);
-        }
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         wait_for_large_heap();
         loop {
-            map_free_blocks(SMALL_HEADROOM_BYTES);
+            // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
+            let blocks = (0..SMALL_HEADROOM_BYTES / PAGE_BYTES).map(|_| touch_new_page());
+            drop(black_box(blocks.collect::<Vec<_>>()));
             thread::sleep(SMALL_HEADROOM_INTERVAL);
         }
-    }
-
-    /// mimalloc reuses the lowest free pages first, which these blocks leave mapped.
-    fn map_free_blocks(byte_count: usize) {
-        let blocks = (0..byte_count / PAGE_BYTES).map(|_| touch_new_page());
-        drop(black_box(blocks.collect::<Vec<_>>()));
     }
 
     fn touch_new_page() -> Vec<u8> {
