@@ -56,6 +56,8 @@ const MAX_WAIT_US: u64 = 1_500 * MILLISECOND_US;
 /// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WAIT_US`.
 const MAX_BURST_US: u64 = 2 * SECOND_US;
 const SUSTAINED_WAIT_US: u64 = 150 * MILLISECOND_US;
+/// A sustained overload ends once no request has expired for this long.
+const OVERLOAD_MEMORY_US: u64 = SECOND_US;
 pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The time in which the excess lane's queue usually drains.
 const EXCESS_RETRY_DELAY_US: u64 = SECOND_US;
@@ -163,6 +165,7 @@ pub(super) struct Admission {
     pipeline: PipelineWork,
     /// Since when the normal lane has had a queue.
     backlogged_at: Option<MonotonicTime>,
+    overloaded_until: MonotonicTime,
     excess_shared_until: MonotonicTime,
     /// A leaky bucket of the log's unexecuted actions.
     unexecuted_drained_at: MonotonicTime,
@@ -310,8 +313,10 @@ impl Admission {
         self.answered.push((waiting.caller, Err(error)));
     }
 
+    /// Refusals make clients back off, which empties the queue for a moment.
     fn is_overload_sustained(&self, now: MonotonicTime) -> bool {
-        self.backlogged_at.is_some_and(|at| now.get_us_since(at) >= MAX_BURST_US)
+        now < self.overloaded_until
+            || self.backlogged_at.is_some_and(|at| now.get_us_since(at) >= MAX_BURST_US)
     }
 
     fn has_capacity(&self, now: MonotonicTime, lane: Lane) -> bool {
@@ -377,6 +382,9 @@ impl Admission {
                 && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
             {
                 self.refuse_queued(&waiting, lane);
+                if is_sustained && lane == Lane::Normal {
+                    self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
+                }
             }
         }
         self.release_queued(now);
@@ -409,7 +417,8 @@ impl Admission {
 
     /// Adapts the window to a batch that executed `latency_us` after its release.
     pub fn record_batch(&mut self, now: MonotonicTime, latency_us: u64, work: PipelineWork) {
-        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal);
+        let is_overloaded = self.is_overload_sustained(now);
+        self.window.record_batch(now, latency_us, work.normal, self.pipeline.normal, is_overloaded);
     }
 
     /// Takes `work` out of the pipeline, and releases the queued requests that fit.

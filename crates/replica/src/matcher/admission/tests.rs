@@ -310,9 +310,8 @@ fn simulate_window(round_trip_us: u64) -> usize {
 #[test]
 fn the_window_covers_the_round_trip_and_a_bounded_queue() {
     let (near_count, distant_count) = (simulate_window(10_000), simulate_window(100_000));
-    // 20,000 actions a second, for the round trip and 100 to 150 ms.
-    assert!((2_200..3_200 + MIN_WINDOW_WORK).contains(&near_count), "{near_count}");
-    assert!((4_000..5_000 + MIN_WINDOW_WORK).contains(&distant_count), "{distant_count}");
+    assert!((MIN_WINDOW_WORK..1_200 + MIN_WINDOW_WORK).contains(&near_count), "{near_count}");
+    assert!((2_000..3_600 + MIN_WINDOW_WORK).contains(&distant_count), "{distant_count}");
 }
 
 #[test]
@@ -330,4 +329,17 @@ fn a_latency_of_100_ms_does_not_limit_a_matcher_without_a_backlog() {
     }
     let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
     assert_eq!(matcher.take_released_ids(), [id]);
+}
+
+#[test]
+fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
+    let mut matcher = TestMatcher::new();
+    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    for wait_us in [MAX_BURST_US, SUSTAINED_WAIT_US + 1, SUSTAINED_WAIT_US + 1] {
+        let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+        matcher.now = matcher.now.add_us(wait_us);
+        matcher.admission.expire_requests(matcher.now);
+        assert_eq!(matcher.take_refusals(), [(id, RequestError::Overloaded)]);
+    }
+    assert!(!matcher.admission.is_overload_sustained(matcher.now.add_us(OVERLOAD_MEMORY_US)));
 }

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use bexley_types::{MILLISECOND_US, MonotonicTime};
 
 /// Near capacity, blocks are large and take this much longer than small ones.
-const QUEUE_DELAY_TARGET_US: u64 = 100 * MILLISECOND_US;
+const BUSY_DELAY_TARGET_US: u64 = 100 * MILLISECOND_US;
+/// In a sustained overload, orders are refused anyway, so throughput yields to the cancels' latency.
+const OVERLOAD_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
@@ -61,12 +63,14 @@ impl Window {
         latency_us: u64,
         work: usize,
         pipeline_work: usize,
+        is_overloaded: bool,
     ) {
         self.base_latency.record_sample(now, latency_us, self.get_size().min(pipeline_work));
         let base_us = self.base_latency.estimate_us;
         self.completions.push_back((now, work));
         self.completed_work += work;
-        let target_us = base_us + QUEUE_DELAY_TARGET_US.max(base_us / 2);
+        let delay_us = if is_overloaded { OVERLOAD_DELAY_TARGET_US } else { BUSY_DELAY_TARGET_US };
+        let target_us = base_us + delay_us.max(base_us / 2);
         while let Some((_, expired_work)) =
             self.completions.pop_front_if(|(at, _)| now.get_us_since(*at) > target_us)
         {
