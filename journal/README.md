@@ -83,6 +83,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [client-steering](client-steering.md) | Moving accounts to faster matchers |
 | [state-machine-tuning](state-machine-tuning.md) | CPU time of the ledger and the matching engine |
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
+| [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
 | [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |
 
