@@ -94,6 +94,9 @@ impl WallClock {
 pub(crate) struct TimestampTrend {
     last_timestamp: Timestamp,
     last_recorded_at: MonotonicTime,
+    /// When `last_timestamp` was the current time. It precedes `last_recorded_at` for a block that
+    /// commits late, such as after a pause.
+    last_current_at: MonotonicTime,
     /// The values of the two lines at monotonic time 0.
     proposal_origin_us: u64,
     limit_origin_us: u64,
@@ -105,6 +108,8 @@ impl TimestampTrend {
         if timestamp < self.last_timestamp {
             *self = Self::default();
         }
+        let advance_us = timestamp.get_us_since(self.last_timestamp);
+        self.last_current_at = now.min(self.last_current_at.add_us(advance_us));
         (self.last_timestamp, self.last_recorded_at) = (timestamp, now);
         let compute_origin_us = |elapsed_us| timestamp.0.saturating_sub(elapsed_us);
         self.proposal_origin_us = self.proposal_origin_us.max(compute_origin_us(now.0 / 2));
@@ -134,7 +139,7 @@ impl TimestampTrend {
         let difference_us = timestamp.get_us_since(other.last_timestamp);
         let silent_at = other.last_recorded_at.add_us(MAX_JUMP_US);
         (timestamp.get_us_since(parent).min(difference_us) > MAX_JUMP_US)
-            .then(|| silent_at.min(self.last_recorded_at.add_us(difference_us)))
+            .then(|| silent_at.min(self.last_current_at.add_us(difference_us)))
     }
 
     fn extend_parent(&self, parent: Timestamp, extrapolated: Timestamp) -> Timestamp {
