@@ -296,3 +296,18 @@ fn wait_for_a_proposal_does_not_count_as_a_round() {
     cluster.wait_for_blocks(5);
     assert!(cluster.find_longest_gap_us(height) < 240 * MILLISECOND_US);
 }
+
+#[test]
+fn a_final_header_predicts_the_proposers_of_the_next_two_blocks() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 23, 1);
+    cluster.wait_for_blocks(100);
+    let schedule = bexley_consensus::LeaderSchedule::new(&cluster.keys.committee);
+    let mut term_count = 0;
+    for [(parent, _), (child, _), (grandchild, _)] in cluster.checker.chain.array_windows() {
+        let [leader, successor] = schedule.predict_leaders(Some(parent));
+        assert_eq!(child.proposer, leader);
+        assert!([leader, successor].contains(&grandchild.proposer));
+        term_count += usize::from(grandchild.proposer != leader);
+    }
+    assert!(term_count > 1);
+}

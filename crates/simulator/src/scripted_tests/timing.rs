@@ -172,7 +172,7 @@ fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
         simulation.measure_trade_us();
         let (initial_count, until_us) =
             (count_resends(simulation), simulation.get_now_us() + 20 * SECOND_US);
-        simulation.conditions.disk_delay_us = Condition { severity: SECOND_US / 5, until_us };
+        simulation.conditions.disk_delay_us = Condition { severity: SECOND_US / 2, until_us };
         simulation.advance_time(20 * SECOND_US);
         assert_eq!(count_resends(simulation), initial_count);
         simulation.conditions.receipts_held_until_us = simulation.get_now_us() + 2 * SECOND_US;
