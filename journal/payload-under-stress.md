@@ -52,6 +52,9 @@ The second row is `c13e9f1` with its parent `cc98d10`, without the row retries a
 not measured singly. Relay choice explains the last column, since no pull happened after the third block. What remained was dead leaders
 ([dead-leaders-and-relays.md](dead-leaders-and-relays.md)). The returning validators' catch-up raised p99 from 225 to 333 ms for one second.
 
+With 1,000 validators and a release build of `137d8a4`, which also has that entry's changes, the worst second had 496 ms and the second of the heal
+455. No view was lost in that one run, so the leader was among the survivors.
+
 ## The faster pulls made the crash worse
 
 A batch in a crash holds up to 250 KB, and a relay needs 100 ms or more to send it to its row. The leader has it earlier, and once it executed batches
@@ -89,4 +92,8 @@ neighbors, so it lagged the batches. A leader now executes at the replica thread
 
 The second run also had changes to the matchers and to the end of a slow leader's term, so it does not isolate this one. Each run lost one view to a
 leader that never proposed. The matchers, whose machines were 11 to 29% idle, refused 77,000 and 18,000 requests, and ack p99 exceeded 2 s.
-Settlement thus slows in proportion, but the crash still misses its target of 800 ms.
+Settlement thus slows in proportion.
+
+A release build of `137d8a4`, with faster matchers but without the leader's priority, refused nothing with 1,000 validators. Final p50 was 455 ms and p99
+1,221, which misses the target of 800. Ack p99 was 259 ms, the wait for a proposal 800 and finalization 500, and one view was lost. Not tried: raising
+the successor's priority too, counting the build in a leader's slowness, and splitting a large batch's rows among several matchers.
