@@ -19,6 +19,8 @@ use crate::{
     signing::{ByzantineMember, sign_request, sign_transaction},
 };
 
+/// The validators are ready by then, even if the late one leads the first view.
+const TRANSACTION_TICK: u8 = 9;
 const LATE_START_TICK: u8 = 16;
 const ROTATION_TICK: u8 = 20;
 pub const TICK_COUNT: u8 = 40;
@@ -244,7 +246,7 @@ impl Scenario {
         }
         let operation = GovernanceOperation::ScheduleMatchers(self.next_matchers.set.clone());
         let transactions = match tick {
-            3 => list_transactions(&self.genesis),
+            TRANSACTION_TICK => list_transactions(&self.genesis),
             ROTATION_TICK => {
                 vec![self.genesis.sign_proposal(GovernanceProposal::new(4, operation))]
             }
