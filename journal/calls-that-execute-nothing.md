@@ -39,6 +39,19 @@ With 12 matchers and 16 validators on one otherwise idle 32-core virtual machine
 machine used 17 cores and waited for its host for 5 to 9 more. Any work that a flood added then raised the latency, whether or not
 it was on an ack's path. The scenario now also runs with a machine for each matcher; see [Performance](../docs/performance.md#floods).
 
+## Results
+
+The changes were measured only together (`b8f3fa4` and `fa0d994`), with a machine for each matcher, so no figure here is a pair with the
+first table's. Calm ack p99 was 32 ms. Retries took 42, missing cancels 40, and unlocks 43. Five of 19 floods missed 1.5 times calm:
+
+| Flood | Times calm, in each run | What is known |
+|---|---|---|
+| Idle `ioc` | 3.05; 2.01; 2.63 | In the first run, the median rose from 19 to 22 ms. The p99 came from two stalls, of 105 ms at the flood's start and of 147 ms in its ninth second. |
+| Invalid signatures | 7.25; 2.46; 5.25 | Only 2,150 calls were made in 10 s. In the first run, one stall of 284 ms in the seventh second set the p99, and transfers stalled too. Its cause was not found. |
+| Account views | 13.10; 3.82 | 650 views of 10,000 orders a second came over the link that the honest client used. Transfers, which no matcher handles, slowed as much, so the link is the likely cause. A flooder on a machine of its own would settle it. |
+| 100 accounts' orders | 1.52; 2.76 | Their allowances permit the 100,000 units a second that executed. |
+| 450 `cancel_all`s of 2,000 orders | 5.32 | The window for large removals is per matcher, so 12 matchers admit 48,000 at once. A common window would delay makers' cancels in a crash instead. It was not built. |
+
 ## No rule bounds removals per block
 
 A rule that stops an order's sweep over expired orders must cancel its remainder, or leave the book crossed. Whoever rests such orders at the
