@@ -89,7 +89,7 @@ fn create_config(
     let committee = Committee::for_validators(NativeCrypto::new_shared(), &cluster.genesis);
     ConsensusConfig {
         is_first_start: false,
- restart_survivor_count: None,
+        restart_survivor_count: None,
         committee: Arc::new(committee.expect("the generated members are valid")),
         member_index,
         node_signer,
