@@ -323,9 +323,9 @@ impl<A: Application> Chain<A> {
         self.synchronizer.set_subscribes_to_payloads(subscribes_to_payloads);
     }
 
-    /// From now on, no snapshot skips the start of a book generation.
-    pub fn require_book_starts(&mut self) {
-        self.synchronizer.require_book_starts();
+    /// From now on, no snapshot skips the start of a book generation after `generation`.
+    pub fn require_book_starts_after(&mut self, generation: BookGeneration) {
+        self.synchronizer.require_book_starts_after(generation);
     }
 
     /// `lists` are those of the finalized ledger, by `Tier`.

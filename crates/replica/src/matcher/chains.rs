@@ -99,6 +99,9 @@ impl Chains {
     /// Restarts the order log with empty books after a forced closure. An archive fetches the rest
     /// of the closed generation afterwards.
     pub fn restart_books(&mut self, context: &mut Context<'_>, start: BookStart) {
+        if context.environment.config.order_log.is_archive {
+            self.settlement.require_book_starts_after(get_book_generation(&start.anchor));
+        }
         if start.anchor.height > self.order_log.get_height() {
             self.order_log.stop_voting();
             let engine = MatchingEngine::new(start.ledger, &start.anchor);

@@ -56,8 +56,8 @@ pub(crate) fn load_settlement_chain(
     let mut application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
     let mut chain = Chain::new(context, config, &mut application, header, records);
     application.get_tracker_mut().poll(context, &mut chain);
-    if archived_generation.is_some() {
-        chain.require_book_starts();
+    if let Some(generation) = archived_generation {
+        chain.require_book_starts_after(generation);
     }
     Ok((chain, application))
 }

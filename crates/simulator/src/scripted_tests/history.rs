@@ -64,6 +64,23 @@ fn an_archive_obtains_a_closed_generation_from_a_holder_that_returns_late() {
 }
 
 #[test]
+fn an_archive_that_stops_between_a_closure_and_the_next_set_replays_the_book_start() {
+    run_script(false, |simulation| {
+        simulation.wait_for_pruning();
+        simulation.close_active_epoch();
+        simulation.advance_time(10 * SECOND_US);
+        simulation.retire_node(ARCHIVE);
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        // Beyond the lag at which a node prefers a snapshot to the blocks.
+        simulation.advance_time(100 * SECOND_US);
+        let height = simulation.get_log_height();
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_until(|it| it.has_block(ARCHIVE, Tier::OrderLog, height));
+    });
+}
+
+#[test]
 fn a_standby_keeps_a_closed_generation_until_the_archive_lists_it_as_a_follower() {
     run_script(false, |simulation| {
         let standby = simulation.add_matchers()[0];

@@ -9,7 +9,9 @@ mod verification;
 
 use std::marker::PhantomData;
 
-use bexley_types::{Block, BlockHeader, BlockHeight, Epoch, NodeKey, SECOND_US, SnapshotId, Tier};
+use bexley_types::{
+    Block, BlockHeader, BlockHeight, BookGeneration, Epoch, NodeKey, SECOND_US, SnapshotId, Tier,
+};
 
 #[cfg(test)]
 pub(super) use self::chunk_spool::ChunkSpool;
@@ -60,8 +62,9 @@ pub(super) struct Synchronizer<A> {
     invalid_proofs: Budget<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
     subscribes_to_payloads: bool,
-    /// Whether no snapshot may skip the start of a book generation, as on an order log archive.
-    replays_book_starts: bool,
+    /// On an order log archive, the newest generation whose books have started. No snapshot may skip
+    /// a later start, which can follow the header's change of generation by any number of blocks.
+    started_generation: Option<BookGeneration>,
     application: PhantomData<A>,
 }
 
@@ -75,7 +78,7 @@ impl<A: Application> Synchronizer<A> {
             announcements_in_flight: Vec::new(),
             invalid_proofs: Budget::new(INVALID_PROOFS_PER_SECOND),
             subscribes_to_payloads: true,
-            replays_book_starts: false,
+            started_generation: None,
             application: PhantomData,
         }
     }
@@ -84,8 +87,8 @@ impl<A: Application> Synchronizer<A> {
         self.subscribes_to_payloads = subscribes_to_payloads;
     }
 
-    pub fn require_book_starts(&mut self) {
-        self.replays_book_starts = true;
+    pub fn require_book_starts_after(&mut self, generation: BookGeneration) {
+        self.started_generation = self.started_generation.max(Some(generation));
     }
 
     pub fn get_download(&self) -> Option<&Download> {
@@ -309,8 +312,9 @@ impl<A: Application> Synchronizer<A> {
         let committed = state.get_header();
         let is_far_behind = tip.timestamp.get_us_since(committed.timestamp) > MAX_REPLAY_LAG_US;
         let skips_required_block = state.config.is_archive
-            || (self.replays_book_starts
-                && get_book_generation(tip) > get_book_generation(committed));
+            || self.started_generation.is_some_and(|started| {
+                get_book_generation(tip) > started.min(get_book_generation(committed))
+            });
         let is_useful = checkpoint.height > committed.height
             && !skips_required_block
             && (is_far_behind || !has_next_block);
