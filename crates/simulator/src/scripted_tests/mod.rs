@@ -4,6 +4,7 @@
 mod history;
 mod rotation;
 mod timing;
+mod validators;
 
 use bexley_replica::Role;
 use bexley_types::{Epoch, EpochStatus, GovernanceOperation, SECOND_US, Tier};

@@ -39,6 +39,8 @@ pub(super) struct CatchUp {
     prefers_archive: bool,
     /// A follower's sync peers may all have left their committee and stopped.
     has_silent_publisher: bool,
+    /// The last request has no response. A member's sync peers may all have been retired too.
+    is_unanswered: bool,
 }
 
 impl CatchUp {
@@ -112,8 +114,10 @@ impl CatchUp {
             .or(archive.filter(|_| self.prefers_archive))
             .or_else(|| context.environment.choose_peer(&state.sync_peers));
         // Alternating reaches the archives even if every sync peer is gone.
-        let may_lack_peers =
-            std::mem::take(&mut self.has_silent_publisher) || state.lifecycle != Lifecycle::Ready;
+        let may_lack_peers = std::mem::take(&mut self.has_silent_publisher)
+            || self.is_unanswered
+            || state.lifecycle != Lifecycle::Ready;
+        self.is_unanswered = true;
         self.prefers_archive = !self.prefers_archive && may_lack_peers;
         let config = &state.config;
         let interval_us = if expects_blocks {
@@ -131,7 +135,9 @@ impl CatchUp {
 
     /// Returns whether this history was requested, and if so ends the request.
     pub fn take_request(&mut self, sender: NodeKey, from_height: BlockHeight) -> bool {
-        self.request.take_if(|it| (it.peer, it.from_height) == (sender, from_height)).is_some()
+        let request = self.request.take_if(|it| (it.peer, it.from_height) == (sender, from_height));
+        self.is_unanswered &= request.is_none();
+        request.is_some()
     }
 
     /// No request leaves until `finish_verification`.

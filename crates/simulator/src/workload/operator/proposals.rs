@@ -23,7 +23,7 @@ impl Simulation {
         false
     }
 
-    pub(super) fn propose_rules(&mut self) {
+    pub fn propose_rules(&mut self) {
         let height =
             BlockHeight(self.checkers.ledger.get_height().0 + self.random.draw_integer(0..40));
         let activation = RulesActivation { version: RulesVersion::NEWEST, height };

@@ -58,7 +58,7 @@ impl Simulation {
         self.set_proposal(GovernanceOperation::ScheduleValidators(change));
     }
 
-    fn create_record(&self, node: NodeId, epoch: Epoch) -> bexley_types::Member {
+    pub fn create_record(&self, node: NodeId, epoch: Epoch) -> bexley_types::Member {
         let (genesis, index) = (&self.genesis, self.nodes[node].key_index);
         let mut single = TestCommittee::new(
             &genesis.crypto,
