@@ -27,6 +27,10 @@ fixed allowance over the parent's timestamp would let a Byzantine leader add it 
 extrapolate the final timestamps at 3/4 of real time and leaders at 1/2. The difference gives a node that has just
 restarted its margin.
 
+A matcher counts a hold from the time at which the order log's last block was current, and not from its commit. A block
+that was in flight during a pause commits late, and counting from then started the hold again. That time is a running
+minimum, so it does not recover after a period of slow timestamps, and later holds are shorter by that much.
+
 ## Result
 
 In the simulator, every trade settles within 4 s, which is the test's limit:

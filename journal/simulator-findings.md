@@ -22,8 +22,12 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 686 | Trading does not resume after a total power loss. | Final blocks more than 16 ahead existed only in vote logs, and nobody asked for them. | After 2 s without a commit, parents are fetched at any distance. |
 | 10079222 | An order log archive that was down during two rotations never catches up. | The new members had loaded snapshots, and the old set was shut down with the only copies. | A scheduled member counts only once it holds every block that the archives have not confirmed. |
 | 1193, under the strict `History` check | A node prunes a block of a closed generation that no archive has. | An archive confirmed one end height, which passed over the closed generation once it gave up the search. | It confirms exactly the heights that it holds, and never stops asking for the rest. |
+| 910063319 | An order log archive never leaves a closed generation. | Settlement headers change generation at the closure, but the books start when the next set activates. The archive stopped between the two, and then downloaded a snapshot from after the start. | It compares a peer's generation with the newest one whose books it has started. |
+| 940039174, and 950000143 with 25 validators | A validator stays in an ended epoch. In the first seed, the next set lacked a quorum without it. | A ready member asked only its own epoch's members for history, and they had been retired. | After an unanswered request, it alternates with the archives. |
 
-[History retention](history-retention.md) has the design of the last two fixes. They replace the 30 s search
+The last two each have a scripted test that fails without the fix.
+
+[History retention](history-retention.md) has the design of the fixes for 10079222 and 1193. They replace the 30 s search
 and the deletion of the anchor snapshot in the earlier rows.
 
 The first four rows came from the first 600 seeds with faults. I inferred the causes of seeds 357
