@@ -11,6 +11,9 @@ use crate::{
 const MAX_RETRY_INTERVAL_US: u64 = SECOND_US;
 /// After this many attempts, every fourth goes to an arbitrary member, which is dialed.
 const NEIGHBOR_ATTEMPT_COUNT: u64 = 16;
+/// After this many nullified views in a row, a peer may hold a higher tip, and so expect other
+/// leaders. A prompt nullification can end each view before an abandoned view's request is due.
+const STALLED_VIEW_COUNT: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Synchronizer {
@@ -29,7 +32,10 @@ impl Synchronizer {
     pub fn schedule_request(&mut self, context: &Context, simplex: &Simplex) {
         let view = simplex.get_view();
         let is_lagging = context.peers.find_peer_ahead(view).is_some();
+        let is_stalled =
+            view.0.saturating_sub(simplex.get_chain().get_tip_view().0) > STALLED_VIEW_COUNT;
         if !is_lagging
+            && !is_stalled
             && !simplex.get_view_state().is_abandoned
             && simplex.get_chain().can_extend_tip(view)
         {

@@ -525,3 +525,23 @@ fn late_evidence_of_a_rollback_prevents_a_second_notarize_vote() {
     let expected = [Vote::Notarize(block.get_reference()), Vote::Nullify(View(3))];
     assert_eq!(subject.list_votes(), expected);
 }
+
+#[test]
+fn three_consecutive_nullified_views_trigger_a_sync_request() {
+    let mut subject = Subject::new();
+    let timeout_us = subject.cluster.create_config(0).min_view_timeout_us;
+    let mut has_request_after_nullification = |view: u64, duration_us: u64| {
+        let mut outputs = subject.receive_quorum(Vote::Nullify(View(view)));
+        subject.now = subject.now.add_us(duration_us);
+        outputs.extend(subject.poll_node());
+        outputs
+            .iter()
+            .any(|output| matches!(output, Output::Send { message: Message::SyncRequest(_), .. }))
+    };
+    // The first request is due within `timeout_us / 4`.
+    assert!(!has_request_after_nullification(1, timeout_us / 4));
+    assert!(!has_request_after_nullification(2, timeout_us / 4));
+    assert!(has_request_after_nullification(3, timeout_us / 4));
+    // The request timer also spans views that are shorter than its interval.
+    assert!((4..30).any(|view| has_request_after_nullification(view, timeout_us / 50)));
+}
