@@ -129,6 +129,7 @@ impl<A: Application> Chain<A> {
                 tip: None,
                 lifecycle: Lifecycle::CatchingUp,
                 sync_peers: Vec::new(),
+                successors: Vec::new(),
                 listed_archives: Vec::new(),
             },
         };
@@ -302,6 +303,10 @@ impl<A: Application> Chain<A> {
     /// Sets the nodes to ask for blocks and snapshots, besides the archives.
     pub fn set_sync_peers(&mut self, node_keys: Vec<NodeKey>) {
         self.state.sync_peers = node_keys;
+    }
+
+    pub fn set_successors(&mut self, node_keys: Vec<NodeKey>) {
+        self.state.successors = node_keys;
     }
 
     pub fn get_sync_peers(&self) -> &[NodeKey] {

@@ -27,6 +27,8 @@ pub(super) struct ChainState {
     pub lifecycle: Lifecycle,
     /// The nodes to ask for blocks and snapshots, besides the archives.
     pub sync_peers: Vec<NodeKey>,
+    /// The members that a scheduled committee adds. They may hold the only copies of the epoch's end.
+    pub successors: Vec<NodeKey>,
     /// The archives on the ledger, which replace those of `config` unless there are none.
     pub listed_archives: Vec<NodeKey>,
 }

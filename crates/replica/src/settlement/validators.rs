@@ -152,11 +152,14 @@ impl ValidatorTracker {
         for member in newest.get_members() {
             context.register_peer(member.node_key, &member.peer_address, false);
         }
+        let mut successors = Vec::new();
         for member in self.schedule.iter().flat_map(|schedule| &schedule.change.added) {
             if newest.find_member(&member.node_key).is_none() {
                 context.register_peer(member.node_key, &member.peer_address, false);
+                successors.push(member.node_key);
             }
         }
+        chain.set_successors(successors);
         let retired = std::mem::replace(&mut self.registered, newest.clone());
         (retired.iter_node_keys().filter(|node_key| newest.find_member(node_key).is_none()))
             .for_each(|node_key| context.release_peer(node_key));

@@ -30,6 +30,7 @@ fn count_confirmations_until_pruning(
         tip: None,
         lifecycle: Lifecycle::Ready,
         sync_peers: Vec::new(),
+        successors: Vec::new(),
         listed_archives: ledger_archives
             .iter()
             .map(|byte| create_archive(*byte).node_key)

@@ -107,7 +107,13 @@ impl CatchUp {
         if self.request.is_some() || self.is_verifying || !context.is_due(self.next_request_at) {
             return;
         }
-        let archive = context.environment.choose_peer(&state.list_history_sources());
+        let asks_successor = self.is_unanswered
+            && !state.successors.is_empty()
+            && context.environment.rng.random_ratio(1, 2);
+        let archive = match asks_successor {
+            true => context.environment.choose_peer(&state.successors),
+            false => context.environment.choose_peer(&state.list_history_sources()),
+        };
         // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
         let keeps_peer = context.environment.rng.random_ratio(3, 4);
         let peer = (self.productive_peer.take().filter(|_| keeps_peer))
