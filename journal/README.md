@@ -87,6 +87,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [checkpoint-pacing](checkpoint-pacing.md) | How checkpoints are kept from delaying trading |
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
+| [runs-against-0.1.0](runs-against-0.1.0.md) | Alternating runs against release 0.1.0, and under stress |
 | [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |
 
 ## Clients and interfaces

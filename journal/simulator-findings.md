@@ -24,8 +24,11 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 1193, under the strict `History` check | A node prunes a block of a closed generation that no archive has. | An archive confirmed one end height, which passed over the closed generation once it gave up the search. | It confirms exactly the heights that it holds, and never stops asking for the rest. |
 | 910063319 | An order log archive never leaves a closed generation. | Settlement headers change generation at the closure, but the books start when the next set activates. The archive stopped between the two, and then downloaded a snapshot from after the start. | It compares a peer's generation with the newest one whose books it has started. |
 | 940039174, and 950000143 with 25 validators | A validator stays in an ended epoch. In the first seed, the next set lacked a quorum without it. | A ready member asked only its own epoch's members for history, and they had been retired. | After an unanswered request, it alternates with the archives. |
+| 970082975 | The order log never commits again. | Two Byzantine members gave one honest node the notarization of a nullified view, so it expected other leaders. They then nullified each view before any request for certificates was due. | A node asks for certificates after three nullified views in a row. A second model reviewed this. |
+| 970013281 | After a power loss during a handover, the next validator set never starts. | Only the set of the ended epoch held its last blocks. The archives and the next set were still an epoch behind, and asked nobody in it. | After an unanswered request, a node also asks the scheduled validators. |
 
-The last two each have a scripted test that fails without the fix.
+The first three of the last four rows have a test that fails without the fix. For 970013281, a scripted test passed without the
+fix and was dropped. The evidence is that seed, whose trace is the same up to the power loss.
 
 [History retention](history-retention.md) has the design of the fixes for 10079222 and 1193. They replace the 30 s search
 and the deletion of the anchor snapshot in the earlier rows.
@@ -122,7 +125,7 @@ of bugs above has the later fix.
 
 ## Runs
 
-Every seed has at least one fault, and at least 100 views of the two chains together (about 235 on
+Every seed has at least one fault, and at least 100 views of the two chains together (about 300 on
 average). The runs of 100,000 seeds used separate machines.
 
 | Commit | Size | Seeds | Failed |
@@ -142,6 +145,14 @@ average). The runs of 100,000 seeds used separate machines.
 | `fd039e2` | 1,000 validators | 12 (from 50000000) | 0 |
 | `de3afae` | Chosen by the seed | 100,800 (from 60000000) | 2 (60161272 and 60163750; see below) |
 | With the operator's correction | Chosen by the seed | 15,500 (from 70000000), and 85,340 more that were unfinished when the machines were released | 1 among the unfinished (70125192, fixed afterwards) |
+| The code of `085d113` | Chosen by the seed | 100,800 (from 910000000) | 1 (910063319, fixed afterwards) |
+| The code of `e0de3ec` | Chosen by the seed; 25 validators | 100,800 (from 940000000); 1,204 | 1 (940039174); 1 (950000143), both fixed afterwards |
+| The code of `c19c9a4` | Chosen by the seed; 25 validators | 100,800 (from 970000000); 1,204 | 3 (970013281 and 970082975, fixed afterwards; 970085505, see below); 0 |
+| The code of `6781a8d` | Chosen by the seed | 100,800 (from 1010000000) | 1 (1010066156, see the known gaps) |
+| The code of `dcd1ecd` | Chosen by the seed; 25 validators | 100,800 (from 1110000000); 1,204 | 2 (1110008098 and 1110019168, see the known gaps); 0 |
+| The code of `dcd1ecd` | 1,000 validators, 12 matchers | 8, and 6 unfinished after 160 s | 0 |
+
+At `b25ba32`, all 25 planted bugs were caught, the last at seed 1587.
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
@@ -160,8 +171,20 @@ That was right, because every simulated stop drops unsynced writes. A scripted t
 counting as a holder exactly when a stop drops some of its writes. That is looser for a process crash, and stricter for
 a power loss that drops nothing. Removing it at every stop would have hidden a bug that loses synced certificates.
 
+**Seed 970085505 was a mistake of the vote checker.** A node with an undetected old disk waited for two stalled views, signed a
+conflicting vote as the documented exception allows, and crashed before it sent it. The checker counted the wait from the
+next start. It now applies the exception to the votes in the log at the time of each stop.
+
 ## Known gaps
 
+- **Seeds 1110008098 and 1110019168 still fail: trading never resumes.** More than `f` matchers restart after a forced closure, when they
+  have a settlement snapshot from after the book start but no order log snapshot of the new generation. They load the closed
+  generation. I infer that they can then neither rebuild the start nor download a later state, because no checkpoint of
+  the generation is published. Storing the start state on every matcher before it votes should fix it. The first seed
+  also fails at `085d113`.
+- **Seed 1010066156 still fails.** A power loss takes a sealed epoch's last block from the old members and the archives, and
+  the next set, which holds it, is destroyed. The following set never starts. I infer that the survivors hold the last batch's
+  certificate without the batch, so that the simulated operator wrongly does not close the sealed epoch. That is unconfirmed.
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.
