@@ -101,3 +101,9 @@ and its clean run is weak evidence.
 - A decoded action takes 48 bytes and its shortest encoding 2, and the request pool counted encoded bytes. It has since charged
   the decoded size ([money-review.md](money-review.md), finding 13).
 - TLS records, HTTP and WebSocket framing, the gateway's stream to the adapter, and the adapter's order database are not fuzzed.
+
+## The connection probe's addresses
+
+Once nodes delayed new connections from a flooding address, `fuzz/probe-limits` did not finish in 7 minutes. Each TLS session now has
+its own loopback address. A second model found its counts, deadlines and memory limit unchanged, and one case lost: many
+sessions from one delayed address. No end-to-end test covers that case.

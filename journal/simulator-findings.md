@@ -173,7 +173,9 @@ a power loss that drops nothing. Removing it at every stop would have hidden a b
 
 **Seed 970085505 was a mistake of the vote checker.** A node with an undetected old disk waited for two stalled views, signed a
 conflicting vote as the documented exception allows, and crashed before it sent it. The checker counted the wait from the
-next start. It now applies the exception to the votes in the log at the time of each stop.
+next start. `dcd1ecd` applied the exception to the votes in the log at each stop. A second model found that less strict, because
+it also excused a vote that was signed early and never sent, so it is reverted and the false failure can recur. The exception should be
+decided when the record is appended.
 
 ## Known gaps
 

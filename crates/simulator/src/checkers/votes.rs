@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
-use bexley_types::{BlockReference, Digest, Epoch, NodeKey, Tier, View, Vote, decode_value};
+use bexley_types::{BlockReference, Digest, Epoch, NodeKey, View, Vote, decode_value};
 
 use crate::{
     cluster::{Disk, NodeId},
@@ -60,8 +60,6 @@ struct Voter {
     votes: BTreeMap<(Epoch, View), Vec<Vote>>,
     proposals: BTreeMap<(Epoch, View), Digest>,
     started_at_us: u64,
-    /// The votes that the exception covered when a process stopped. The next one sends them at once.
-    exempt_votes: Vec<(Epoch, Vote)>,
     /// The last view that the node had signed when it last lost its disk.
     lost_view: Option<(Epoch, View)>,
     /// The same for the last rollback.
@@ -131,18 +129,6 @@ impl VoteChecker {
         self.voters.entry(node).or_default().started_at_us = now_us;
     }
 
-    pub fn record_stop(&mut self, node: NodeId, tier: Tier, disk: &Disk, now_us: u64) {
-        let (voter, min_stall_us) =
-            (self.voters.entry(node).or_default(), self.min_stall_us[tier as usize]);
-        for record in disk.lock_contents().iter_records() {
-            if let RecordSummary::Vote(epoch, vote) = *record
-                && voter.may_use_old_log((epoch, vote.get_view()), now_us, min_stall_us)
-            {
-                voter.exempt_votes.push((epoch, vote));
-            }
-        }
-    }
-
     pub fn record_disk_loss(&mut self, node: NodeId, is_rollback: bool) {
         let voter = self.voters.entry(node).or_default();
         voter.lost_view = voter.votes.keys().next_back().copied();
@@ -166,8 +152,7 @@ impl VoteChecker {
         let (node, epoch, view) = (sender.node, committee.get_epoch(), vote.get_view());
         let voter = self.voters.entry(node).or_default();
         let min_stall_us = self.min_stall_us[committee.get_tier() as usize];
-        let may_use_old_log = voter.may_use_old_log((epoch, view), sender.now_us, min_stall_us)
-            || voter.exempt_votes.contains(&(epoch, vote));
+        let may_use_old_log = voter.may_use_old_log((epoch, view), sender.now_us, min_stall_us);
         let earlier_votes = voter.votes.entry((epoch, view)).or_default();
         if earlier_votes.contains(&vote) {
             return Ok(false);

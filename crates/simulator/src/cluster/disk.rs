@@ -109,10 +109,6 @@ impl DiskContents {
         records.filter(|record| record.write_index < self.synced_record_end).map(|r| &r.summary)
     }
 
-    pub fn iter_records(&self) -> impl Iterator<Item = &RecordSummary> {
-        self.records.iter().map(|record| &record.summary)
-    }
-
     pub fn has_durable_block(&self, tier: Tier, height: BlockHeight) -> bool {
         let block = self.blocks[tier as usize].get(&height);
         block.is_some_and(|block| block.write_index < self.synced_block_end)

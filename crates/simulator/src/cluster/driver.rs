@@ -1,7 +1,7 @@
 //! Starts, stops and polls one replica as the node process does.
 
-use bexley_replica::{Input, Job, Now, Output, Replica, ReplicaSetup, Role, create_replica};
-use bexley_types::{MonotonicTime, Tier, Timestamp};
+use bexley_replica::{Input, Job, Now, Output, Replica, ReplicaSetup, create_replica};
+use bexley_types::{MonotonicTime, Timestamp};
 
 use super::NodeId;
 use crate::{
@@ -132,12 +132,6 @@ impl Simulation {
             // It counts as a holder again if it publishes the certificate after its restart.
             self.checkers.remove_certificate_holder(node);
         }
-        let tier = match self.nodes[node].role {
-            Role::Matcher => Tier::OrderLog,
-            _ => Tier::Settlement,
-        };
-        let now_us = self.get_now_us();
-        self.checkers.votes.record_stop(node, tier, &self.nodes[node].disk, now_us);
         self.checkers.calls.abandon_calls(node);
         self.drop_links(node, is_power_loss);
     }
