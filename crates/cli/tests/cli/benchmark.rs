@@ -21,12 +21,54 @@ fn start_for_trace(profile: &str, init_options: &str) -> (TestCluster, Value) {
     (test, trace["row_count"].clone())
 }
 
-/// Returns each account's rows in order, without their times.
+/// Returns the rows without their times: account, action, order ID, market and the order's terms.
 fn read_actions(test: &TestCluster, name: &str) -> Vec<String> {
     let text = fs::read_to_string(test.get_path(name)).unwrap();
-    let mut rows: Vec<_> = text.lines().map(|line| line.split_once(',').unwrap().1).collect();
-    rows.sort_by_key(|row| row.split_once(',').unwrap().0);
-    rows.into_iter().map(str::to_owned).collect()
+    text.lines().skip(1).map(|line| line.split_once(',').unwrap().1.to_owned()).collect()
+}
+
+/// Only a cancel may run ahead in its account, and never of a row for an order that it would remove.
+fn may_overtake(row: &str, earlier_row: &str) -> bool {
+    let [row, earlier_row] = [row, earlier_row].map(|row| row.split(',').collect::<Vec<_>>());
+    row[0] != earlier_row[0]
+        || matches!((row[1], earlier_row[1]), ("cancel" | "cancel_all", "cancel" | "cancel_all"))
+        || (row[1] == "cancel" && row[2] != earlier_row[2])
+}
+
+/// Fails unless `executed_rows` are exactly `sent_rows`, in an order that `docs/sdk.md` permits.
+fn check_execution_order(executed_rows: &[String], sent_rows: &[String]) -> Result<(), String> {
+    let mut pending_rows = sent_rows.to_vec();
+    for row in executed_rows {
+        let index = pending_rows.iter().position(|pending_row| pending_row == row);
+        let index = index.ok_or(format!("{row} executed more often than it was sent"))?;
+        if let Some(earlier) = pending_rows[..index].iter().find(|other| !may_overtake(row, other))
+        {
+            return Err(format!("{row} executed before {earlier}"));
+        }
+        pending_rows.remove(index);
+    }
+    pending_rows.first().map_or(Ok(()), |row| Err(format!("{row} did not execute")))
+}
+
+#[test]
+fn order_check_permits_only_a_cancel_to_run_ahead_of_other_orders() {
+    let sent_rows =
+        ["0,place,1", "0,amend,1", "0,cancel,2", "0,cancel,1", "0,cancel_all,", "0,place,3"];
+    let is_permitted = |indexes: &[usize]| {
+        let executed_rows: Vec<_> = indexes.iter().map(|index| sent_rows[*index].into()).collect();
+        check_execution_order(&executed_rows, &sent_rows.map(String::from)).is_ok()
+    };
+    assert!(is_permitted(&[0, 1, 2, 3, 4, 5]) && is_permitted(&[2, 0, 1, 4, 3, 5]));
+    for indexes in [
+        &[1, 0, 2, 3, 4, 5][..],
+        &[0, 3, 1, 2, 4, 5],
+        &[0, 4, 1, 2, 3, 5],
+        &[0, 1, 2, 3, 5, 4],
+        &[0, 1, 2, 3, 4],
+        &[0, 1, 2, 2, 3, 4, 5],
+    ] {
+        assert!(!is_permitted(indexes), "{indexes:?}");
+    }
 }
 
 #[test]
@@ -50,7 +92,8 @@ fn replays_audits_and_exports_a_trace() {
         assert_eq!(audit["rematched_receipt_count"], audit["settled_receipt_count"]);
         assert_eq!(test.call("export fills --output fills.csv")["row_count"], bench["fill_count"]);
         test.call("export actions --output actions.csv");
-        assert_eq!(read_actions(&test, "actions.csv"), read_actions(&test, "trace.csv"));
+        let [executed, sent] = ["actions.csv", "trace.csv"].map(|name| read_actions(&test, name));
+        check_execution_order(&executed, &sent).unwrap();
         test.call("cluster stop");
     }
 }
