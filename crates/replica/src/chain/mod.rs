@@ -110,6 +110,7 @@ impl<A: Application> Chain<A> {
             context.register_peer(archive.node_key, &archive.address, false);
         }
         let snapshot_height = committed.height;
+        let tip = History::<A>::read_proven_block(context, &committed);
         let mut chain = Self {
             backlog: Backlog::new(),
             voter: Voter::new(),
@@ -126,7 +127,7 @@ impl<A: Application> Chain<A> {
                 config,
                 committed: Block::from_header(committed),
                 committed_at: context.now,
-                tip: None,
+                tip,
                 lifecycle: Lifecycle::CatchingUp,
                 sync_peers: Vec::new(),
                 successors: Vec::new(),
@@ -212,6 +213,11 @@ impl<A: Application> Chain<A> {
 
     pub fn is_voting_paused(&self) -> bool {
         self.is_executor_full() && self.backlog.get_last_proof_height().is_some()
+    }
+
+    /// See `Checkpoints::has_replay_base`.
+    pub fn has_replay_base(&self) -> bool {
+        self.checkpoints.has_replay_base(self.get_height())
     }
 
     /// Returns whether the state is recent enough to answer clients.

@@ -7,7 +7,7 @@ use bexley_types::{
 use super::{
     Application, Build, CompleteBlock, Verdict,
     backlog::Backlog,
-    checkpoints::{Checkpoints, advance_checkpoints, apply_checkpoint_suspension},
+    checkpoints::{Checkpoints, advance_checkpoints, apply_checkpoint_suspension, is_book_start},
     state::ChainState,
 };
 use crate::context::Context;
@@ -233,6 +233,9 @@ impl<A: Application> ProposalInputs<'_, A> {
         let advanced = advance_checkpoints(parameters, parent, header.timestamp, claimed_root);
         if header.checkpoints != apply_checkpoint_suspension(parent, header, advanced) {
             return Verdict::Invalid("checkpoints do not follow from the parent's".into());
+        }
+        if is_book_start(parent) && !publishes {
+            return Verdict::Invalid("the first block after a book start publishes no root".into());
         }
         match (claimed_root, self.checkpoints.get_root(parent.checkpoints.started_height)) {
             (Some(_), None) => Verdict::Pending,

@@ -3,7 +3,8 @@
 //! 1. Scheduled members that have caught up, and hold every block that the archives have not
 //!    confirmed, say so. With a quorum of them, the old set ends its log.
 //! 2. Scheduled members that durably hold the final state and every certificate say so.
-//! 3. With a quorum of them, the old members sign the seal and submit it to the ledger.
+//! 3. With a quorum of them, the old members that hold the same sign the seal and submit it to the
+//!    ledger. Either set can then deliver the backlog.
 //!
 //! Every step repeats on a timer and derives from the two chains, so it needs no record of its own.
 
@@ -141,9 +142,11 @@ impl Handover {
         });
         let mut progress = current.unwrap_or_else(|| SealProgress::new(create_seal(inputs, end)));
         let (committee, seal_digest) = (&inputs.active.committee, progress.digest);
-        if inputs.is_successor
+        let holds_backlog = (inputs.is_successor || inputs.active.signer.is_some())
             && inputs.is_all_certified
-            && progress.is_durable(context, &inputs.chains.order_log)
+            && progress.is_durable(context, &inputs.chains.order_log);
+        if inputs.is_successor
+            && holds_backlog
             && context.take_interval(&mut progress.next_ready_at, REPEAT_INTERVAL_US)
         {
             self.broadcast_message(
@@ -153,6 +156,7 @@ impl Handover {
             );
         }
         if let Some(signer) = &inputs.active.signer
+            && holds_backlog
             && has_quorum(&self.ready_for_seal, inputs.schedule, &seal_digest)
             && context.take_interval(&mut progress.next_share_at, REPEAT_INTERVAL_US)
         {
@@ -229,8 +233,9 @@ impl SealProgress {
         // Without a tip, the state came from a snapshot, which is durable.
         let is_block_durable = order_log.get_tip().is_none()
             || context.environment.store.get_durable_end(Tier::OrderLog) > order_log.get_height();
-        let is_durable =
-            is_block_durable && context.environment.synced_record_count >= record_count;
+        let is_durable = is_block_durable
+            && order_log.has_replay_base()
+            && context.environment.synced_record_count >= record_count;
         if !is_durable {
             context.schedule_poll(context.now.add_us(DURABILITY_POLL_US));
         }

@@ -232,7 +232,8 @@ impl Membership {
         }
     }
 
-    /// Votes in the active epoch, once the log has reached the state from which the epoch starts.
+    /// Votes in the active epoch, once the log has reached the state from which the epoch starts, and
+    /// a restart could rebuild that state.
     fn update_voting(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
         let view = chains.ledger.get_last_epoch();
         let (epoch, is_active) = (view.matcher_set.epoch, view.status == EpochStatus::Active);
@@ -246,6 +247,7 @@ impl Membership {
         if let EpochStart::Handover { final_log_digest, .. } = view.start {
             has_reached_start |= committed.get_digest() == final_log_digest;
         }
+        has_reached_start &= chains.order_log.has_replay_base();
         let member = self.epochs.get(&epoch).filter(|epoch| epoch.signer.is_some());
         if let Some(EpochCommittee { committee, .. }) =
             member.filter(|_| is_active && has_reached_start && chains.order_log.can_vote_in(epoch))

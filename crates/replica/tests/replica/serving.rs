@@ -1,6 +1,8 @@
 //! What a node gives to a peer that it does not know.
 
-use bexley_ledger::fixtures::create_unlock_receipt;
+use std::sync::Arc;
+
+use bexley_ledger::fixtures::{TestChain, create_unlock_receipt};
 use bexley_replica::*;
 use bexley_types::*;
 
@@ -44,13 +46,9 @@ fn serves_a_repeated_payload_once() {
     assert_eq!(*payloads, [batch]);
 }
 
-/// Restarts an archive from a snapshot after five blocks, and asks it twice.
-fn request_durable_end(
-    is_archive: bool,
-    damaged_height: u64,
-    first_height: u64,
-) -> Option<BlockHeight> {
-    let (mut chain, store) = (create_chain(), std::sync::Arc::<MemoryStore>::default());
+/// The store has five blocks, and a snapshot after the last.
+fn create_store_with_snapshot() -> (TestChain, Arc<MemoryStore>) {
+    let (mut chain, store) = (create_chain(), Arc::<MemoryStore>::default());
     for height in (1..=5).map(BlockHeight) {
         let block = chain.commit_block(1, &[], &[]).unwrap();
         store.blocks.lock().unwrap().insert(height, encode_value(&block));
@@ -59,6 +57,16 @@ fn request_durable_end(
         [encode_value(&chain.header)].into_iter().chain(chain.ledger.clone().into_chunks());
     store
         .write_snapshot(SnapshotId { tier: Tier::Settlement, height: BlockHeight(5) }, &mut chunks);
+    (chain, store)
+}
+
+/// Restarts an archive from a snapshot after five blocks, and asks it twice.
+fn request_durable_end(
+    is_archive: bool,
+    damaged_height: u64,
+    first_height: u64,
+) -> Option<BlockHeight> {
+    let (chain, store) = create_store_with_snapshot();
     store.damaged_heights.lock().unwrap().insert(BlockHeight(damaged_height));
     let mut config = ReplicaConfig::new(Role::Validator);
     config.settlement.is_archive = is_archive;
@@ -86,4 +94,17 @@ fn archive_confirms_only_blocks_that_it_can_read() {
 #[test]
 fn a_node_that_is_not_configured_as_an_archive_confirms_nothing() {
     assert_eq!(request_durable_end(false, 0, 1), None);
+}
+
+#[test]
+fn a_node_that_restarts_at_its_snapshot_serves_that_block_as_its_tip() {
+    let (chain, store) = create_store_with_snapshot();
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), store);
+    let request = ChainMessage::GetHistory { from_height: BlockHeight(1) };
+    node.receive_message(UNREGISTERED_PEER, &PeerMessage::Settlement(request));
+    let tip = node.messages.iter().find_map(|(_, message)| match message {
+        PeerMessage::Settlement(ChainMessage::History { tip, .. }) => tip.as_ref(),
+        _ => None,
+    });
+    assert_eq!(tip.map(|tip| tip.block.get_header()), Some(&chain.header));
 }

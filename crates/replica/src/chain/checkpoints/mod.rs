@@ -19,7 +19,7 @@ use bexley_types::{
 use self::scan::SnapshotScan;
 pub(super) use self::{
     loading::restore_snapshot,
-    rules::advance_checkpoints,
+    rules::{advance_checkpoints, is_book_start},
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
 };
@@ -88,6 +88,13 @@ impl Checkpoints {
         self.roots.get(&height).copied().or(unstored.map(|unstored| unstored.root))
     }
 
+    /// Returns whether a restart would find a state from which to replay up to `height`. That of the
+    /// first book generation is the genesis.
+    pub fn has_replay_base(&self, height: BlockHeight) -> bool {
+        let anchor_height = height.round_down_to_anchor();
+        anchor_height == BlockHeight(0) || self.roots.range(anchor_height..=height).next().is_some()
+    }
+
     /// Returns whether the state after `header` must be captured, and counts it as captured.
     pub fn begin_capture(&mut self, header: &BlockHeader) -> bool {
         let height = header.height;
@@ -121,10 +128,13 @@ impl Checkpoints {
     fn start_queued_scan(&mut self, context: &Context<'_>) -> Option<ActiveScan> {
         let (BlockHeader { height, timestamp, .. }, state) = self.queued.take()?;
         let parameters = &context.environment.genesis.parameters;
-        let is_stored = self.stride.stores_checkpoint(parameters, timestamp);
+        // Voting waits for a generation's first snapshot, so it is neither skipped nor paced.
+        let is_awaited = !self.has_replay_base(height);
+        let is_stored = is_awaited || self.stride.stores_checkpoint(parameters, timestamp);
+        let delay_us = if is_awaited { 0 } else { parameters.checkpoint_delay_us };
         let schedule = ScanSchedule::new(
             context.now,
-            (context.wall_time.get_us_since(timestamp), parameters.checkpoint_delay_us),
+            (context.wall_time.get_us_since(timestamp), delay_us),
             state.estimated_bytes,
             self.slice_bytes,
         );

@@ -1,6 +1,8 @@
 //! When a checkpoint starts and is published. These rules are part of each block's header.
 
-use bexley_types::{BlockHeader, ChainParameters, Checkpoint, CheckpointState, Digest, Timestamp};
+use bexley_types::{
+    BlockHeader, BlockHeight, ChainParameters, Checkpoint, CheckpointState, Digest, Timestamp,
+};
 
 /// Returns the checkpoint state of `parent`'s child. `root` is that of the started checkpoint, if
 /// the child is to publish it as soon as it may.
@@ -16,13 +18,21 @@ pub(in crate::chain) fn advance_checkpoints(
     }
     let elapsed_us = timestamp.get_us_since(state.started_at);
     if state.published.is_none_or(|published| published.height != state.started_height) {
-        if let Some(root) = root.filter(|_| elapsed_us >= parameters.checkpoint_delay_us) {
+        let may_publish = elapsed_us >= parameters.checkpoint_delay_us || is_book_start(parent);
+        if let Some(root) = root.filter(|_| may_publish) {
             state.published = Some(Checkpoint { height: state.started_height, root });
         }
     } else if elapsed_us >= parameters.checkpoint_interval_us {
         (state.started_height, state.started_at) = (parent.height.next(), timestamp);
     }
     state
+}
+
+/// Returns whether `header` starts the order log after a forced closure. Its child must publish its
+/// checkpoint, because settlement checkpoints resume with the first batch, and a matcher that loads
+/// one can obtain the books only from a published snapshot.
+pub(in crate::chain) fn is_book_start(header: &BlockHeader) -> bool {
+    header.height > BlockHeight(0) && header.height == header.height.round_down_to_anchor()
 }
 
 /// As `started_at`, it keeps any checkpoint from starting or being published.

@@ -10,7 +10,8 @@ mod tests;
 use std::{marker::PhantomData, ops::Range};
 
 use bexley_types::{
-    BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart, decode_value, encode_value,
+    BlockHeader, BlockHeight, FinalizedBlock, NodeKey, client_protocol::EpochStart, decode_value,
+    encode_value,
 };
 use rangemap::RangeSet;
 
@@ -22,7 +23,7 @@ use self::{
 };
 pub(super) use self::{repair::BlocksInserted, scrub::BlocksRead};
 use super::{Application, checkpoints::Checkpoints, state::ChainState};
-use crate::{ChainConfig, Output, context::Context};
+use crate::{ChainConfig, Output, ProvenBlock, context::Context};
 
 pub(super) struct History<A> {
     pruner: Pruner,
@@ -69,11 +70,23 @@ impl<A: Application> History<A> {
         state: &ChainState,
     ) -> Option<FinalizedBlock<A::Payload>> {
         let height = state.get_height().next();
-        let bytes = context.environment.store.read_block(A::TIER, height)?;
-        let next: FinalizedBlock<A::Payload> = decode_value(&bytes).ok()?;
+        let next = Self::read_block(context, height)?;
         let header = next.block.get_header();
         (header.height == height && header.parent_digest == state.committed.get_digest())
             .then_some(next)
+    }
+
+    /// Returns the stored block with `header`. A peer can download a snapshot only if it sees a tip.
+    pub fn read_proven_block(context: &Context<'_>, header: &BlockHeader) -> Option<ProvenBlock> {
+        let FinalizedBlock { block, proof, .. } = Self::read_block(context, header.height)?;
+        (block.get_header() == header).then_some(ProvenBlock { block, proof })
+    }
+
+    fn read_block(
+        context: &Context<'_>,
+        height: BlockHeight,
+    ) -> Option<FinalizedBlock<A::Payload>> {
+        decode_value(&context.environment.store.read_block(A::TIER, height)?).ok()
     }
 
     /// An append discards the blocks above it, of which an archive may hold the only copies. An
