@@ -26,9 +26,11 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 940039174, and 950000143 with 25 validators | A validator stays in an ended epoch. In the first seed, the next set lacked a quorum without it. | A ready member asked only its own epoch's members for history, and they had been retired. | After an unanswered request, it alternates with the archives. |
 | 970082975 | The order log never commits again. | Two Byzantine members gave one honest node the notarization of a nullified view, so it expected other leaders. They then nullified each view before any request for certificates was due. | A node asks for certificates after three nullified views in a row. A second model reviewed this. |
 | 970013281 | After a power loss during a handover, the next validator set never starts. | Only the set of the ended epoch held its last blocks. The archives and the next set were still an epoch behind, and asked nobody in it. | After an unanswered request, a node also asks the scheduled validators. |
+| 1110008098, 1110019168 | Trading never resumes after a forced closure and a restart of more than `f` matchers. | They had a settlement snapshot from after the book start, and had only hashed the start's order log state. In the second seed, the members that had stored a state restarted exactly at it, and so served no tip. | See [book-start-durability.md](book-start-durability.md). |
+| 1010066156 | After a power loss and the destruction of the new set, a sealed backlog never settles. | The old members signed the seal with its last block unsynced. All seven surviving matchers stayed one block short, and held a certificate without its batch. | An old member signs only once its disk holds the block and the certificates. |
 
-The first three of the last four rows have a test that fails without the fix. For 970013281, a scripted test passed without the
-fix and was dropped. The evidence is that seed, whose trace is the same up to the power loss.
+Each row from 910063319 on has a test that fails without the fix. A first scripted test for 970013281 passed without the fix. The
+present one stops the archive once it knows the schedule, and erases the blocks of the set after the next.
 
 [History retention](history-retention.md) has the design of the fixes for 10079222 and 1193. They replace the 30 s search
 and the deletion of the anchor snapshot in the earlier rows.
@@ -148,8 +150,8 @@ average). The runs of 100,000 seeds used separate machines.
 | The code of `085d113` | Chosen by the seed | 100,800 (from 910000000) | 1 (910063319, fixed afterwards) |
 | The code of `e0de3ec` | Chosen by the seed; 25 validators | 100,800 (from 940000000); 1,204 | 1 (940039174); 1 (950000143), both fixed afterwards |
 | The code of `c19c9a4` | Chosen by the seed; 25 validators | 100,800 (from 970000000); 1,204 | 3 (970013281 and 970082975, fixed afterwards; 970085505, see below); 0 |
-| The code of `6781a8d` | Chosen by the seed | 100,800 (from 1010000000) | 1 (1010066156, see the known gaps) |
-| The code of `dcd1ecd` | Chosen by the seed; 25 validators | 100,800 (from 1110000000); 1,204 | 2 (1110008098 and 1110019168, see the known gaps); 0 |
+| The code of `6781a8d` | Chosen by the seed | 100,800 (from 1010000000) | 1 (1010066156, fixed afterwards) |
+| The code of `dcd1ecd` | Chosen by the seed; 25 validators | 100,800 (from 1110000000); 1,204 | 2 (1110008098 and 1110019168, fixed afterwards); 0 |
 | The code of `dcd1ecd` | 1,000 validators, 12 matchers | 8, and 6 unfinished after 160 s | 0 |
 
 At `b25ba32`, all 25 planted bugs were caught, the last at seed 1587.
@@ -174,19 +176,18 @@ a power loss that drops nothing. Removing it at every stop would have hidden a b
 **Seed 970085505 was a mistake of the vote checker.** A node with an undetected old disk waited for two stalled views, signed a
 conflicting vote as the documented exception allows, and crashed before it sent it. The checker counted the wait from the
 next start. `dcd1ecd` applied the exception to the votes in the log at each stop. A second model found that less strict, because
-it also excused a vote that was signed early and never sent, so it is reverted and the false failure can recur. The exception should be
-decided when the record is appended.
+it also excused a vote that was signed early and never sent, so it was reverted. The exception is now decided when the record is
+first appended, is inherited by a compaction's copy, and is lost with the record. That is stricter in two ways. A vote that was signed early
+and sent late is no longer excused. Nor is one that was signed after a peer had shown a gap: the old check read the log in the wrong
+direction, and so found only a gap after the vote. Both are checked now.
+
+**Seed 1010066156 was first taken for a mistake of the simulated operator,** which counted the old members as holders of a batch that
+they had lost. It did count them, but the product could have kept the batch, at the cost of one sync that runs beside the successors'. A
+new check requires the last block on the disk of every matcher that supports a seal, and fails 5 scripted tests without the fix. A
+member that has promised nothing can still lose that block, and then stops counting as a holder until it publishes the batch again.
 
 ## Known gaps
 
-- **Seeds 1110008098 and 1110019168 still fail: trading never resumes.** More than `f` matchers restart after a forced closure, when they
-  have a settlement snapshot from after the book start but no order log snapshot of the new generation. They load the closed
-  generation. I infer that they can then neither rebuild the start nor download a later state, because no checkpoint of
-  the generation is published. Storing the start state on every matcher before it votes should fix it. The first seed
-  also fails at `085d113`.
-- **Seed 1010066156 still fails.** A power loss takes a sealed epoch's last block from the old members and the archives, and
-  the next set, which holds it, is destroyed. The following set never starts. I infer that the survivors hold the last batch's
-  certificate without the batch, so that the simulated operator wrongly does not close the sealed epoch. That is unconfirmed.
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.
 - More than `f` members that lose their vote logs, and reach no validator quorum before their epoch starts, need
   fresh keys.

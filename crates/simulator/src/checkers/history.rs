@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use bexley_replica::{MatcherMessage, PeerMessage};
 use bexley_types::{BlockHeight, BookGeneration, Store, Tier};
 
 use crate::{
@@ -41,6 +42,21 @@ impl Simulation {
                 archive.disk.lock_contents().has_durable_block(tier, height),
                 History,
                 "node {node} prunes {tier:?} block {height}, which the archive does not durably hold"
+            );
+        }
+        Ok(())
+    }
+
+    /// A matcher supports a seal only if its disk can rebuild the sealed state.
+    pub fn check_seal_durability(&mut self, node: NodeId, message: &PeerMessage) -> CheckResult {
+        use MatcherMessage::{ReadyForSeal, SealShare};
+        if let PeerMessage::Matcher(ReadyForSeal { .. } | SealShare { .. }) = message {
+            let status = self.get_process(node).replica.get_status();
+            let height = status.order_log.expect("only a matcher supports a seal").height;
+            require!(
+                self.nodes[node].disk.lock_contents().has_durable_state(Tier::OrderLog, height),
+                History,
+                "node {node} supports a seal before order log block {height} is durable"
             );
         }
         Ok(())

@@ -36,7 +36,7 @@ use self::{
 };
 use crate::{
     Coverage,
-    cluster::NodeId,
+    cluster::{Disk, NodeId},
     report::{CheckResult, create_violation, require},
 };
 
@@ -84,6 +84,23 @@ impl Checkers {
     pub fn remove_certificate_holder(&mut self, node: NodeId) {
         for holders in self.certificate_holders.values_mut() {
             holders.retain(|holder| *holder != node);
+        }
+    }
+
+    /// A certificate is useless once `disk` has lost the block that closed its batch.
+    pub fn remove_holder_of_lost_batches(&mut self, node: NodeId, disk: &Disk) {
+        let contents = disk.lock_contents();
+        for batch in self.order_log.iter_batches() {
+            let height = self.order_log.find_closing_height(&batch.get_digest());
+            let holders = self.certificate_holders.get_mut(&batch.get_header().batch_sequence);
+            if let Some((height, holders)) = height.zip(holders)
+                && height.round_down_to_anchor()
+                    == self.ledger.get_book_generation().get_anchor_height()
+                && !contents.has_intact_block(Tier::OrderLog, height)
+                && !contents.has_durable_state(Tier::OrderLog, height)
+            {
+                holders.retain(|holder| *holder != node);
+            }
         }
     }
 

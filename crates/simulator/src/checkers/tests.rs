@@ -1,15 +1,17 @@
 //! Shows the checkers failing that no planted bug reaches, because the product refuses first.
 
+use bexley_consensus::{Message, SignedVote};
 use bexley_crypto::FakeCrypto;
 use bexley_ledger::fixtures::{TestConfig, TestGenesis, create_fill, create_fills_receipt};
 use bexley_replica::{ReplicaConfig, Role};
 use bexley_types::{
-    BlockHeight, BookGeneration, Digest, MarketId, ReceiptOutcome, RequestAck, SnapshotId, Tier,
+    BlockHeight, BlockReference, BookGeneration, Digest, Epoch, MarketId, ReceiptOutcome,
+    RequestAck, SECOND_US, SnapshotId, Tier, View, Vote,
     client_protocol::{CallError, Query, Response},
 };
 
-use super::Checkers;
-use crate::{Promise, report::CheckResult};
+use super::{Checkers, RecordSummary, VoteSender};
+use crate::{Promise, cluster::Disk, report::CheckResult};
 
 fn create_checkers() -> Checkers {
     let genesis = TestGenesis::new(FakeCrypto::new_shared(), TestConfig::default());
@@ -84,4 +86,74 @@ fn reports_an_ack_that_the_order_log_lacks() {
         find_violation(checkers.check_response(0, call_id, &response)),
         Some(Promise::AckedFills)
     );
+}
+
+#[derive(Clone, Copy)]
+enum VoterStep {
+    Restart,
+    Stall,
+    AppendVote,
+    AppendGap,
+    DropRecords,
+}
+
+/// A node sends a vote and is rolled back. After `steps`, it sends a conflicting one.
+fn check_conflicting_vote(steps: &[VoterStep]) -> Option<Promise> {
+    let (mut checkers, disk, epoch) = (create_checkers(), Disk::new_shared(&[]), Epoch(0));
+    let committee = checkers.get_committee(Tier::Settlement, epoch);
+    let [first_vote, second_vote] = [1, 2].map(|byte| {
+        let digest = Digest([byte; 32]);
+        Vote::Finalize(BlockReference { view: View(9), height: BlockHeight(9), digest })
+    });
+    let append_record = |checkers: &Checkers, record, now_us| {
+        let contents = &mut *disk.lock_contents();
+        let is_exempt =
+            checkers.votes.decide_exemption((0, Tier::Settlement), contents, record, now_us);
+        let write_count = contents.append_record(Default::default(), record, is_exempt);
+        contents.sync_records(write_count);
+    };
+    let send_vote = |checkers: &mut Checkers, vote, now_us| {
+        let key = committee.iter_node_keys().next().unwrap();
+        let signature = bexley_types::decode_value(&[0; 65]).unwrap();
+        let (sender, message) = (
+            VoteSender { node: 0, key, disk: &disk, now_us },
+            Message::Vote(SignedVote { vote, signature }),
+        );
+        find_violation(checkers.votes.check_message(&sender, &committee, &message))
+    };
+    let mut now_us = 0;
+    append_record(&checkers, RecordSummary::Vote(epoch, first_vote), now_us);
+    assert_eq!(send_vote(&mut checkers, first_vote, now_us), None);
+    checkers.votes.record_disk_loss(0, true);
+    disk.lock_contents().discard_vote_log();
+    for step in steps {
+        match step {
+            VoterStep::Restart => checkers.record_start(0, now_us),
+            VoterStep::Stall => now_us += 60 * SECOND_US,
+            VoterStep::AppendVote => {
+                append_record(&checkers, RecordSummary::Vote(epoch, second_vote), now_us);
+            }
+            VoterStep::AppendGap => append_record(&checkers, RecordSummary::Gap(epoch), now_us),
+            VoterStep::DropRecords => disk.lock_contents().discard_vote_log(),
+        }
+    }
+    send_vote(&mut checkers, second_vote, now_us)
+}
+
+#[test]
+fn exempts_a_vote_from_an_old_log_by_the_time_of_its_record() {
+    use VoterStep::*;
+    for steps in [&[Stall, AppendVote][..], &[Stall, AppendVote, Restart, AppendVote]] {
+        assert_eq!(check_conflicting_vote(steps), None);
+    }
+    for steps in [
+        &[AppendVote][..],
+        &[AppendVote, Stall, Restart],
+        &[AppendVote, Stall, AppendVote],
+        &[Stall, AppendVote, DropRecords, Restart, AppendVote],
+        &[Stall, AppendGap, AppendVote],
+        &[Stall, AppendVote, AppendGap],
+    ] {
+        assert_eq!(check_conflicting_vote(steps), Some(Promise::NoConflict));
+    }
 }

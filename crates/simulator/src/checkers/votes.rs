@@ -3,16 +3,19 @@
 //! The one exception is a rolled-back disk that no peer detects. Such a node resumes from its log
 //! only after views have stalled for two view durations, or at the start of an epoch. Once a peer
 //! has shown it a gap in that log, the exception covers only its nullify votes.
+//!
+//! A later process may send the vote. So the exception is decided when the vote's record is first
+//! appended, and is lost with the record.
 
 use std::collections::BTreeMap;
 
 use bexley_consensus::{Broadcast, Message, VoteKind, VoteRecord};
 use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
-use bexley_types::{BlockReference, Digest, Epoch, NodeKey, View, Vote, decode_value};
+use bexley_types::{BlockReference, Digest, Epoch, NodeKey, Tier, View, Vote, decode_value};
 
 use crate::{
-    cluster::{Disk, NodeId},
+    cluster::{Disk, DiskContents, NodeId},
     report::{CheckResult, require},
 };
 
@@ -138,6 +141,28 @@ impl VoteChecker {
         }
     }
 
+    /// Returns whether the exception covers `record`, which `node` is about to append to `contents`.
+    /// A copy for a compaction keeps the original's result.
+    pub fn decide_exemption(
+        &self,
+        (node, tier): (NodeId, Tier),
+        contents: &DiskContents,
+        record: RecordSummary,
+        now_us: u64,
+    ) -> Option<bool> {
+        let RecordSummary::Vote(epoch, vote) = record else { return None };
+        let voter = self.voters.get(&node).filter(|voter| voter.rolled_back_view.is_some())?;
+        if let Some(original) = contents.find_record(record) {
+            return original.is_exempt;
+        }
+        let has_gap = contents.find_record(RecordSummary::Gap(epoch)).is_some();
+        let min_stall_us = self.min_stall_us[tier as usize];
+        Some(
+            voter.may_use_old_log((epoch, vote.get_view()), now_us, min_stall_us)
+                && (matches!(vote, Vote::Nullify(_)) || !has_gap),
+        )
+    }
+
     /// Returns whether `message` holds a vote above those that the sender lost with a disk.
     pub fn check_message(
         &mut self,
@@ -157,8 +182,10 @@ impl VoteChecker {
         if earlier_votes.contains(&vote) {
             return Ok(false);
         }
-        let may_use_old_log = may_use_old_log
-            && (matches!(vote, Vote::Nullify(_)) || !follows_gap(sender.disk, epoch, vote));
+        let record = RecordSummary::Vote(epoch, vote);
+        let is_exempt = sender.disk.lock_contents().find_record(record).and_then(|it| it.is_exempt);
+        let may_use_old_log = is_exempt.unwrap_or(may_use_old_log)
+            && (matches!(vote, Vote::Nullify(_)) || !precedes_gap(sender.disk, epoch, vote));
         let conflict = earlier_votes.iter().find(|earlier| is_conflict(earlier, &vote));
         require!(
             conflict.is_none() || may_use_old_log,
@@ -202,12 +229,12 @@ impl VoteChecker {
     }
 }
 
-/// Returns whether the vote log has the record of a gap before that of `vote`.
-fn follows_gap(disk: &Disk, epoch: Epoch, vote: Vote) -> bool {
+/// Returns whether the vote log has the record of a gap after that of `vote`.
+fn precedes_gap(disk: &Disk, epoch: Epoch, vote: Vote) -> bool {
     let contents = disk.lock_contents();
     let records = contents.iter_durable_records();
-    let mut earlier = records.take_while(|record| **record != RecordSummary::Vote(epoch, vote));
-    earlier.any(|record| *record == RecordSummary::Gap(epoch))
+    let mut later = records.take_while(|record| **record != RecordSummary::Vote(epoch, vote));
+    later.any(|record| *record == RecordSummary::Gap(epoch))
 }
 
 /// Compaction keeps only the newest vote of each kind, and only the blocks that can still commit.

@@ -13,10 +13,12 @@ use bytes::Bytes;
 use crate::{checkers::RecordSummary, random::Random};
 
 #[derive(Clone)]
-struct StoredRecord {
+pub(crate) struct StoredRecord {
     write_index: u64,
     bytes: Bytes,
     summary: RecordSummary,
+    /// Whether the exception for an old disk covers this vote. `None` before the last rollback.
+    pub is_exempt: Option<bool>,
 }
 
 #[derive(Clone)]
@@ -58,8 +60,14 @@ impl DiskContents {
     }
 
     /// Returns the write count after the append.
-    pub fn append_record(&mut self, bytes: Bytes, summary: RecordSummary) -> u64 {
-        self.records.push_back(StoredRecord { write_index: self.write_count, bytes, summary });
+    pub fn append_record(
+        &mut self,
+        bytes: Bytes,
+        summary: RecordSummary,
+        is_exempt: Option<bool>,
+    ) -> u64 {
+        let write_index = self.write_count;
+        self.records.push_back(StoredRecord { write_index, bytes, summary, is_exempt });
         self.write_count += 1;
         self.write_count
     }
@@ -101,6 +109,16 @@ impl DiskContents {
 
     pub fn list_records(&self) -> Vec<Vec<u8>> {
         self.records.iter().map(|record| record.bytes.to_vec()).collect()
+    }
+
+    /// Returns the newest match, durable or not.
+    pub fn find_record(&self, summary: RecordSummary) -> Option<&StoredRecord> {
+        self.records.iter().rfind(|record| record.summary == summary)
+    }
+
+    pub fn restore_backup(&mut self, backup: &Self) {
+        self.clone_from(backup);
+        self.records.iter_mut().for_each(|record| record.is_exempt = None);
     }
 
     /// Yields the newest first.

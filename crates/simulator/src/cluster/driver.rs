@@ -131,6 +131,8 @@ impl Simulation {
         if lost_count > 0 && !self.is_certificate_keeper(node) {
             // It counts as a holder again if it publishes the certificate after its restart.
             self.checkers.remove_certificate_holder(node);
+        } else if lost_count > 0 {
+            self.checkers.remove_holder_of_lost_batches(node, &self.nodes[node].disk);
         }
         self.checkers.calls.abandon_calls(node);
         self.drop_links(node, is_power_loss);

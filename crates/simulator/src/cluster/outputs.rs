@@ -45,12 +45,7 @@ impl Simulation {
             Output::Respond { caller, response } => {
                 self.receive_response(node, caller, response)?
             }
-            Output::AppendVoteRecord(bytes) => {
-                let summary = RecordSummary::decode(&bytes);
-                let end =
-                    self.nodes[node].disk.lock_contents().append_record(bytes.into(), summary);
-                self.get_process(node).record_ends.push(end);
-            }
+            Output::AppendVoteRecord(bytes) => self.append_record(node, bytes.into()),
             Output::SyncVoteLog => self.request_vote_log_sync(node, None),
             Output::CompactVoteLog { record_count } => {
                 self.request_vote_log_sync(node, Some(record_count));
@@ -94,6 +89,7 @@ impl Simulation {
             self.send_tampered(node, &recipients, &message, &frame);
             return Ok(());
         }
+        self.check_seal_durability(node, &message)?;
         let (now_us, machine) = (self.get_now_us(), &mut self.nodes[node]);
         let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
         if let Some(epoch) = self.checkers.check_message(&sender, &message)? {
@@ -104,6 +100,16 @@ impl Simulation {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }
         Ok(())
+    }
+
+    fn append_record(&mut self, node: NodeId, bytes: Bytes) {
+        let (machine, summary) = (&self.nodes[node], RecordSummary::decode(&bytes));
+        let (voter, mut contents) = ((node, machine.get_tier()), machine.disk.lock_contents());
+        let is_exempt =
+            self.checkers.votes.decide_exemption(voter, &contents, summary, self.get_now_us());
+        let end = contents.append_record(bytes, summary, is_exempt);
+        drop(contents);
+        self.get_process(node).record_ends.push(end);
     }
 
     fn append_block(

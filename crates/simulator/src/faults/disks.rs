@@ -76,7 +76,7 @@ impl Simulation {
         self.checkers.votes.record_disk_loss(node, fault == Fault::RolledBackDisk);
         Some(match (fault, &machine.backup) {
             (Fault::RolledBackDisk, Some(backup)) => {
-                contents.clone_from(backup);
+                contents.restore_backup(backup);
                 "fault.rolled_back_disk"
             }
             (Fault::DamagedDisk, _) => {

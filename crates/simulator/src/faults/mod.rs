@@ -36,10 +36,12 @@ pub(crate) enum Fault {
     RolledBackDisk,
     /// Every node crashes just after the next proposal leaves, before its leader's sync.
     ProposalCrash,
+    /// Every validator pauses, and every matcher crashes during the pause.
+    MatcherCrashInPause,
 }
 
 impl Fault {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Loss,
         Self::Delay,
         Self::Reordering,
@@ -56,6 +58,7 @@ impl Fault {
         Self::DamagedDisk,
         Self::RolledBackDisk,
         Self::ProposalCrash,
+        Self::MatcherCrashInPause,
     ];
 }
 
@@ -166,6 +169,13 @@ impl Simulation {
                 let targets = self.choose_target_nodes();
                 self.crash_nodes(&targets);
                 return Some("fault.crash");
+            }
+            Fault::MatcherCrashInPause => {
+                self.pause_nodes(&self.list_nodes(|node| node.role == Role::Validator), until_us);
+                let matchers = self.list_nodes(|node| node.role == Role::Matcher);
+                let crash_at_us = self.random.draw_integer(self.get_now_us()..until_us + 1);
+                self.events.schedule_at(crash_at_us, Event::CrashNodes(matchers));
+                return Some("fault.matcher_crash_in_pause");
             }
             Fault::TotalPowerLoss => {
                 (0..self.nodes.len()).for_each(|node| self.crash_node(node, true, until_us));

@@ -94,6 +94,20 @@ impl Simulation {
         self.wait_until(Self::submit_proposal);
     }
 
+    fn restart_nodes(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| self.retire_node(*node));
+        nodes.iter().for_each(|node| self.deploy_node(*node));
+    }
+
+    /// Stops `node`, and drops every write that it has not synced.
+    fn cut_power(&mut self, node: NodeId) {
+        self.retire_node(node);
+        // Each call drops all unsynced writes of a log with probability 1/2.
+        for _ in 0..32 {
+            self.nodes[node].disk.lock_contents().drop_unsynced_writes(&mut self.random);
+        }
+    }
+
     fn destroy_nodes(&mut self, nodes: &[NodeId]) {
         nodes.iter().for_each(|node| self.destroy_node(*node));
     }

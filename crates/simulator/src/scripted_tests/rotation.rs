@@ -1,7 +1,7 @@
 //! Trading resumes after a forced closure, and pauses while the validators' disks are low.
 
 use bexley_replica::Input;
-use bexley_types::{Epoch, SECOND_US};
+use bexley_types::{BookGeneration, Epoch, SECOND_US, Store, Tier};
 
 use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{
@@ -31,8 +31,8 @@ impl Simulation {
         })
     }
 
-    /// Hands over with unsettled batches, and then loses both sets.
-    fn destroy_sets_with_backlog(&mut self) {
+    /// Hands over with unsettled batches, and returns the new members.
+    fn rotate_with_backlog(&mut self) -> Vec<NodeId> {
         self.conditions.receipts_held_until_us = u64::MAX;
         self.advance_time(SECOND_US);
         self.wait_until(|it| {
@@ -41,6 +41,11 @@ impl Simulation {
         });
         let second_set = self.add_matchers();
         self.activate_members(&second_set);
+        second_set
+    }
+
+    fn destroy_sets_with_backlog(&mut self) {
+        let second_set = self.rotate_with_backlog();
         self.advance_time(5 * SECOND_US);
         self.destroy_nodes(&[&FIRST_SET[..], &second_set].concat());
         self.advance_time(SECOND_US);
@@ -63,6 +68,44 @@ fn a_forced_rotation_trades_on_members_that_were_each_wiped_once() {
         FIRST_SET.into_iter().for_each(|node| simulation.wipe_member(node));
         simulation.close_active_epoch();
         simulation.activate_members(&FIRST_SET);
+    });
+}
+
+#[test]
+fn members_that_restart_after_a_book_start_need_no_peer_for_their_state() {
+    run_script(false, |simulation| {
+        // No periodic order log checkpoint is due to be stored, except on the archive.
+        simulation.scenario.replica.order_log.snapshot_stride = u64::MAX;
+        simulation.close_active_epoch();
+        let members = simulation.add_matchers();
+        simulation.activate_members(&members);
+        let start_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.wait_until(|it| {
+            let list_snapshots =
+                |node: &NodeId| it.nodes[*node].disk.list_snapshots(Tier::Settlement);
+            members.iter().all(|node| list_snapshots(node).first() > Some(&start_height))
+        });
+        simulation.destroy_nodes(&FIRST_SET);
+        simulation.retire_node(ARCHIVE);
+        simulation.restart_nodes(&members);
+        simulation.wait_until(|it| it.run_probe().is_none());
+        simulation.deploy_node(ARCHIVE);
+    });
+}
+
+/// A member that has missed the book start may be needed for the second block.
+#[test]
+fn the_first_block_after_a_book_start_publishes_its_state() {
+    run_script(false, |simulation| {
+        simulation.close_active_epoch();
+        let members = simulation.add_matchers();
+        simulation.activate_members(&members);
+        let anchor_height = BookGeneration(1).get_anchor_height();
+        simulation
+            .wait_until(|it| it.checkers.chains.has_block(Tier::OrderLog, anchor_height.next()));
+        let mut headers = simulation.checkers.chains.iter_headers(Tier::OrderLog);
+        let first = headers.find(|header| header.height == anchor_height.next()).unwrap();
+        assert_eq!(first.checkpoints.published.map(|it| it.height), Some(anchor_height));
     });
 }
 
@@ -111,6 +154,21 @@ fn a_scheduled_set_delivers_a_backlog_that_only_a_restarted_archive_holds() {
 }
 
 #[test]
+fn the_old_set_keeps_its_sealed_backlog_through_a_power_loss() {
+    run_script(false, |simulation| {
+        simulation.retire_node(ARCHIVE);
+        let second_set = simulation.rotate_with_backlog();
+        FIRST_SET.into_iter().for_each(|node| simulation.cut_power(node));
+        simulation.destroy_nodes(&second_set);
+        simulation.conditions.receipts_held_until_us = 0;
+        simulation.close_active_epoch();
+        FIRST_SET.into_iter().chain([ARCHIVE]).for_each(|node| simulation.deploy_node(node));
+        let third_set = simulation.add_matchers();
+        simulation.activate_members(&third_set);
+    });
+}
+
+#[test]
 fn the_operator_closes_a_sealed_epoch_whose_backlog_is_destroyed() {
     run_script(false, |simulation| {
         simulation.retire_node(ARCHIVE);
@@ -128,14 +186,7 @@ fn the_operator_closes_a_sealed_epoch_whose_backlog_is_lost_in_a_process_crash()
         simulation.advance_time(SECOND_US);
         simulation.get_process(ARCHIVE).vote_log_busy_until_us = u64::MAX / 2;
         simulation.destroy_sets_with_backlog();
-        simulation.retire_node(ARCHIVE);
-        // Each call drops all unsynced records with probability 1/2.
-        for _ in 0..32 {
-            simulation.nodes[ARCHIVE]
-                .disk
-                .lock_contents()
-                .drop_unsynced_writes(&mut simulation.random);
-        }
+        simulation.cut_power(ARCHIVE);
         simulation.deploy_node(ARCHIVE);
         simulation.wait_for_backlog_timeout();
         assert!(simulation.is_backlog_lost());

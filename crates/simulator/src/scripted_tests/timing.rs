@@ -32,11 +32,6 @@ impl Simulation {
         self.list_nodes(|node| roles.contains(&node.role))
     }
 
-    fn restart_nodes(&mut self, nodes: &[NodeId]) {
-        nodes.iter().for_each(|node| self.retire_node(*node));
-        nodes.iter().for_each(|node| self.deploy_node(*node));
-    }
-
     fn get_timestamp_lead_us(&self, tier: Tier) -> u64 {
         self.checkers.chains.get_tip(tier).timestamp.get_us_since(self.get_wall_time())
     }
@@ -221,5 +216,22 @@ fn timeouts_forget_a_slow_period_that_has_ended() {
             }
             assert!(gaps_us.iter().all(|gap_us| *gap_us < 3 * SECOND_US), "gaps of {gaps_us:?} us");
         });
+    }
+}
+
+#[test]
+fn trading_resumes_after_all_matchers_restart_while_the_validators_are_paused() {
+    for pause_us in [2 * SECOND_US, 8 * SECOND_US, 40 * SECOND_US] {
+        for restart_percent in [0, 50, 95] {
+            run_script(false, |simulation| {
+                simulation.measure_trade_us();
+                let until_us = simulation.get_now_us() + pause_us;
+                simulation.pause_nodes(&simulation.list_role(&[Role::Validator]), until_us);
+                simulation.advance_time(pause_us / 100 * restart_percent);
+                simulation.restart_nodes(&simulation.list_role(&[Role::Matcher]));
+                simulation.advance_time(until_us - simulation.get_now_us());
+                simulation.assert_trades_settle(3 * SECOND_US);
+            });
+        }
     }
 }

@@ -1,25 +1,44 @@
 //! Every running node follows a change of the validators.
 
 use bexley_replica::Role;
-use bexley_types::{GovernanceOperation, RulesVersion, SECOND_US, ValidatorChange};
+use bexley_types::{GovernanceOperation, RulesVersion, SECOND_US, Tier, ValidatorChange};
 
 use super::run_script;
 use crate::{cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
-    /// Activates a set of four new validators.
-    fn replace_validators(&mut self) -> Vec<NodeId> {
+    fn activate_newest_rules(&mut self) {
+        self.advance_time(SECOND_US);
+        if self.scenario.first_rules_version < RulesVersion::NEWEST {
+            self.propose_rules();
+            self.wait_until(Self::submit_proposal);
+            self.wait_until(|it| it.checkers.ledger.get_rules_version() == RulesVersion::NEWEST);
+        }
+    }
+
+    /// Schedules a set of four new validators, without starting them.
+    fn schedule_validators(&mut self) -> Vec<NodeId> {
         let epoch = self.checkers.get_validators().get_epoch().next();
         let removed = self.checkers.get_validators().iter_node_keys().collect();
         let members: Vec<_> =
             (0..4).map(|_| self.add_node(Role::Validator, self.nodes.len() as u64)).collect();
         let added = members.iter().map(|node| self.create_record(*node, epoch)).collect();
-        members.iter().for_each(|node| self.deploy_node(*node));
         self.operator.validator_sets.push((epoch, members.clone()));
         let change = ValidatorChange { epoch, removed, added };
         self.set_proposal(GovernanceOperation::ScheduleValidators(change));
         self.wait_until(Self::submit_proposal);
+        members
+    }
+
+    fn activate_validators(&mut self, members: &[NodeId]) {
+        let epoch = self.checkers.get_validators().get_epoch().next();
+        members.iter().for_each(|node| self.deploy_node(*node));
         self.wait_until(|it| it.checkers.get_validators().get_epoch() == epoch);
+    }
+
+    fn replace_validators(&mut self) -> Vec<NodeId> {
+        let members = self.schedule_validators();
+        self.activate_validators(&members);
         members
     }
 }
@@ -27,13 +46,7 @@ impl Simulation {
 #[test]
 fn a_validator_whose_peers_retired_during_its_pause_catches_up_from_the_archives() {
     run_script(false, |simulation| {
-        simulation.advance_time(SECOND_US);
-        if simulation.scenario.first_rules_version < RulesVersion::NEWEST {
-            simulation.propose_rules();
-            simulation.wait_until(Simulation::submit_proposal);
-            simulation
-                .wait_until(|it| it.checkers.ledger.get_rules_version() == RulesVersion::NEWEST);
-        }
+        simulation.activate_newest_rules();
         let members = simulation.replace_validators();
         simulation.advance_time(5 * SECOND_US);
         simulation.pause_nodes(&members[..1], simulation.get_now_us() + 30 * SECOND_US);
@@ -42,5 +55,29 @@ fn a_validator_whose_peers_retired_during_its_pause_catches_up_from_the_archives
         simulation.advance_time(3 * SECOND_US);
         simulation.destroy_nodes(&members[1..]);
         simulation.advance_time(20 * SECOND_US);
+    });
+}
+
+/// The archive knows the second set only as scheduled, and the third set knows only the first.
+#[test]
+fn an_archive_asks_the_scheduled_validators_once_its_own_set_is_gone() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        let second_set = simulation.schedule_validators();
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.wait_until(|it| {
+            it.nodes[0].disk.lock_contents().has_durable_block(Tier::Settlement, height)
+        });
+        simulation.retire_node(0);
+        simulation.activate_validators(&second_set);
+        let third_set = simulation.replace_validators();
+        simulation.destroy_nodes(&[1, 2, 3]);
+        for node in &third_set {
+            simulation.retire_node(*node);
+            simulation.nodes[*node].disk.lock_contents().erase_blocks_and_snapshots();
+        }
+        simulation.advance_time(5 * SECOND_US);
+        third_set.into_iter().chain([0]).for_each(|node| simulation.deploy_node(node));
     });
 }
