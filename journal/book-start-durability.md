@@ -26,7 +26,7 @@ handover or signs a seal only with one.
 
 That alone leaves a window. `f` honest members may miss the start, the first batch may settle before `checkpoint_delay_us` has passed, and
 `f` Byzantine members may then stop voting. The honest members that are needed have no published snapshot to download, and no block can publish one. So the
-first block after a book start must publish its root, which every voter now has. A node of the previous release refuses that block
-until the delay has passed, and then accepts it.
+first block after a book start must publish its root, which every voter now has. No node of release 0.1.0 votes on such a block,
+because that release shares no wire version with later ones.
 
 A node that starts at its snapshot's block now reads that block from its log, and serves it as its tip.
