@@ -60,7 +60,7 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         Transfer { recipient: AccountId(2), asset, amount },
         Lock { asset, amount, lock_deadline },
         SetLockDeadline { lock_deadline: LedgerTime(900 * SECOND_US) },
-        AddTradingKey(TradingKey { public_key, expires_at: Some(Timestamp::MAX) }),
+        AddTradingKey(TradingKey::new(public_key, Some(Timestamp::MAX))),
         RevokeTradingKey { public_key: genesis.issuer.get_public_key() },
     ];
     let governance_operations = [

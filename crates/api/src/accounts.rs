@@ -30,11 +30,29 @@ json_types! {
         pub balances: Vec<Balance>,
         /// When the scheduled cancel-all runs, in log time.
         pub cancel_all_time_us: Option<Uint64>,
+        pub fee_tier: Option<FeeTier>,
+    }
+
+    /// The account pays the lower of these rates and each market's.
+    #[derive(Copy)]
+    pub struct FeeTier {
+        pub tier: u8,
+        /// Negative for a rebate.
+        pub maker_fee_ppm: i32,
+        pub taker_fee_ppm: u32,
+    }
+
+    pub struct KeyLimit {
+        pub market: u16,
+        /// The largest quantity of one order.
+        pub max_quantity_lots: Uint64,
     }
 
     pub struct TradingKey {
         pub public_key: String,
         pub expires_at_us: Option<Uint64>,
+        /// The only markets in which the key places orders. An empty list permits every market.
+        pub limits: Vec<KeyLimit>,
     }
 
     /// In atoms. `locked - reserved - pending` can back a new order.
@@ -156,6 +174,12 @@ impl Account {
         let trading_keys = view.trading_keys.iter().map(|key| TradingKey {
             public_key: key.public_key.to_string(),
             expires_at_us: key.expires_at.map(|time| Uint64(time.0)),
+            limits: (key.limits.iter())
+                .map(|limit| KeyLimit {
+                    market: limit.market.0,
+                    max_quantity_lots: Uint64(limit.max_quantity_lots),
+                })
+                .collect(),
         });
         let trigger_at = trading.and_then(|trading| trading.cancel_all_trigger_at);
         Self {
@@ -171,6 +195,11 @@ impl Account {
             trading_keys: trading_keys.collect(),
             balances: balances.collect(),
             cancel_all_time_us: trigger_at.map(|time| Uint64(time.0)),
+            fee_tier: trading.and_then(|trading| trading.fee_tier).map(|tier| FeeTier {
+                tier: tier.tier,
+                maker_fee_ppm: tier.fee_rates.maker_ppm,
+                taker_fee_ppm: tier.fee_rates.taker_ppm,
+            }),
         }
     }
 }

@@ -34,8 +34,9 @@ json_types! {
         pub maker_client_order_id: Uint64,
         pub taker_account: u32,
         pub taker_client_order_id: Uint64,
-        /// Each side pays its rate on the atoms that it receives, rounded up.
-        pub maker_fee_ppm: u32,
+        /// Each side pays its rate on the atoms that it receives, rounded up. A negative rate is a
+        /// rebate: the maker gets it on the atoms that it pays, rounded down.
+        pub maker_fee_ppm: i32,
         pub taker_fee_ppm: u32,
         pub epoch: Uint64,
         pub receipt_sequence: Uint64,

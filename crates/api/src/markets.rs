@@ -1,6 +1,9 @@
 //! Assets, markets, books, candles and tickers.
 
-use bexley_types::{self as types, client_protocol::AssetView};
+use bexley_types::{
+    self as types, MarketLimits,
+    client_protocol::{AssetView, LedgerView},
+};
 
 use super::{MarketStatus, Uint64, json_types};
 use crate::units::UnitSize;
@@ -31,9 +34,32 @@ json_types! {
         pub lot_size: String,
         pub max_price_ticks: Uint64,
         pub max_quantity_lots: Uint64,
-        pub maker_fee_ppm: u32,
+        /// Negative for a rebate. An account's `fee_tier` can lower both rates.
+        pub maker_fee_ppm: i32,
         pub taker_fee_ppm: u32,
         pub status: MarketStatus,
+        /// The least value of an order, in atoms of the quote asset.
+        pub min_notional: Uint64,
+        /// How far past the reference price a trading key's order may be; null for no limit.
+        pub trading_key_band_ppm: Option<u32>,
+        /// The same for an owner key.
+        pub owner_key_band_ppm: Option<u32>,
+    }
+
+    pub struct PriceBands {
+        pub market: u16,
+        /// The order log height.
+        pub sequence: Uint64,
+        /// Null until the market has a fill or close quotes. Until then it has no bands.
+        pub reference_price_ticks: Option<Uint64>,
+        /// Null for no limit, like `owner_key`.
+        pub trading_key: Option<PriceBand>,
+        pub owner_key: Option<PriceBand>,
+    }
+
+    pub struct PriceBand {
+        pub min_sell_price_ticks: Uint64,
+        pub max_buy_price_ticks: Uint64,
     }
 
     /// `[price_ticks, quantity_lots]`. In an update, a quantity of 0 removes the level.
@@ -113,7 +139,8 @@ impl Asset {
 }
 
 impl Market {
-    pub fn new(market: u16, listing: &types::Market, assets: &[AssetView]) -> Self {
+    pub fn new(market: u16, listing: &types::Market, ledger: &LedgerView) -> Self {
+        let (assets, limits) = (&ledger.assets, ledger.market_limits.get(usize::from(market)));
         let (base_asset, quote_asset) = (listing.base_asset.0, listing.quote_asset.0);
         let get_symbol = |asset| &assets[usize::from(asset)].asset.symbol;
         let (tick_size, lot_size) = UnitSize::for_market(listing, assets);
@@ -131,6 +158,34 @@ impl Market {
             maker_fee_ppm: listing.fee_rates.maker_ppm,
             taker_fee_ppm: listing.fee_rates.taker_ppm,
             status: listing.status.into(),
+            min_notional: Uint64(limits.map_or(0, |limits| limits.min_notional.0)),
+            trading_key_band_ppm: limits.and_then(|limits| limits.trading_key_band_ppm),
+            owner_key_band_ppm: limits.and_then(|limits| limits.owner_key_band_ppm),
+        }
+    }
+}
+
+impl PriceBands {
+    pub fn new(
+        market: u16,
+        sequence: u64,
+        reference_ticks: Option<u64>,
+        limits: Option<&MarketLimits>,
+    ) -> Self {
+        let create_band = |band_ppm: Option<u32>| {
+            let (reference_ticks, band_ppm) = reference_ticks.zip(band_ppm)?;
+            let get_edge = |side| Uint64(types::compute_band_edge(reference_ticks, band_ppm, side));
+            Some(PriceBand {
+                min_sell_price_ticks: get_edge(types::Side::Sell),
+                max_buy_price_ticks: get_edge(types::Side::Buy),
+            })
+        };
+        Self {
+            market,
+            sequence: Uint64(sequence),
+            reference_price_ticks: reference_ticks.map(Uint64),
+            trading_key: limits.and_then(|limits| create_band(limits.trading_key_band_ppm)),
+            owner_key: limits.and_then(|limits| create_band(limits.owner_key_band_ppm)),
         }
     }
 }

@@ -72,6 +72,7 @@ pub enum Cause {
     Transfer,
     Fill { market: MarketId, fill_sequence: u64 },
     Fee { market: MarketId, fill_sequence: u64 },
+    Rebate { market: MarketId, fill_sequence: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -324,8 +325,9 @@ impl Bookkeeper {
     ) -> Result<(), Violation> {
         self.require_lock(fill.maker_account, deadline)?;
         self.require_lock(fill.taker_account, deadline)?;
-        let maker = (fill.maker_account, rates.maker_ppm);
-        let taker = (fill.taker_account, rates.taker_ppm);
+        let (maker_ppm, taker_ppm) = (i128::from(rates.maker_ppm), i128::from(rates.taker_ppm));
+        require!(maker_ppm + taker_ppm >= 0, Balances, "{rates:?} pay out more than they collect");
+        let (maker, taker) = ((fill.maker_account, maker_ppm), (fill.taker_account, taker_ppm));
         let (buyer, seller) =
             if fill.taker_side == Side::Buy { (taker, maker) } else { (maker, taker) };
         let lots = i128::from(fill.quantity_lots);
@@ -336,7 +338,7 @@ impl Bookkeeper {
             (seller, buyer, market.base_asset, base_atoms),
             (buyer, seller, market.quote_asset, quote_atoms),
         ];
-        for ((payer, _), (payee, fee_rate_ppm), asset, atoms) in legs {
+        for ((payer, payer_rate_ppm), (payee, fee_rate_ppm), asset, atoms) in legs {
             let cause = Cause::Fill { market: market_id, fill_sequence };
             self.pay_funds(
                 cause,
@@ -344,10 +346,15 @@ impl Bookkeeper {
                 (payee, Funds::Locked(asset)),
                 atoms,
             )?;
-            let fee = (atoms * i128::from(fee_rate_ppm) + 999_999) / 1_000_000;
+            let fee = (atoms * fee_rate_ppm.max(0) + 999_999) / 1_000_000;
             let fee_funds = (self.parameters.fee_account, Funds::Available(asset));
             let cause = Cause::Fee { market: market_id, fill_sequence };
             self.pay_funds(cause, (payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
+            if payer_rate_ppm < 0 {
+                let rebate = (atoms * -payer_rate_ppm / 1_000_000).min(atoms);
+                let cause = Cause::Rebate { market: market_id, fill_sequence };
+                self.pay_funds(cause, fee_funds, (payer, Funds::Locked(asset)), rebate)?;
+            }
         }
         Ok(())
     }

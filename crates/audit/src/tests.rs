@@ -371,3 +371,20 @@ fn rematch_confirms_only_the_batches_of_a_final_log_of_signed_requests() {
         assert_reported(&rematch(blocks), Check::Rematch, text);
     }
 }
+
+#[test]
+fn follows_rebates_and_reports_one_above_the_taker_fee() {
+    let create_rebated = |sequence, maker_ppm, taker_side| {
+        let fills = vec![Fill { taker_side, ..create_fill(1, 2, 777, 13) }];
+        create_fills_receipt(MarketId(0), sequence, FeeRates { maker_ppm, ..FEE_RATES }, fills)
+    };
+    let mut fixture = Fixture::new();
+    let receipts = [create_rebated(1, -2_000, Side::Buy), create_rebated(2, -700, Side::Sell)];
+    let batch = fixture.chain.create_batch(&receipts);
+    fixture.commit_block(&[], &[batch]);
+    let report = fixture.run_audit().0;
+    assert!(report.passed && report.fill_count == 3, "{report}");
+    let batch = fixture.chain.create_batch(&[create_rebated(3, -2_001, Side::Buy)]);
+    fixture.forge_batch(batch);
+    fixture.assert_violation(Check::Balances, "pay out more than they collect");
+}

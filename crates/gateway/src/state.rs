@@ -133,6 +133,18 @@ impl GatewayState {
         Ok(self.feeds.books.lock().create_snapshot(market, max_level_count as usize)?)
     }
 
+    /// Also returns the order log height.
+    pub async fn get_reference_price(
+        &self,
+        market: MarketId,
+    ) -> ApiResult<(BlockHeight, Option<u64>)> {
+        let query =
+            Query::GetOrderBook { market, max_level_count: 1, min_log_height: BlockHeight(0) };
+        Ok(query_follower!(self, query, Response::OrderBook { position, book } => {
+            (position.log_height, book.and_then(|book| book.reference_price_ticks))
+        }))
+    }
+
     pub async fn get_trading_account(
         &self,
         account: AccountId,

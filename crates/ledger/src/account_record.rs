@@ -134,6 +134,7 @@ impl AccountRecord {
         is_canonical(&self.available)
             && is_canonical(&self.locked)
             && self.credentials.trading_keys.as_slice().len() <= MAX_TRADING_KEYS_PER_ACCOUNT
+            && self.credentials.trading_keys.as_slice().iter().all(|key| key.check_limits().is_ok())
     }
 
     /// Applies a write that names this account. The amounts may lose their order.

@@ -10,11 +10,13 @@ use std::{
 
 use bexley_types::{
     ArchiveNode, AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys,
-    MarketId, RulesVersion,
+    MarketId, MarketLimits, RulesVersion,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AllowanceMultipliers, UnsupportedRules, ValidatorRegistry, rules::RulesSchedule};
+use crate::{
+    AllowanceMultipliers, FeeTiers, UnsupportedRules, ValidatorRegistry, rules::RulesSchedule,
+};
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExtendedState {
@@ -24,6 +26,9 @@ pub(crate) struct ExtendedState {
     pub allowances: Arc<AllowanceMultipliers>,
     pub validators: ValidatorRegistry,
     pub settings: Arc<Settings>,
+    /// Indexed by `MarketId`. A market past its end has the default limits.
+    pub market_limits: Arc<Vec<MarketLimits>>,
+    pub fee_tiers: Arc<FeeTiers>,
 }
 
 /// What governance has changed since genesis or a listing.
@@ -52,6 +57,13 @@ impl ExtendedState {
         *self == Self::default()
     }
 
+    /// Returns `None` under rules version 1.
+    pub fn get_market_limits(&self, market: MarketId) -> Option<&MarketLimits> {
+        (self.rules.version >= RulesVersion::V2).then(|| {
+            self.market_limits.get(usize::from(market.0)).unwrap_or(&MarketLimits::DEFAULT)
+        })
+    }
+
     pub fn activate_due_rules(&mut self, height: BlockHeight) -> Result<(), UnsupportedRules> {
         let previous_version = self.rules.version;
         self.rules = self.rules.advance_to_height(height)?;
@@ -64,13 +76,16 @@ impl ExtendedState {
     /// Appends the fields that differ from those of `parent`, or nothing if none does.
     /// The pattern is exhaustive, so a new field cannot be left out.
     pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { rules, asset_terms, allowances, validators, settings } = self;
+        let Self { rules, asset_terms, allowances, validators, settings, market_limits, fee_tiers } =
+            self;
         if self != parent {
             append_change(rules, &parent.rules, bytes);
             append_change(asset_terms, &parent.asset_terms, bytes);
             append_change(allowances, &parent.allowances, bytes);
             validators.append_changes(&parent.validators, bytes);
             append_change(settings, &parent.settings, bytes);
+            append_change(market_limits, &parent.market_limits, bytes);
+            append_change(fee_tiers, &parent.fee_tiers, bytes);
         }
     }
 }

@@ -8,14 +8,15 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
     AccountId, Amount, AssetId, BatchHeader, BlockHeight, BookGeneration, ChainId, ChainParameters,
-    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MatcherSet,
-    RulesVersion, Tier, Timestamp,
+    Digest, Ed25519PublicKey, GenesisHeader, LedgerTime, Market, MarketId, MarketLimits,
+    MatcherSet, RulesVersion, Tier, Timestamp, TradingKey,
     client_protocol::{AccountSelector, AccountView, AssetView, EpochView, LedgerView},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AllowanceMultipliers, BatchError, LockStatus, ReplayPosition, ReplayRecord, UnsupportedRules,
+    AllowanceMultipliers, BatchError, FeeTiers, LockStatus, ReplayPosition, ReplayRecord,
+    UnsupportedRules,
     account_record::AccountRecord,
     account_store::{AccountStore, BalanceKind, Write},
     epochs::EpochRegistry,
@@ -96,6 +97,10 @@ impl Globals {
             delisted_markets: settings.delisted_markets.iter().copied().collect(),
             settlement_archives: settings.archives[Tier::Settlement as usize].clone(),
             order_log_archives: settings.archives[Tier::OrderLog as usize].clone(),
+            market_limits: (0..self.listings.markets.len() as u16)
+                .filter_map(|market| self.extended.get_market_limits(MarketId(market)).copied())
+                .collect(),
+            fee_tiers: self.extended.fee_tiers.list_tiers(),
         }
     }
 
@@ -217,6 +222,24 @@ impl Ledger {
     /// Returns `None` under rules version 1, which has no allowances.
     pub fn get_allowances(&self) -> Option<&Arc<AllowanceMultipliers>> {
         (self.get_rules_version() >= RulesVersion::V2).then_some(&self.globals.extended.allowances)
+    }
+
+    /// Returns `None` under rules version 1.
+    pub fn get_market_limits(&self, market: MarketId) -> Option<&MarketLimits> {
+        self.globals.extended.get_market_limits(market)
+    }
+
+    pub fn get_fee_tiers(&self) -> &FeeTiers {
+        &self.globals.extended.fee_tiers
+    }
+
+    pub fn find_trading_key(
+        &self,
+        account: AccountId,
+        public_key: &Ed25519PublicKey,
+    ) -> Option<&TradingKey> {
+        let keys = self.accounts.get_credentials(account)?.trading_keys.as_slice();
+        keys.iter().find(|key| key.public_key == *public_key)
     }
 
     /// `asset` is listed.

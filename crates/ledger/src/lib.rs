@@ -14,6 +14,7 @@ mod epochs;
 mod error;
 mod execution;
 mod extended_state;
+mod fee_tiers;
 #[cfg(feature = "test-fixtures")]
 pub mod fixtures;
 mod genesis;
@@ -36,6 +37,7 @@ pub use allowances::AllowanceMultipliers;
 pub use bexley_types::{MAX_ASSET_COUNT, MAX_MARKET_COUNT};
 pub use error::{BatchError, BlockError, SnapshotError, UnsupportedRules};
 pub use execution::{BlockInput, BlockResult};
+pub use fee_tiers::FeeTiers;
 pub use genesis::GenesisLedgerBuilder;
 pub use ledger::{KeyRole, Ledger};
 pub use replay_record::{ReplayPosition, ReplayRecord};

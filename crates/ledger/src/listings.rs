@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     Amount, Asset, AssetId, ErrorCode, FeeRates, MAX_ASSET_COUNT, MAX_MARKET_COUNT,
-    MAX_SYMBOL_BYTES, Market, MarketId, TransactionError,
+    MAX_SYMBOL_BYTES, Market, MarketId, RulesVersion, TransactionError,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,6 +31,10 @@ impl Listings {
     pub fn get_asset_mut(&mut self, asset: AssetId) -> Result<&mut AssetRecord, TransactionError> {
         (Arc::make_mut(&mut self.assets).get_mut(usize::from(asset.0)))
             .ok_or(TransactionError::UnknownAsset { asset })
+    }
+
+    pub fn get_market(&self, market: MarketId) -> Result<&Market, TransactionError> {
+        self.markets.get(usize::from(market.0)).ok_or(TransactionError::UnknownMarket { market })
     }
 
     pub fn get_market_mut(&mut self, market: MarketId) -> Result<&mut Market, TransactionError> {
@@ -61,6 +65,7 @@ impl Listings {
         &mut self,
         market: Market,
         max_fee_rate_ppm: u32,
+        version: RulesVersion,
     ) -> Result<MarketId, Failure> {
         let market_count = self.markets.len();
         require_argument(market_count < MAX_MARKET_COUNT, ErrorCode::MarketLimitReached, || {
@@ -81,19 +86,19 @@ impl Listings {
         ] {
             require_argument(value > 0, ErrorCode::ZeroMarketParameter, || format!("{name} is 0"))?;
         }
-        check_fee_rates(market.fee_rates, max_fee_rate_ppm)?;
+        check_fee_rates(market.fee_rates, max_fee_rate_ppm, version)?;
         Arc::make_mut(&mut self.markets).push(market);
         Ok(MarketId(market_count as u16))
     }
 
     /// Applies the listing rules to decoded listings.
-    pub fn check_rules(&self, max_fee_rate_ppm: u32) -> Result<(), Failure> {
+    pub fn check_rules(&self, max_fee_rate_ppm: u32, version: RulesVersion) -> Result<(), Failure> {
         let mut listings = Self::default();
         for listed in self.assets.iter() {
             listings.add_asset(listed.asset.clone())?;
         }
         for market in self.markets.iter() {
-            listings.add_market(*market, max_fee_rate_ppm)?;
+            listings.add_market(*market, max_fee_rate_ppm, version)?;
         }
         Ok(())
     }
@@ -113,9 +118,14 @@ impl Listings {
     }
 }
 
-pub(crate) fn check_fee_rates(fee_rates: FeeRates, max_fee_rate_ppm: u32) -> Result<(), Failure> {
-    let rate_ppm = fee_rates.maker_ppm.max(fee_rates.taker_ppm);
-    require_argument(rate_ppm <= max_fee_rate_ppm, ErrorCode::FeeRateTooHigh, || {
+pub(crate) fn check_fee_rates(
+    fee_rates: FeeRates,
+    max_fee_rate_ppm: u32,
+    version: RulesVersion,
+) -> Result<(), Failure> {
+    let is_valid = fee_rates.is_within_limit(max_fee_rate_ppm, version);
+    require_argument(is_valid, ErrorCode::FeeRateTooHigh, || {
+        let rate_ppm = fee_rates.maker_ppm.cast_unsigned().max(fee_rates.taker_ppm);
         format!("fee rate {rate_ppm} exceeds max_fee_rate_ppm {max_fee_rate_ppm}")
     })
 }

@@ -262,7 +262,8 @@ impl LedgerRestorer {
 
     fn set_globals(&mut self, globals: Globals) -> Result<(), SnapshotError> {
         let parameters = &self.chain.genesis.parameters;
-        (globals.listings.check_rules(parameters.max_fee_rate_ppm))
+        // A snapshot states its rules version only in its last chunk, so `finish` repeats this.
+        (globals.listings.check_rules(parameters.max_fee_rate_ppm, RulesVersion::NEWEST))
             .map_err(|failure| SnapshotError::InvalidState { reason: failure.error.to_string() })?;
         for AssetRecord { asset, .. } in globals.listings.assets.iter() {
             require_state(!has_small_order(&asset.issuer_key), || {
@@ -305,6 +306,10 @@ impl LedgerRestorer {
         require_state(globals.epoch_registry.is_well_formed(), || {
             "the matcher epochs do not count from 0".to_owned()
         })?;
+        let (version, parameters) =
+            (globals.extended.rules.version, &self.chain.genesis.parameters);
+        (globals.listings.check_rules(parameters.max_fee_rate_ppm, version))
+            .map_err(|failure| SnapshotError::InvalidState { reason: failure.error.to_string() })?;
         let asset_totals = self.accounts.get_asset_totals().iter().copied();
         if let Some(asset) = globals.listings.find_supply_mismatch(asset_totals) {
             let reason = format!("the balances of asset {asset} do not sum to its supply, a u64");

@@ -4,9 +4,9 @@
 
 use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
-    MAX_DECIMALS_WITHOUT_TERMS, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT, MAX_SYMBOL_BYTES,
-    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
-    MIN_COMMITTEE_SIZE, wire_types,
+    MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT,
+    MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
+    MAX_WITHDRAWAL_DESTINATION_BYTES, MIN_COMMITTEE_SIZE, wire_types,
 };
 
 wire_types! {
@@ -39,7 +39,7 @@ wire_types! {
              is 0"
         )]
         ZeroMarketParameter,
-        #[error("a fee rate exceeds max_fee_rate_ppm")]
+        #[error("a fee rate exceeds max_fee_rate_ppm, or the rebate exceeds the taker's rate")]
         FeeRateTooHigh,
         #[error("epoch is not the next epoch")]
         UnexpectedEpoch,
@@ -112,5 +112,13 @@ wire_types! {
         OwnerKeyInUse,
         #[error("archives exceed {MAX_ARCHIVE_COUNT}, repeat a node_key, or have too long an address")]
         InvalidArchives,
+        #[error("a trading key's limits name a market twice, or more than {MAX_LIMITS_PER_KEY}")]
+        InvalidKeyLimits,
+        #[error("price_ticks is not from 1 to the market's max_price_ticks")]
+        InvalidReferencePrice,
+        #[error("the fee tier does not exist")]
+        UnknownFeeTier,
+        #[error("more than {MAX_TIERED_ACCOUNT_COUNT} accounts would have a fee tier")]
+        TieredAccountLimitReached,
     }
 }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, ArchiveNode, Asset, AssetId, AssetTerms, ChainId, Ed25519PublicKey,
-    Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, GovernanceKeys,
-    MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketStatus, MatcherSet, RulesActivation,
-    RulesVersion, SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
+    Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
+    MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
+    RulesActivation, RulesVersion, SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
     archives::check_archives, wire_types,
 };
 
@@ -65,6 +65,13 @@ wire_types! {
         DelistMarket { market: MarketId },
         /// Replaces the archives of one chain. With none, each node uses those in its configuration.
         SetArchives { tier: Tier, archives: Vec<ArchiveNode> },
+        SetMarketLimits { market: MarketId, limits: MarketLimits },
+        /// Moves the center of the market's price bands. It follows the book from there.
+        SetReferencePrice { market: MarketId, price_ticks: u64 },
+        /// Creates a fee tier, or replaces its rates.
+        SetFeeTier(FeeTier),
+        /// Moves `accounts` to `tier`, or with `None` out of their tiers.
+        AssignFeeTier { tier: Option<u8>, accounts: Vec<AccountId> },
     }
 }
 
@@ -125,6 +132,13 @@ impl GovernanceOperation {
                     || BTreeSet::from_iter(keys).len() < keys.len() =>
             {
                 Err(ErrorCode::InvalidGovernors)
+            }
+            Self::SetReferencePrice { market, price_ticks }
+                if markets
+                    .get(usize::from(market.0))
+                    .is_some_and(|market| !(1..=market.max_price_ticks).contains(price_ticks)) =>
+            {
+                Err(ErrorCode::InvalidReferencePrice)
             }
             Self::SetArchives { archives, .. } => check_archives(archives),
             Self::SetLimits { max_open_orders_per_account: 0, .. }

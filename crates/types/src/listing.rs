@@ -1,6 +1,6 @@
 //! Assets and markets.
 
-use crate::{Amount, AssetId, Ed25519PublicKey, wire_types};
+use crate::{Amount, AssetId, Ed25519PublicKey, FeeRates, wire_types};
 
 /// A chunk of 256 accounts, at 20 bytes per asset, then fits `MAX_SNAPSHOT_CHUNK_BYTES`.
 pub const MAX_ASSET_COUNT: usize = 768;
@@ -36,12 +36,6 @@ wire_types! {
         CancelOnly,
         /// The book is emptied, and no order is accepted.
         Halted,
-    }
-
-    #[derive(Copy, Default)]
-    pub struct FeeRates {
-        pub maker_ppm: u32,
-        pub taker_ppm: u32,
     }
 
     /// Only `fee_rates` and `status` change after listing.

@@ -74,7 +74,7 @@ wire_types! {
         UnexpectedSequence,
         #[error("an account does not exist")]
         UnknownAccount,
-        #[error("a fee rate exceeds max_fee_rate_ppm")]
+        #[error("a fee rate exceeds max_fee_rate_ppm, or the rebate exceeds the taker's rate")]
         FeeRateTooHigh,
         #[error("an amount overflows")]
         Overflow,

@@ -28,8 +28,8 @@ impl<'a> ReceiptDecoder<'a> {
         let body = match self.read_varint::<u32>()? {
             0 => {
                 let first_fill_sequence = self.read_varint()?;
-                let fee_rates =
-                    FeeRates { maker_ppm: self.read_varint()?, taker_ppm: self.read_varint()? };
+                let maker_ppm = self.read_varint::<u32>()?.cast_signed();
+                let fee_rates = FeeRates { maker_ppm, taker_ppm: self.read_varint()? };
                 for _ in 0..self.read_varint::<u64>()? {
                     fills.push(self.read_fill()?);
                 }

@@ -72,6 +72,12 @@ wire_types! {
         SettlementBacklog,
         #[error("the order's check would search too much of the book; send it again, or split it")]
         ScanLimitExceeded,
+        #[error("the order is worth less than the market's min_notional, {min_notional} quote atoms")]
+        BelowMinNotional { min_notional: Amount },
+        #[error("price_ticks is outside the market's price band, which now ends at {edge_ticks}")]
+        OutsidePriceBand { edge_ticks: u64 },
+        #[error("the key may trade at most {max_quantity_lots} lots per order in market {market}")]
+        KeyLimitExceeded { market: MarketId, max_quantity_lots: u64 },
     }
 
     /// Why a whole request did not execute on this attempt. It is not recorded, so another copy

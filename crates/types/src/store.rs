@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{BlockHeight, Digest, Tier};
 
 /// Snapshot chunks never exceed this.
-pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 4 << 20;
+pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 5 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SnapshotId {

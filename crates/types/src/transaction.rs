@@ -4,10 +4,9 @@ use crate::{
     AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HandoverProof, HashDomain,
     LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain, SigningMessage,
-    Timestamp, hash_value, wire_types,
+    TradingKey, hash_value, wire_types,
 };
 
-pub const MAX_TRADING_KEYS_PER_ACCOUNT: usize = 16;
 pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
 /// Well below the 57 years that a Unix time means on the ledger clock.
 pub const MAX_LOCK_DURATION_YEARS: u64 = 20;
@@ -57,13 +56,6 @@ wire_types! {
         /// Replaces the owner key, and revokes every trading key. `signature` is that of the new key,
         /// on `create_owner_key_message`, so nobody can claim the deposits for another's key.
         SetOwnerKey { owner_key: Ed25519PublicKey, signature: Ed25519Signature },
-    }
-
-    #[derive(Copy)]
-    pub struct TradingKey {
-        pub public_key: Ed25519PublicKey,
-        /// Compared with log time. `None` never expires.
-        pub expires_at: Option<Timestamp>,
     }
 
     #[derive(Copy)]
@@ -128,6 +120,10 @@ impl Transaction {
             }
             | Self::Readiness { .. }
             | Self::Handover(_) => RulesVersion::V2,
+            Self::Owner {
+                command: OwnerCommand { operation: OwnerOperation::AddTradingKey(key), .. },
+                ..
+            } if !key.limits.is_empty() => RulesVersion::V2,
             Self::Deposit { .. } | Self::Owner { .. } | Self::Seal { .. } => RulesVersion::V1,
         }
     }
@@ -183,6 +179,7 @@ impl OwnerOperation {
             {
                 Err(ErrorCode::LockDeadlineTooLate)
             }
+            Self::AddTradingKey(key) => key.check_limits(),
             _ => Ok(()),
         }
     }

@@ -35,6 +35,7 @@ from .times import DAY_US, LedgerTime, UnixTime
 from .trader import PlacedOrder, Trader
 from .transactions import (
     Deposit,
+    KeyLimit,
     Lock,
     RevokeTradingKey,
     SetLockDeadline,
@@ -65,6 +66,7 @@ __all__ = [
     "GoodTillTime",
     "Gtc",
     "Ioc",
+    "KeyLimit",
     "LedgerTime",
     "Lock",
     "Message",

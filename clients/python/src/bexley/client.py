@@ -81,6 +81,9 @@ class Client:
     def get_book(self, market: int, depth: int = 100) -> views.Book:
         return decode_json(views.Book, self._read(f"/markets/{market}/book", depth=depth))
 
+    def get_price_bands(self, market: int) -> views.PriceBands:
+        return decode_json(views.PriceBands, self.get_json(f"/markets/{market}/price-bands"))
+
     def get_account(self, account: int) -> views.Account:
         body = self._read(f"/accounts/{account}", min_height=self._min_height)
         return decode_json(views.Account, body)

@@ -22,6 +22,8 @@ U8 = Annotated[int, 1]
 U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
+# Two's complement, also in Postcard.
+I32 = Annotated[int, -4]
 UnixTime64 = Annotated[UnixTime, 8]
 LedgerTime64 = Annotated[LedgerTime, 8]
 Bytes8 = Annotated[bytes, 8]
@@ -29,6 +31,8 @@ Bytes32 = Annotated[bytes, 32]
 Bytes48 = Annotated[bytes, 48]
 Bytes64 = Annotated[bytes, 64]
 Bytes96 = Annotated[bytes, 96]
+# A list that adds no byte while it is empty, and otherwise follows the metadata's tag byte.
+TaggedList = Annotated[list[T], 2]
 
 
 @functools.cache
@@ -43,6 +47,10 @@ def _classify_type(schema: Any) -> tuple[str, Any]:
     if schema is Any:
         return "any", None
     origin, arguments = typing.get_origin(schema), typing.get_args(schema)
+    if origin is Annotated and typing.get_origin(arguments[0]) is list:
+        return "tagged_list", arguments
+    if origin is Annotated and arguments[1] < 0:
+        return "signed", -arguments[1]
     if origin is Annotated:
         return ("integer", arguments) if issubclass(arguments[0], int) else ("array", arguments[1])
     if origin is list:
@@ -77,6 +85,9 @@ def _create_encoder(schema: Any) -> Callable[[Any], bytes]:
                 if type(value) in classes and 0 <= value < limit
                 else refuse(value)
             )
+        case "tagged_list", (list_type, tag):
+            encode_list = _create_encoder(list_type)
+            return lambda value: b"" if value == [] else bytes([tag]) + encode_list(value)
         case "array", size:
             return lambda value: (
                 value if isinstance(value, bytes) and len(value) == size else refuse(value)
@@ -139,6 +150,13 @@ class _BorshReader:
         match _classify_type(schema):
             case "integer", (kind, size):
                 return kind(self.read_integer(size))
+            case "signed", size:
+                return int.from_bytes(self.read_integer(size).to_bytes(size), signed=True)
+            case "tagged_list", (list_type, tag):
+                if not self._data.startswith(bytes([tag]), self._offset):
+                    return []
+                self._offset += 1
+                return self.read_value(list_type)
             case "array", size:
                 return self.read_bytes(size)
             case "bytes", _:
@@ -155,7 +173,7 @@ class _BorshReader:
             case "union", variants:
                 return self.read_value(variants[self.read_variant_index()])
             case _, fields:
-                return schema(*[self.read_value(field_type) for field_type in fields.values()])
+                return schema(**{name: self.read_value(it) for name, it in fields.items()})
 
     def read_input(self, schema: type[T]) -> T:
         try:
@@ -212,7 +230,7 @@ def _create_json_converter(schema: Any) -> Callable[[Any], Any]:
             return lambda value: value
         case "integer", (kind, _):
             return lambda value: kind(str(value))
-        case "int", _:
+        case "int" | "signed", _:
             return lambda value: int(str(value))
         case "array" | "bytes", _:
             return bytes.fromhex

@@ -51,6 +51,10 @@ _OPERATIONS = _define_variants(
     SetLimits=[U32, U64],
     DelistMarket=[U16],
     SetArchives=[U8, list[_ARCHIVE]],  # type: ignore[valid-type]
+    SetMarketLimits=[U16, U64, U32 | None, U32 | None, U32],
+    SetReferencePrice=[U16, U64],
+    SetFeeTier=[U8, *_FEE_RATES],
+    AssignFeeTier=[U8 | None, list[U32]],
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF

@@ -5,13 +5,15 @@ from enum import IntEnum
 from typing import ClassVar, Self
 
 from .actions import Side
-from .codec import U16, U32, U64, Bytes32
+from .codec import I32, U16, U32, U64, Bytes32
 from .errors import CodecError
 
 
 @dataclass(frozen=True)
 class FeeRates:
-    maker_ppm: U32
+    """A negative `maker_ppm` is a rebate."""
+
+    maker_ppm: I32
     taker_ppm: U32
 
 

@@ -3,7 +3,17 @@
 from dataclasses import dataclass, field
 from typing import ClassVar
 
-from .codec import U16, U32, U64, Bytes32, Bytes64, LedgerTime64, UnixTime64, encode_borsh
+from .codec import (
+    U16,
+    U32,
+    U64,
+    Bytes32,
+    Bytes64,
+    LedgerTime64,
+    TaggedList,
+    UnixTime64,
+    encode_borsh,
+)
 from .errors import GatewayError
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes
@@ -47,14 +57,22 @@ class SetLockDeadline:
 
 
 @dataclass(frozen=True)
+class KeyLimit:
+    market: U16
+    max_quantity_lots: U64
+
+
+@dataclass(frozen=True)
 class TradingKey:
     """A key that can trade but not move funds. As an operation, it adds or renews the key.
 
-    `expires_at` defaults to 90 days from now. `None` never expires.
+    `expires_at` defaults to 90 days from now. `None` never expires. With `limits`, the key
+    places orders only in their markets.
     """
 
     VARIANT_INDEX: ClassVar[int] = 4
     public_key: Bytes32
+    limits: TaggedList[KeyLimit] = field(default_factory=list, kw_only=True, hash=False)
     expires_at: UnixTime64 | None = field(default_factory=lambda: UnixTime.now() + _KEY_LIFETIME_US)
 
 

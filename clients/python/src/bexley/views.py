@@ -39,6 +39,29 @@ class Market:
     maker_fee_ppm: int
     taker_fee_ppm: int
     status: str
+    min_notional: int
+
+
+@dataclass(frozen=True)
+class PriceBand:
+    min_sell_price_ticks: int
+    max_buy_price_ticks: int
+
+
+@dataclass(frozen=True)
+class PriceBands:
+    """A kind of key with no band trades at any price."""
+
+    reference_price_ticks: int | None
+    trading_key: PriceBand | None
+    owner_key: PriceBand | None
+
+
+@dataclass(frozen=True)
+class FeeTier:
+    tier: int
+    maker_fee_ppm: int
+    taker_fee_ppm: int
 
 
 @dataclass(frozen=True)
@@ -67,6 +90,7 @@ class Account:
     lock_deadline_us: LedgerTime64
     balances: list[Balance]
     cancel_all_time_us: UnixTime64 | None
+    fee_tier: FeeTier | None
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 //! Orders and the account's trades in Binance's JSON.
 
 use bexley_api::{Fill, Side};
+use bexley_types::FeeRates;
 use serde_json::{Value, json};
 
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
@@ -27,19 +28,23 @@ impl<'a> OwnFill<'a> {
         Self { fill, native_id: native_id.0, is_maker, is_buyer }
     }
 
-    /// Returns the fee and its asset, which is the one that the account receives.
+    /// Returns the fee and its asset, which is the one that the account receives. A rebate is
+    /// negative, and in the asset that the account pays.
     fn format_commission<'b>(&self, listing: &'b Listing) -> (String, &'b str) {
         let Fill { price_ticks, quantity_lots, maker_fee_ppm, taker_fee_ppm, .. } = *self.fill;
-        let (asset, amount) = match self.is_buyer {
-            true => (&listing.base, listing.market.compute_base_amount(quantity_lots.0)),
-            false => (
-                &listing.quote,
-                listing.market.compute_quote_amount(price_ticks.0, quantity_lots.0),
-            ),
+        let base = (&listing.base, listing.market.compute_base_amount(quantity_lots.0));
+        let quote =
+            (&listing.quote, listing.market.compute_quote_amount(price_ticks.0, quantity_lots.0));
+        let (to_maker, to_taker) =
+            if self.is_buyer == self.is_maker { (base, quote) } else { (quote, base) };
+        let fees = FeeRates { maker_ppm: maker_fee_ppm, taker_ppm: taker_fee_ppm }
+            .compute_fees(to_maker.1.unwrap_or_default(), to_taker.1.unwrap_or_default());
+        let (sign, amount, asset) = match self.is_maker {
+            false => ("", fees.taker_fee, to_taker.0),
+            true if fees.maker_rebate.0 > 0 => ("-", fees.maker_rebate, to_taker.0),
+            true => ("", fees.maker_fee, to_maker.0),
         };
-        let rate_ppm = if self.is_maker { maker_fee_ppm } else { taker_fee_ppm };
-        let fee = amount.map_or(0, |amount| amount.compute_fee(rate_ppm).0);
-        (format_atoms(fee, asset), &asset.symbol)
+        (format!("{sign}{}", format_atoms(amount.0, asset)), &asset.symbol)
     }
 
     /// An item of a `FULL` order response's `fills`.

@@ -34,7 +34,7 @@ pub async fn get_account(
     let catalog = state.get_catalog();
     let rates = catalog.listings.values().map(|listing| listing.market.fee_rates);
     let rates_ppm = rates.fold([0, 0], |[maker, taker], rates| {
-        [rates.maker_ppm.max(maker), rates.taker_ppm.max(taker)]
+        [rates.maker_ppm.max(0).unsigned_abs().max(maker), rates.taker_ppm.max(taker)]
     });
     let [maker, taker] =
         rates_ppm.map(|ppm| format_ratio(ppm.into(), FEE_RATE_DENOMINATOR.into(), 8));

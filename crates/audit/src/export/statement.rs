@@ -73,6 +73,9 @@ impl Statement {
                 ("fill", Some((market.0, fill_sequence)), None)
             }
             Cause::Fee { market, fill_sequence } => ("fee", Some((market.0, fill_sequence)), None),
+            Cause::Rebate { market, fill_sequence } => {
+                ("rebate", Some((market.0, fill_sequence)), None)
+            }
         };
         let references = (counterparty.map(|account| account.0), fill.unzip(), deposit_sequence);
         let time = format_time(header.timestamp)?;

@@ -7,9 +7,9 @@ use bexley_cluster::keys::parse_public_key;
 use bexley_terminal::files::read_versioned_files;
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
-    EpochStatus, FeeRates, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
-    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketStatus, MatcherSet, Member,
-    RulesActivation, RulesVersion, Tier, ValidatorChange,
+    EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
+    MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
+    MatcherSet, Member, RulesActivation, RulesVersion, Tier, ValidatorChange,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -17,7 +17,7 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 pub enum OperationOptions {
     /// List an asset
     ListAsset(AssetOptions),
-    /// List a market. Only its fees and status can change later
+    /// List a market. Only its fees, limits and status can change later
     ListMarket(MarketOptions),
     /// Change a market's fees
     SetFeeRates {
@@ -26,6 +26,40 @@ pub enum OperationOptions {
         market: MarketId,
         #[command(flatten)]
         fees: FeeOptions,
+    },
+    /// Replace a market's minimum order value and price bands. An omitted option gets its default
+    SetMarketLimits {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+        #[command(flatten)]
+        limits: LimitOptions,
+    },
+    /// Move the center of a market's price bands. It follows the book from there
+    SetReferencePrice {
+        /// The market's ID
+        #[arg(long)]
+        market: MarketId,
+        /// The new reference price
+        #[arg(long)]
+        price_ticks: u64,
+    },
+    /// Create or change a fee tier. Its accounts pay the lower of its rates and each market's
+    SetFeeTier {
+        /// From 0 to 255
+        #[arg(long)]
+        tier: u8,
+        #[command(flatten)]
+        fees: FeeOptions,
+    },
+    /// Move accounts to a fee tier
+    AssignFeeTier {
+        /// A tier from `set-fee-tier` [default: none, so they pay the markets' rates]
+        #[arg(long)]
+        tier: Option<u8>,
+        /// The accounts' IDs
+        #[arg(long, value_name = "ACCOUNT", num_args = 1.., required = true)]
+        accounts: Vec<AccountId>,
     },
     /// Open or halt a market, or make it cancel-only
     SetMarketStatus {
@@ -217,12 +251,31 @@ pub struct MarketOptions {
 
 #[derive(Args)]
 pub struct FeeOptions {
-    /// The maker's fee, in parts per million
-    #[arg(long)]
-    maker_ppm: u32,
+    /// The maker's fee, in parts per million. A negative one is a rebate, up to the taker's fee
+    #[arg(long, allow_negative_numbers = true)]
+    maker_ppm: i32,
     /// The taker's fee, in parts per million
     #[arg(long)]
     taker_ppm: u32,
+}
+
+#[derive(Args)]
+pub struct LimitOptions {
+    /// The least value of an order, in atoms of the quote asset
+    #[arg(long, default_value_t = MarketLimits::DEFAULT.min_notional)]
+    min_notional: Amount,
+    /// How far past the reference price a trading key's order may be, in parts per million
+    #[arg(long, default_value_t = MarketLimits::DEFAULT_BAND_PPM)]
+    trading_key_band_ppm: u32,
+    /// Let trading keys trade at any price. A stolen one can then give an account's funds away
+    #[arg(long, conflicts_with = "trading_key_band_ppm")]
+    no_trading_key_band: bool,
+    /// The band of an owner key [default: none]
+    #[arg(long)]
+    owner_key_band_ppm: Option<u32>,
+    /// How far the reference price follows the book in a second
+    #[arg(long, default_value_t = MarketLimits::DEFAULT.drift_ppm_per_second)]
+    drift_ppm_per_second: u32,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -252,6 +305,18 @@ impl OperationOptions {
             Self::ListMarket(options) => GovernanceOperation::ListMarket(options.into()),
             Self::SetFeeRates { market, fees } => {
                 GovernanceOperation::SetFeeRates { market, fee_rates: fees.into() }
+            }
+            Self::SetMarketLimits { market, limits } => {
+                GovernanceOperation::SetMarketLimits { market, limits: limits.into() }
+            }
+            Self::SetReferencePrice { market, price_ticks } => {
+                GovernanceOperation::SetReferencePrice { market, price_ticks }
+            }
+            Self::SetFeeTier { tier, fees } => {
+                GovernanceOperation::SetFeeTier(FeeTier { tier, fee_rates: fees.into() })
+            }
+            Self::AssignFeeTier { tier, accounts } => {
+                GovernanceOperation::AssignFeeTier { tier, accounts }
             }
             Self::SetMarketStatus { market, status } => {
                 GovernanceOperation::SetMarketStatus { market, status: status.into() }
@@ -319,6 +384,18 @@ impl From<MarketOptions> for Market {
             max_quantity_lots: options.max_quantity_lots,
             fee_rates: options.fees.into(),
             status: MarketStatus::Open,
+        }
+    }
+}
+
+impl From<LimitOptions> for MarketLimits {
+    fn from(options: LimitOptions) -> Self {
+        Self {
+            min_notional: options.min_notional,
+            trading_key_band_ppm: (!options.no_trading_key_band)
+                .then_some(options.trading_key_band_ppm),
+            owner_key_band_ppm: options.owner_key_band_ppm,
+            drift_ppm_per_second: options.drift_ppm_per_second,
         }
     }
 }

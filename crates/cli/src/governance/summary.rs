@@ -29,6 +29,18 @@ pub fn summarize_proposal(
             lines
         }
         GovernanceOperation::SetFeeRates { fee_rates, .. } => vec![summarize_fees(*fee_rates)],
+        GovernanceOperation::SetFeeTier(tier) => vec![summarize_fees(tier.fee_rates)],
+        GovernanceOperation::SetMarketLimits { limits, .. } => {
+            let [trading, owner, drift] = [
+                limits.trading_key_band_ppm,
+                limits.owner_key_band_ppm,
+                Some(limits.drift_ppm_per_second),
+            ]
+            .map(|ppm| ppm.map_or("none".into(), |ppm| format_decimal(ppm.into(), 4) + "%"));
+            vec![format!(
+                "Price bands: trading keys {trading}, owner keys {owner}, drift {drift} a second"
+            )]
+        }
         GovernanceOperation::SetIssuer { asset, .. } => {
             Vec::from_iter(find_symbol(assets, *asset).map(|symbol| format!("Asset: {symbol}")))
         }
@@ -64,8 +76,10 @@ fn summarize_units(market: &Market, assets: &[AssetView]) -> Option<Vec<String>>
 }
 
 fn summarize_fees(FeeRates { maker_ppm, taker_ppm }: FeeRates) -> String {
-    let [maker, taker] = [maker_ppm, taker_ppm].map(|ppm| format_decimal(ppm.into(), 4));
-    format!("Fees: maker {maker}%, taker {taker}%")
+    let sign = if maker_ppm < 0 { "-" } else { "" };
+    let [maker, taker] =
+        [maker_ppm.unsigned_abs(), taker_ppm].map(|ppm| format_decimal(ppm.into(), 4));
+    format!("Fees: maker {sign}{maker}%, taker {taker}%")
 }
 
 fn format_decimal(value: u64, decimals: u8) -> String {

@@ -8,8 +8,8 @@ use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, Deposit, Ed25519PublicKey, LedgerTime, OwnerOperation, SECOND_US,
-    TradingKey, Transaction,
+    AccountId, Amount, AssetId, Deposit, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerOperation,
+    SECOND_US, TradingKey, Transaction,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
@@ -97,7 +97,7 @@ enum OwnerAction {
         #[arg(long)]
         duration_s: u32,
     },
-    /// Let another key trade for the account. It cannot move funds
+    /// Let another key trade for the account. It cannot transfer, withdraw or unlock funds
     AddKey {
         /// The trading key
         #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
@@ -108,6 +108,10 @@ enum OwnerAction {
         /// Keep the key valid until it is revoked
         #[arg(long, conflicts_with = "lifetime_s")]
         no_expiry: bool,
+        /// Permit only this market, and orders of up to LOTS; repeat it for up to 16 markets
+        /// [default: every market and size]
+        #[arg(long = "limit", value_name = "MARKET:LOTS", value_parser = parse_key_limit)]
+        limits: Vec<KeyLimit>,
     },
     /// Revoke a trading key
     RevokeKey {
@@ -152,6 +156,11 @@ struct DepositOptions {
     deposit_sequence: Option<u64>,
     #[command(flatten)]
     repeat: RepeatOptions,
+}
+
+fn parse_key_limit(text: &str) -> Result<KeyLimit> {
+    let (market, lots) = text.split_once(':').context("expected MARKET:LOTS, such as 3:500")?;
+    Ok(KeyLimit { market: market.parse()?, max_quantity_lots: lots.parse()? })
 }
 
 impl AccountCommand {
@@ -236,10 +245,14 @@ impl OwnerAction {
             Self::SetLockDeadline { duration_s } => OwnerOperation::SetLockDeadline {
                 lock_deadline: clock.add_us(convert_to_us(duration_s)),
             },
-            Self::AddKey { public_key, lifetime_s, no_expiry } => {
+            Self::AddKey { public_key, lifetime_s, no_expiry, ref limits } => {
                 let expires_at = get_wall_time().add_us(convert_to_us(lifetime_s));
                 let expires_at = (!no_expiry).then_some(expires_at);
-                OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at })
+                OwnerOperation::AddTradingKey(TradingKey {
+                    public_key,
+                    expires_at,
+                    limits: limits.clone(),
+                })
             }
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }

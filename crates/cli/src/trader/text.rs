@@ -3,7 +3,7 @@
 use bexley_client::FinalTransaction;
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
-    Fill, FillId, SECOND_US, TransactionEffect,
+    FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
     client_protocol::{AccountView, LedgerView, OrderBookView, OrderView, TradingAccountView},
 };
 use serde::Serialize;
@@ -38,12 +38,20 @@ pub fn format_account(account: &AccountView) -> String {
     let rows = (account.balances.iter())
         .map(|balance| list_cells![balance.asset, balance.available, balance.locked]);
     let mut lines = vec![format!("Account {}, owner key {}", account.account, account.owner_key)];
-    lines.extend(account.trading_keys.iter().map(|key| match key.expires_at {
-        Some(time) => {
-            format!("Trading key {}, until Unix time {} s", key.public_key, time.0 / SECOND_US)
-        }
-        None => format!("Trading key {}, with no expiry", key.public_key),
-    }));
+    for key in &account.trading_keys {
+        lines.push(match key.expires_at {
+            Some(time) => {
+                format!("Trading key {}, until Unix time {} s", key.public_key, time.0 / SECOND_US)
+            }
+            None => format!("Trading key {}, with no expiry", key.public_key),
+        });
+        lines.extend(key.limits.iter().map(|limit| {
+            format!(
+                "  In market {}, up to {} lots per order",
+                limit.market, limit.max_quantity_lots
+            )
+        }));
+    }
     lines.push(format_table(["ASSET", "AVAILABLE", "LOCKED"], rows));
     lines.join("\n")
 }
@@ -52,7 +60,11 @@ pub fn format_trading_account(account: &TradingAccountView) -> String {
     let rows =
         account.funds.iter().map(|funds| list_cells![funds.asset, funds.reserved, funds.pending]);
     let funds = format_table(["ASSET", "RESERVED", "PENDING"], rows);
-    format!("\n{funds}\n\n{}", format_orders(&account.open_orders))
+    let tier =
+        account.fee_tier.map(|FeeTier { tier, fee_rates: FeeRates { maker_ppm, taker_ppm } }| {
+            format!("Fee tier {tier}: maker {maker_ppm} ppm, taker {taker_ppm} ppm\n\n")
+        });
+    format!("\n{funds}\n\n{}{}", tier.unwrap_or_default(), format_orders(&account.open_orders))
 }
 
 pub fn format_orders(orders: &[OrderView]) -> String {
@@ -79,7 +91,9 @@ pub fn format_book(book: &OrderBookView) -> String {
     let levels = asks.chain(book.bids.iter().map(|level| ("bid", level)));
     let rows =
         levels.map(|(side, level)| list_cells![side, level.price_ticks, level.quantity_lots]);
-    format_table(["SIDE", "PRICE_TICKS", "QUANTITY_LOTS"], rows)
+    let reference =
+        book.reference_price_ticks.map(|ticks| format!("\nReference price: {ticks} ticks"));
+    format_table(["SIDE", "PRICE_TICKS", "QUANTITY_LOTS"], rows) + &reference.unwrap_or_default()
 }
 
 pub fn format_ledger(ledger: &LedgerView) -> String {
@@ -114,7 +128,20 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         let fees = format!("{}/{}", market.fee_rates.maker_ppm, market.fee_rates.taker_ppm);
         let is_delisted = ledger.delisted_markets.iter().any(|id| usize::from(id.0) == index);
         let status = if is_delisted { "delisted".into() } else { format_name(&market.status) };
-        list_cells![index, market.base_asset, market.quote_asset, units, fees, status]
+        let limits = ledger.market_limits.get(index);
+        let min_notional = limits.map_or(0, |limits| limits.min_notional.0);
+        let bands = limits.map_or([None; 2], |it| [it.trading_key_band_ppm, it.owner_key_band_ppm]);
+        let bands = bands.map(|ppm| ppm.map_or("none".into(), |ppm| ppm.to_string())).join("/");
+        list_cells![
+            index,
+            market.base_asset,
+            market.quote_asset,
+            units,
+            fees,
+            status,
+            min_notional,
+            bands
+        ]
     });
     let epochs = (ledger.epochs.iter().map(|view| (&view.matcher_set, format_name(&view.status))))
         .chain(ledger.scheduled_set.iter().map(|set| (set, "scheduled".into())))
@@ -128,7 +155,16 @@ pub fn format_ledger(ledger: &LedgerView) -> String {
         ),
         format_table(["ASSET", "SYMBOL", "DECIMALS", "SUPPLY", "DEPOSITS"], assets),
         format_table(
-            ["MARKET", "BASE", "QUOTE", "ATOMS_LOT/TICK", "PPM_MAKER/TAKER", "STATUS"],
+            [
+                "MARKET",
+                "BASE",
+                "QUOTE",
+                "ATOMS_LOT/TICK",
+                "PPM_MAKER/TAKER",
+                "STATUS",
+                "MIN_NOTIONAL",
+                "BAND_PPM_TRADING/OWNER",
+            ],
             markets,
         ),
         format_table(["EPOCH", "MATCHERS", "STATUS"], epochs),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Amount, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, OwnerCommand, OwnerOperation,
-    TradingKey, Transaction, TransactionError, client_protocol::AccountSelector,
+    Amount, AssetId, BlockHeight, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerCommand,
+    OwnerOperation, TradingKey, Transaction, TransactionError, client_protocol::AccountSelector,
     create_owner_key_message,
 };
 
@@ -126,9 +126,18 @@ impl Trader {
         &self,
         public_key: Ed25519PublicKey,
     ) -> Result<FinalTransaction, ClientError> {
+        self.add_limited_trading_key(public_key, Vec::new()).await
+    }
+
+    /// Like [`Self::add_trading_key`], for a key that trades only the markets in `limits`.
+    pub async fn add_limited_trading_key(
+        &self,
+        public_key: Ed25519PublicKey,
+        limits: Vec<KeyLimit>,
+    ) -> Result<FinalTransaction, ClientError> {
         let expires_at =
             Some(get_wall_time().add_us(Self::DEFAULT_KEY_LIFETIME.as_micros() as u64));
-        let key = TradingKey { public_key, expires_at };
+        let key = TradingKey { public_key, expires_at, limits };
         self.enable_trading(OwnerOperation::AddTradingKey(key)).await
     }
 

@@ -126,7 +126,7 @@ async fn sends_no_operation_with_an_unsafe_argument() {
         let expected = ClientError::TransactionFailed { height: None, error: code.into() };
         assert_eq!(trader.execute_operation(operation).await, Err(expected));
     }
-    let key = TradingKey { public_key: Ed25519PublicKey::ZERO, expires_at: Some(Timestamp(9)) };
+    let key = TradingKey::new(Ed25519PublicKey::ZERO, Some(Timestamp(9)));
     let error = trader.execute_operation(OwnerOperation::AddTradingKey(key)).await.unwrap_err();
     assert!(error.to_string().contains("in the past"), "{error}");
     assert_eq!(get_next_nonce(&cluster), 0);

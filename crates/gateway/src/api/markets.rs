@@ -5,7 +5,8 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bexley_api::{
-    ApiResult, Asset, BookSnapshot, Candle, Market, OrderUnits, Ticker, Uint64, UnitSize,
+    ApiResult, Asset, BookSnapshot, Candle, Market, OrderUnits, PriceBands, Ticker, Uint64,
+    UnitSize,
 };
 use bexley_types::{BlockHeight, MarketId, SECOND_US, client_protocol::MAX_BOOK_LEVEL_COUNT};
 use serde::Deserialize;
@@ -45,7 +46,7 @@ pub async fn list_markets(
 ) -> JsonResult<Vec<Market>> {
     state.check_ledger_current()?;
     let ledger = state.get_ledger().await?;
-    let create_market = |(market, listing)| Market::new(market, listing, &ledger.assets);
+    let create_market = |(market, listing)| Market::new(market, listing, &ledger);
     Ok(Json(list.select_page((0..).zip(&ledger.markets))?.map(create_market).collect()))
 }
 
@@ -101,6 +102,23 @@ pub async fn get_book(
     let depth = check_count("depth", depth.unwrap_or(DEFAULT_BOOK_DEPTH), MAX_BOOK_LEVEL_COUNT)?;
     let min_log_height = BlockHeight(min_log_height.unwrap_or_default().0);
     state.get_book(market, depth, min_log_height).await.map(Json)
+}
+
+/// The prices at which an order is accepted now
+#[utoipa::path(
+    get, path = "/v1/markets/{market}/price-bands", tag = "markets",
+    params(("market" = u16, Path)), responses((status = OK, body = PriceBands))
+)]
+pub async fn get_price_bands(
+    State(state): State<SharedState>,
+    Path(market): Path<u16>,
+) -> JsonResult<PriceBands> {
+    state.check_log_current()?;
+    let (height, price_ticks) =
+        state.get_reference_price(state.check_market(market).await?).await?;
+    let ledger = state.get_ledger().await?;
+    let limits = ledger.market_limits.get(usize::from(market));
+    Ok(Json(PriceBands::new(market, height.0, price_ticks, limits)))
 }
 
 /// The best prices and the last 24 hours of one market

@@ -62,6 +62,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(markets::list_assets))
         .routes(routes!(markets::list_markets))
         .routes(routes!(markets::convert_units))
+        .routes(routes!(markets::get_price_bands))
         .routes(routes!(markets::get_book))
         .routes(routes!(candles::list_candles))
         .routes(routes!(markets::get_ticker))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal,
-    MarketStatus, RulesActivation, TransactionEffect,
+    MarketLimits, MarketStatus, RulesActivation, TransactionEffect,
 };
 
 use super::transactions::Executor;
@@ -20,6 +20,7 @@ impl Executor<'_> {
         proposal: &GovernanceProposal,
     ) -> Result<TransactionEffect, Failure> {
         let parameters = &self.chain.genesis.parameters;
+        let version = self.globals.extended.rules.version;
         match proposal.operation {
             GovernanceOperation::ListAsset(ref asset) => {
                 return Ok(TransactionEffect::AssetListed { asset: self.list_asset(asset)? });
@@ -30,13 +31,16 @@ impl Executor<'_> {
                 return Ok(TransactionEffect::AssetListed { asset });
             }
             GovernanceOperation::ListMarket(market) => {
-                let market =
-                    self.globals.listings.add_market(market, parameters.max_fee_rate_ppm)?;
+                let market = self.globals.listings.add_market(
+                    market,
+                    parameters.max_fee_rate_ppm,
+                    version,
+                )?;
                 self.globals.replay_record.add_market();
                 return Ok(TransactionEffect::MarketListed { market });
             }
             GovernanceOperation::SetFeeRates { market, fee_rates } => {
-                check_fee_rates(fee_rates, parameters.max_fee_rate_ppm)?;
+                check_fee_rates(fee_rates, parameters.max_fee_rate_ppm, version)?;
                 self.globals.listings.get_market_mut(market)?.fee_rates = fee_rates;
             }
             GovernanceOperation::SetMarketStatus { market, status } => {
@@ -104,6 +108,24 @@ impl Executor<'_> {
             }
             GovernanceOperation::SetArchives { tier, ref archives } => {
                 self.get_settings_mut().archives[tier as usize] = archives.clone();
+            }
+            GovernanceOperation::SetMarketLimits { market, limits } => {
+                self.globals.listings.get_market(market)?;
+                let all_limits = Arc::make_mut(&mut self.globals.extended.market_limits);
+                all_limits.resize(self.globals.listings.markets.len(), MarketLimits::DEFAULT);
+                all_limits[usize::from(market.0)] = limits;
+            }
+            // The matchers keep the price.
+            GovernanceOperation::SetReferencePrice { market, .. } => {
+                self.globals.listings.get_market(market)?;
+            }
+            GovernanceOperation::SetFeeTier(tier) => {
+                check_fee_rates(tier.fee_rates, parameters.max_fee_rate_ppm, version)?;
+                Arc::make_mut(&mut self.globals.extended.fee_tiers).set_tier(tier);
+            }
+            GovernanceOperation::AssignFeeTier { tier, ref accounts } => {
+                accounts.iter().try_for_each(|account| self.get_lock(*account).map(drop))?;
+                Arc::make_mut(&mut self.globals.extended.fee_tiers).assign_tier(tier, accounts)?;
             }
             GovernanceOperation::ActivateRules(RulesActivation { version, height }) => {
                 let height = height.max(self.globals.height.next());

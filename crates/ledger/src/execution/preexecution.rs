@@ -96,6 +96,7 @@ impl Ledger {
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let mut settlement = Settlement::new(
             (parameters, &self.globals.listings, self.globals.clock),
+            self.globals.extended.rules.version,
             &mut replay_record,
             WriteSet::new(&mut self.accounts, &mut self.preexecuted.log),
         );

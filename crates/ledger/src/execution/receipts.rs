@@ -9,7 +9,7 @@ use std::ops::Range;
 use bexley_types::{
     AccountId, Amount, AssetId, ChainParameters, FeeRates, Fill, LedgerTime, MAX_FILLS_PER_RECEIPT,
     Market, MarketId, Receipt, ReceiptBatch, ReceiptBody, ReceiptFailureRange, ReceiptOutcome,
-    RejectionReason, Side,
+    RejectionReason, RulesVersion, Side,
 };
 
 use crate::{
@@ -47,6 +47,7 @@ impl Ledger {
         let parameters = self.globals.extended.settings.get_parameters(&self.chain.genesis);
         let mut settlement = Settlement::new(
             (parameters, &self.globals.listings, self.globals.clock),
+            self.globals.extended.rules.version,
             &mut self.globals.replay_record,
             WriteSet::new(&mut self.accounts, log),
         );
@@ -79,6 +80,7 @@ pub(super) struct Settlement<'a> {
     parameters: &'a ChainParameters,
     listings: &'a Listings,
     clock: LedgerTime,
+    rules_version: RulesVersion,
     replay_record: &'a mut ReplayRecord,
     writes: WriteSet<'a>,
     totals: SettlementTotals,
@@ -90,6 +92,7 @@ pub(super) struct Settlement<'a> {
 impl<'a> Settlement<'a> {
     pub fn new(
         (parameters, listings, clock): (&'a ChainParameters, &'a Listings, LedgerTime),
+        rules_version: RulesVersion,
         replay_record: &'a mut ReplayRecord,
         writes: WriteSet<'a>,
     ) -> Self {
@@ -97,6 +100,7 @@ impl<'a> Settlement<'a> {
             parameters,
             listings,
             clock,
+            rules_version,
             replay_record,
             writes,
             totals: SettlementTotals::new(listings),
@@ -252,7 +256,7 @@ impl Settlement<'_> {
         fills: &[Fill],
         deadline: LedgerTime,
     ) -> Result<(), RejectionReason> {
-        if fee_rates.maker_ppm.max(fee_rates.taker_ppm) > self.parameters.max_fee_rate_ppm {
+        if !fee_rates.is_within_limit(self.parameters.max_fee_rate_ppm, self.rules_version) {
             return Err(RejectionReason::FeeRateTooHigh);
         }
         let market = &self.listings.markets[usize::from(market.0)];
@@ -284,7 +288,7 @@ fn is_well_formed(receipt: &Receipt, fills: &[Fill], listings: &Listings) -> boo
     }
 }
 
-/// Moves both legs, and returns the fees withheld from the base leg and from the quote leg.
+/// Moves both legs, and returns the fee account's part of the base leg and of the quote leg.
 fn transfer_fill(
     writes: &mut WriteSet<'_>,
     market: &Market,
@@ -297,18 +301,29 @@ fn transfer_fill(
     let (base, quote) = (market.compute_base_amount(fill.quantity_lots))
         .zip(market.compute_quote_amount(fill.price_ticks, fill.quantity_lots))
         .ok_or(RejectionReason::Overflow)?;
-    let maker = (fill.maker_account, fee_rates.maker_ppm);
-    let taker = (fill.taker_account, fee_rates.taker_ppm);
-    let ((buyer, buyer_rate_ppm), (seller, seller_rate_ppm)) = match fill.taker_side {
+    let (maker_received, taker_received) = match fill.taker_side {
+        Side::Buy => (quote, base),
+        Side::Sell => (base, quote),
+    };
+    let fees = fee_rates.compute_fees(maker_received, taker_received);
+    let maker = (fill.maker_account, fees.maker_fee);
+    let taker = (fill.taker_account, fees.taker_fee);
+    let ((buyer, mut base_fee), (seller, mut quote_fee)) = match fill.taker_side {
         Side::Buy => (taker, maker),
         Side::Sell => (maker, taker),
     };
-    let (base_fee, quote_fee) =
-        (base.compute_fee(buyer_rate_ppm), quote.compute_fee(seller_rate_ppm));
     debit_locked(writes, seller, market.base_asset, base)?;
     debit_locked(writes, buyer, market.quote_asset, quote)?;
     writes.credit_balance(Locked, buyer, market.base_asset, base.saturating_sub(base_fee));
     writes.credit_balance(Locked, seller, market.quote_asset, quote.saturating_sub(quote_fee));
+    if fees.maker_rebate != Amount::ZERO {
+        let (asset, taker_fee) = match fill.taker_side {
+            Side::Buy => (market.base_asset, &mut base_fee),
+            Side::Sell => (market.quote_asset, &mut quote_fee),
+        };
+        taker_fee.0 -= fees.maker_rebate.0;
+        writes.credit_balance(Locked, fill.maker_account, asset, fees.maker_rebate);
+    }
     Ok([base_fee, quote_fee])
 }
 

@@ -287,7 +287,10 @@ impl Executor<'_> {
             OwnerOperation::SetLockDeadline { lock_deadline } => {
                 self.set_lock_deadline(account, lock_deadline)?;
             }
-            OwnerOperation::AddTradingKey(key) => {
+            OwnerOperation::AddTradingKey(ref key) => {
+                for limit in &key.limits {
+                    self.globals.listings.get_market(limit.market)?;
+                }
                 self.check_public_key("public_key", &key.public_key)?;
                 self.replace_trading_key(account, &key.public_key, Some(key))?;
             }
@@ -370,11 +373,11 @@ impl Executor<'_> {
         &mut self,
         account: AccountId,
         public_key: &Ed25519PublicKey,
-        replacement: Option<TradingKey>,
+        replacement: Option<&TradingKey>,
     ) -> Result<(), Failure> {
         let old_keys = self.get_credentials(account).trading_keys.as_slice();
-        let other_keys = old_keys.iter().copied().filter(|key| key.public_key != *public_key);
-        let keys: Vec<_> = other_keys.chain(replacement).collect();
+        let other_keys = old_keys.iter().filter(|key| key.public_key != *public_key);
+        let keys: Vec<_> = other_keys.chain(replacement).cloned().collect();
         require_argument(
             replacement.is_some() || keys.len() < old_keys.len(),
             ErrorCode::UnknownTradingKey,

@@ -222,7 +222,7 @@ fn state_digest_differs_for_every_kind_of_change() {
     let set_deadline = |time| OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(time) };
     let add_key = |byte| {
         let public_key = bexley_types::Ed25519PublicKey([byte; 32]);
-        OwnerOperation::AddTradingKey(bexley_types::TradingKey { public_key, expires_at: None })
+        OwnerOperation::AddTradingKey(bexley_types::TradingKey::new(public_key, None))
     };
     let mut transactions = vec![chain.create_schedule(0..4), chain.create_schedule(1..5)];
     transactions.extend(

@@ -130,7 +130,7 @@ fn a_new_owner_key_takes_the_account_and_revokes_the_other_keys() {
     let mut chain = create_chain();
     let (old_key, signer) = (chain.get_account(BUYER).owner_key, create_signer(&chain, 0));
     let public_key = create_signer(&chain, 1).get_public_key();
-    let addition = OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None });
+    let addition = OwnerOperation::AddTradingKey(TradingKey::new(public_key, None));
     assert_eq!(run_command(&mut chain, BUYER, addition), APPLIED);
     let taken = create_key_change(&chain, BUYER, &*chain.genesis.create_owner(SELLER));
     assert_eq!(run_command(&mut chain, BUYER, taken), Err(ErrorCode::OwnerKeyInUse.into()));

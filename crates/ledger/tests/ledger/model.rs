@@ -149,8 +149,10 @@ impl Model {
         };
         let market = self.markets[usize::from(receipt.market.0)];
         for fill in fills {
-            let (maker, taker) =
-                ((fill.maker_account, rates.maker_ppm), (fill.taker_account, rates.taker_ppm));
+            let (maker, taker) = (
+                (fill.maker_account, u32::try_from(rates.maker_ppm).unwrap()),
+                (fill.taker_account, rates.taker_ppm),
+            );
             let (buyer, seller) =
                 if fill.taker_side == Side::Buy { (taker, maker) } else { (maker, taker) };
             let base = fill.quantity_lots * market.base_atoms_per_lot;

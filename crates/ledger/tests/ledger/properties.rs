@@ -71,7 +71,7 @@ impl Generator {
             0 => create_withdrawal(asset, amount.0),
             1 => OwnerOperation::Transfer { recipient: self.draw_account(), asset, amount },
             2 => OwnerOperation::SetLockDeadline { lock_deadline },
-            3 => OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None }),
+            3 => OwnerOperation::AddTradingKey(TradingKey::new(public_key, None)),
             4 => OwnerOperation::RevokeTradingKey { public_key },
             5..8 => OwnerOperation::Lock { asset: QUOTE, amount, lock_deadline },
             _ => OwnerOperation::Lock { asset, amount, lock_deadline },

@@ -108,7 +108,7 @@ fn fill_settles_after_the_maker_unlocks_shortens_withdraws_and_revokes() {
     let mut chain = create_chain();
     let public_key = Ed25519PublicKey([1; 32]);
     assert_eq!(
-        run_command(&mut chain, SELLER, AddTradingKey(TradingKey { public_key, expires_at: None })),
+        run_command(&mut chain, SELLER, AddTradingKey(TradingKey::new(public_key, None))),
         APPLIED
     );
     let trade = chain.create_batch(&[create_trade(0)]);

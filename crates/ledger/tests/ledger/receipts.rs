@@ -1,14 +1,14 @@
 //! Receipt outcomes, amounts and fees.
 
 use bexley_ledger::fixtures::{
-    TestChain, assemble_batch, create_fill, create_fills_receipt, create_unlock_receipt,
+    TestChain, TestConfig, assemble_batch, create_fill, create_fills_receipt, create_unlock_receipt,
 };
 use bexley_types::{
     AccountId, AssetId, FeeRates, Fill, LedgerTime, MAX_FILLS_PER_RECEIPT, MarketId,
     OwnerOperation, Receipt,
     ReceiptOutcome::{Expired, Rejected, Settled},
     RejectionReason::*,
-    Side,
+    RulesVersion, Side,
     client_protocol::AccountView,
 };
 
@@ -61,6 +61,7 @@ fn rejected_receipt_changes_no_balance_and_consumes_only_the_expected_sequence()
         (encode_after_good(Fill { taker_account: AccountId(u32::MAX), ..good }), UnknownAccount, 1),
         (encode_unlock(AccountId(8), QUOTE, 1), UnknownAccount, 1),
         (encode_with(MarketId(0), high_rates), FeeRateTooHigh, 1),
+        (encode_with(MarketId(0), FeeRates { maker_ppm: -6, taker_ppm: 5 }), FeeRateTooHigh, 1),
         (encode_after_good(Fill { price_ticks: u64::MAX, ..good }), Overflow, 1),
         (encode_after_good(Fill { price_ticks: 1, quantity_lots: u64::MAX, ..good }), Overflow, 1),
         (encode_after_good(Fill { price_ticks: FUNDS / 10, ..good }), InsufficientLockedFunds, 1),
@@ -193,4 +194,18 @@ fn unlock_moves_locked_funds_to_available() {
         [Settled, Rejected(InsufficientLockedFunds)]
     );
     assert_eq!(get_atoms(&chain, BUYER, QUOTE), (2 * FUNDS, 0));
+}
+
+#[test]
+fn rebate_settles_only_from_rules_version_2() {
+    for (rules_version, expected) in
+        [(RulesVersion::V1, Rejected(FeeRateTooHigh)), (RulesVersion::V2, Settled)]
+    {
+        let mut chain =
+            TestChain::new(create_crypto(), TestConfig { rules_version, ..create_config() });
+        let rates = FeeRates { maker_ppm: -5_000, taker_ppm: 5_000 };
+        let fills = vec![create_fill(1, 2, 777, 3)];
+        let batch = chain.create_batch(&[create_fills_receipt(MarketId(0), 0, rates, fills)]);
+        assert_eq!(list_outcomes(&chain.commit_block(0, &[], &[batch]).unwrap()), [expected]);
+    }
 }

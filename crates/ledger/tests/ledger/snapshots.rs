@@ -181,7 +181,7 @@ fn chunks_fit_their_limit_with_every_asset_and_the_longest_seal() {
         APPLIED
     );
     let chunks = encode_state(&chain.ledger);
-    let trading_key_bytes = 256 * (4 + 16 * 41);
+    let trading_key_bytes = 256 * (4 + 16 * (41 + 5 + 10 * bexley_types::MAX_LIMITS_PER_KEY));
     let mut restorer = LedgerRestorer::new(chain.genesis.header.clone(), create_crypto());
     for chunk in &chunks {
         assert!(

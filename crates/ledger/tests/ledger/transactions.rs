@@ -47,7 +47,7 @@ fn refuses_small_order_keys() {
     for (owner_key, deposit_sequence) in [(identity, 0), (Ed25519PublicKey::ZERO, 1)] {
         let deposit = Deposit { asset: BASE, deposit_sequence, owner_key, amount: Amount(1) };
         assert_reason(chain.commit_transaction(chain.genesis.sign_deposit(deposit)), "small order");
-        let key = TradingKey { public_key: owner_key, expires_at: None };
+        let key = TradingKey::new(owner_key, None);
         assert_reason(run_command(&mut chain, BUYER, AddTradingKey(key)), "small order");
     }
     assert_eq!(chain.ledger.get_account_count(), 8);
@@ -113,7 +113,7 @@ fn trading_key_can_neither_move_funds_nor_deposit() {
     let signer = chain.genesis.create_owner(AccountId(99));
     let (public_key, chain_id) = (signer.get_public_key(), chain.genesis.chain_id);
     assert_eq!(
-        run_command(&mut chain, BUYER, AddTradingKey(TradingKey { public_key, expires_at: None })),
+        run_command(&mut chain, BUYER, AddTradingKey(TradingKey::new(public_key, None))),
         APPLIED
     );
     let command = OwnerCommand { account: BUYER, nonce: 1, operation: create_withdrawal(QUOTE, 1) };
@@ -140,8 +140,7 @@ fn trading_key_can_neither_move_funds_nor_deposit() {
 #[test]
 fn trading_keys_expire_are_revoked_and_are_limited() {
     let mut chain = create_chain();
-    let create_key =
-        |byte, expires_at| TradingKey { public_key: Ed25519PublicKey([byte; 32]), expires_at };
+    let create_key = |byte, expires_at| TradingKey::new(Ed25519PublicKey([byte; 32]), expires_at);
     for byte in 1..=MAX_TRADING_KEYS_PER_ACCOUNT as u8 {
         assert_eq!(run_command(&mut chain, BUYER, AddTradingKey(create_key(byte, None))), APPLIED);
     }
@@ -150,7 +149,7 @@ fn trading_keys_expire_are_revoked_and_are_limited() {
         "already has 16",
     );
     let key = create_key(1, Some(Timestamp(5)));
-    assert_eq!(run_command(&mut chain, BUYER, AddTradingKey(key)), APPLIED);
+    assert_eq!(run_command(&mut chain, BUYER, AddTradingKey(key.clone())), APPLIED);
     let owner_key = chain.get_account(BUYER).owner_key;
     for (account, public_key, log_time, role) in [
         (BUYER, key.public_key, 5, Some(KeyRole::Trading)),

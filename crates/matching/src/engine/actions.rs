@@ -11,6 +11,7 @@ use bexley_types::{
 use super::{
     MatchingEngine,
     funds::{BalanceKey, get_paid_asset},
+    order_limits::RequestKey,
 };
 use crate::book::{BookListener, Order, OrderSlot};
 
@@ -18,23 +19,28 @@ impl MatchingEngine {
     pub(super) fn execute_action(
         &mut self,
         account: AccountId,
-        key_role: KeyRole,
+        key: RequestKey<'_>,
         action: &Action,
     ) -> ActionResult {
         match *action {
-            Action::Place(terms) => (self.place_order(account, terms))
+            Action::Place(terms) => (self.place_order(account, key, terms))
                 .inspect_err(|_| self.record_rejection(account, action)),
             Action::Amend { client_order_id, market, price_ticks, quantity_lots } => {
                 self.check_terms(market, price_ticks, quantity_lots)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
-                self.amend_order(slot, price_ticks, quantity_lots)
+                self.amend_order(key, slot, price_ticks, quantity_lots)
             }
             Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
                 self.check_terms(market, price_ticks, total_quantity_lots)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
                 let filled_lots = self.books.get_order(slot).get_filled_lots();
                 if total_quantity_lots > filled_lots {
-                    return self.amend_order(slot, price_ticks, total_quantity_lots - filled_lots);
+                    return self.amend_order(
+                        key,
+                        slot,
+                        price_ticks,
+                        total_quantity_lots - filled_lots,
+                    );
                 }
                 self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
                 Ok(ActionEffect::Order(OrderEffect::default()))
@@ -51,7 +57,7 @@ impl MatchingEngine {
                 self.clearing.timers.set_trigger(account, trigger_at);
                 Ok(ActionEffect::CancelScheduled)
             }
-            Action::Unlock { .. } if key_role != KeyRole::Owner => {
+            Action::Unlock { .. } if key.role != KeyRole::Owner => {
                 Err(ActionError::OwnerKeyRequired)
             }
             Action::Unlock { asset, amount } => self.issue_unlock(account, asset, amount),
@@ -68,7 +74,12 @@ impl MatchingEngine {
         }
     }
 
-    fn place_order(&mut self, account: AccountId, terms: NewOrder) -> ActionResult {
+    fn place_order(
+        &mut self,
+        account: AccountId,
+        key: RequestKey<'_>,
+        terms: NewOrder,
+    ) -> ActionResult {
         let NewOrder { client_order_id, market, price_ticks, quantity_lots, .. } = terms;
         self.check_terms(market, price_ticks, quantity_lots)?;
         let order = Order::new(account, terms, self.clearing.request_expires_at);
@@ -81,6 +92,7 @@ impl MatchingEngine {
             return Err(ActionError::TooManyOpenOrders { limit });
         }
         let lock = self.check_lock(account)?;
+        self.clearing.check_order_limits(key, &order, false)?;
         self.check_order_funds(&order, 0)?;
         let effect = self.books.place_order(order, &mut self.clearing)?;
         if effect.resting_lots > 0 {
@@ -92,6 +104,7 @@ impl MatchingEngine {
     /// A live order's account is eligible, so an amend needs no lock check.
     fn amend_order(
         &mut self,
+        key: RequestKey<'_>,
         slot: OrderSlot,
         price_ticks: u64,
         remaining_lots: u64,
@@ -100,6 +113,9 @@ impl MatchingEngine {
         let mut amended = current.to_amended(price_ticks, remaining_lots);
         amended.request_expires_at =
             current.request_expires_at.max(self.clearing.request_expires_at);
+        let is_reduction =
+            price_ticks == current.terms.price_ticks && remaining_lots < current.remaining_lots;
+        self.clearing.check_order_limits(key, &amended, is_reduction)?;
         let released_atoms = self.clearing.compute_reservation(current, current.remaining_lots);
         self.check_order_funds(&amended, released_atoms)?;
         let effect = self.books.amend_order(slot, amended, &mut self.clearing)?;

@@ -1,7 +1,8 @@
 //! Cuts fills and unlocks into receipts and hash-chained batches.
 //!
 //! The engine closes the open batch before the ledger advances, so all of a batch's receipts
-//! share the current deadline and fee rates.
+//! share the current deadline. A receipt has one pair of fee rates, so a fill at other rates
+//! starts its market's next receipt.
 
 use std::collections::VecDeque;
 
@@ -141,7 +142,10 @@ impl Batcher {
         cursor.next_fill_sequence += 1;
         let receipt =
             cursor.open_receipt_index.and_then(|i| self.open_receipts.get_mut(i as usize));
-        if let Some(Receipt { body: ReceiptBody::Fills { fills, .. }, .. }) = receipt
+        if let Some(Receipt {
+            body: ReceiptBody::Fills { fills, fee_rates: open_rates, .. }, ..
+        }) = receipt
+            && *open_rates == fee_rates
             && fills.len() < MAX_FILLS_PER_RECEIPT
         {
             fills.push(fill);

@@ -10,6 +10,7 @@ use bexley_types::{
 use super::{
     batcher::Batcher,
     funds::{Funds, compute_fill_debits, compute_payment, get_paid_asset},
+    order_limits::ReferencePrices,
     scan_budget::ScanBudget,
     timers::Timers,
     usage::PayloadUsage,
@@ -44,6 +45,7 @@ pub struct Clearing {
     pub ledger: Ledger,
     pub funds: Funds,
     pub timers: Timers,
+    pub reference_prices: ReferencePrices,
     pub batcher: Batcher,
     /// The last `OrderView` of closed and rejected orders, by account and client order ID.
     pub closed_orders: RetentionLog,
@@ -144,10 +146,11 @@ impl BookListener for Clearing {
         let listing = *self.get_market(market);
         let debits = compute_fill_debits(&listing, &fill).expect("admission checked both orders");
         debits.into_iter().for_each(|debit| self.funds.add_pending(debit));
-        let fill_sequence =
-            self.batcher.append_fill(&self.template, market, listing.fee_rates, fill);
+        let fee_rates = self.ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, &fill);
+        let fill_sequence = self.batcher.append_fill(&self.template, market, fee_rates, fill);
+        self.seed_reference_price(market, fill.price_ticks);
         self.block_fill_count += 1;
-        self.usage.record_fill(&self.ledger, &listing, &fill);
+        self.usage.record_fill(&self.ledger, &listing, fee_rates, &fill);
         let fill_id =
             FillId { book_generation: self.template.book_generation, market, fill_sequence };
         self.record_event(BookEvent::Filled { fill_id, fill });

@@ -8,6 +8,7 @@ mod batcher;
 mod clearing;
 mod expiry;
 mod funds;
+mod order_limits;
 mod prefetch;
 mod queries;
 mod requests;
@@ -93,6 +94,7 @@ impl MatchingEngine {
                 batcher: Batcher::new(&ledger),
                 ledger,
                 funds: Default::default(),
+                reference_prices: Default::default(),
                 timers: Default::default(),
                 closed_orders: RetentionLog::default(),
                 template,
@@ -142,6 +144,7 @@ impl MatchingEngine {
         template.epoch = header.epoch;
         template.log_block_digest = block.get_digest();
         template.log_time = header.timestamp.max(template.log_time);
+        self.advance_reference_prices(final_time);
 
         let mut results = Vec::with_capacity(payloads.len());
         let mut usage = Vec::with_capacity(payloads.len());
@@ -221,6 +224,7 @@ impl MatchingEngine {
         let previous_receipt_deadline = clearing.template.deadline;
         self.refresh_from_ledger();
         for executed in settlement.block.get_transactions() {
+            self.clearing.reference_prices.apply_transaction(executed);
             if let Transaction::Owner { command, .. } = &executed.transaction {
                 self.refresh_lock(command.account, previous_receipt_deadline);
             }

@@ -56,6 +56,7 @@ impl MatchingEngine {
             funds: view.balances.iter().map(create_funds_view).collect(),
             open_orders: orders.collect(),
             cancel_all_trigger_at: self.clearing.timers.get_account(account).cancel_all_trigger_at,
+            fee_tier: self.clearing.ledger.get_fee_tiers().find_account_tier(account),
         })
     }
 
@@ -105,6 +106,7 @@ impl MatchingEngine {
             bids: list_levels(Side::Buy),
             asks: list_levels(Side::Sell),
             next_fill_sequence: self.clearing.batcher.get_next_fill_sequence(market),
+            reference_price_ticks: self.clearing.reference_prices.get_price(market),
         })
     }
 

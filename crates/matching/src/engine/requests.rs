@@ -11,7 +11,7 @@ use bexley_types::{
     RequestAck, RequestError, RequestResult, RulesVersion, Timestamp,
 };
 
-use super::MatchingEngine;
+use super::{MatchingEngine, order_limits::RequestKey};
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
@@ -95,12 +95,13 @@ impl MatchingEngine {
             };
         self.close_due_account(request.account, usize::MAX);
         self.clearing.request_expires_at = request.expires_at;
+        let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
             if is_backlogged && !action.is_cancel() {
                 self.record_rejection(request.account, action);
                 return Err(ActionError::SettlementBacklog);
             }
-            self.execute_action(request.account, key_role, action)
+            self.execute_action(request.account, key, action)
         };
         let results: Vec<_> = request.actions.iter().map(execute_action).collect();
         let order_count = self.books.count_account_orders(request.account);

@@ -67,9 +67,13 @@ impl EngineRestorer {
             }
             ChunkKind::Summary => {
                 let ledger = self.ledger.take().ok_or_else(create_order_error)?.finish()?;
-                let summary: Summary = borsh::from_slice(body)?;
-                let engine =
+                let mut body = body;
+                let summary = Summary::deserialize(&mut body)?;
+                let mut engine =
                     MatchingEngine::create_empty(ledger, summary.log_height, summary.log_time);
+                if !body.is_empty() {
+                    engine.clearing.reference_prices = borsh::from_slice(body)?;
+                }
                 self.engine.insert(engine).restore_summary(summary)?;
             }
             _ => self.engine.as_mut().ok_or_else(create_order_error)?.restore_items(kind, body)?,

@@ -3,7 +3,7 @@
 //! A chunk is a sequence of items followed by one `ChunkKind` byte, and kinds appear in ascending
 //! order. Indexes, reservations and expired records are not stored.
 
-use bexley_types::{BlockHeight, BookGeneration, Receipt, Timestamp};
+use bexley_types::{BlockHeight, BookGeneration, Receipt, Timestamp, encode_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{MatchingEngine, batcher::BatchCursor};
@@ -15,7 +15,7 @@ const CHUNK_TARGET_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshDeserialize)]
 pub enum ChunkKind {
     Ledger,
-    /// Exactly one chunk, with one `Summary`.
+    /// Exactly one chunk, with one `Summary` and then, unless they are empty, the `ReferencePrices`.
     Summary,
     Timers,
     /// Every slot, vacant ones included, in ascending order.
@@ -59,6 +59,10 @@ impl MatchingEngine {
             slot_cursor: self.books.slots.cursor,
             open_receipts: clearing.batcher.open_receipts.iter().map(Receipt::encode).collect(),
         };
+        let mut summary = encode_value(&summary);
+        if !clearing.reference_prices.is_empty() {
+            summary.extend(encode_value(&clearing.reference_prices));
+        }
         let ledger = clearing.ledger.clone();
         let timers = clearing.timers.capture_accounts();
         let orders = self.books.slots.capture_entries();
@@ -66,7 +70,7 @@ impl MatchingEngine {
         let retained_results = self.retained_results.capture_records(log_time);
         let closed_orders = clearing.closed_orders.capture_records(log_time);
         let chunks = (ledger.into_chunks().map(|chunk| finish_chunk(ChunkKind::Ledger, chunk)))
-            .chain(encode_items(ChunkKind::Summary, [summary]))
+            .chain([finish_chunk(ChunkKind::Summary, summary)])
             .chain(encode_items(ChunkKind::Timers, timers))
             .chain(encode_items(ChunkKind::Orders, orders))
             .chain(encode_items(ChunkKind::UnresolvedBatches, batches))

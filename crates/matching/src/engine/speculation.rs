@@ -5,7 +5,10 @@
 
 use bexley_types::{BatchHeader, Block, BlockHeight, LogPayload};
 
-use super::{Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint};
+use super::{
+    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint,
+    order_limits::ReferencePrices,
+};
 
 /// The state before the speculative block that no undo log covers.
 #[derive(Clone)]
@@ -13,6 +16,7 @@ pub(super) struct Savepoint {
     log_height: BlockHeight,
     template: BatchHeader,
     batcher: BatcherSavepoint,
+    reference_prices: ReferencePrices,
 }
 
 impl MatchingEngine {
@@ -38,6 +42,7 @@ impl MatchingEngine {
         let Clearing {
             funds,
             timers,
+            reference_prices,
             batcher,
             closed_orders,
             template,
@@ -54,6 +59,7 @@ impl MatchingEngine {
             log_height: *log_height,
             template: *template,
             batcher: batcher.create_savepoint(),
+            reference_prices: reference_prices.clone(),
         };
         funds.start_speculation();
         timers.start_speculation();
@@ -72,8 +78,10 @@ impl MatchingEngine {
 
     /// Restores the state before the speculative block.
     pub fn revert_speculation(&mut self) {
-        let Savepoint { log_height, template, batcher } = self.finish_speculation(true);
+        let Savepoint { log_height, template, batcher, reference_prices } =
+            self.finish_speculation(true);
         (self.log_height, self.clearing.template) = (log_height, template);
+        self.clearing.reference_prices = reference_prices;
         self.clearing.batcher.restore_savepoint(batcher);
     }
 

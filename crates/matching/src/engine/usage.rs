@@ -4,7 +4,8 @@
 
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionResult, Fill, MAX_ACTIONS_PER_REQUEST, Market, Request,
+    AccountId, Action, ActionEffect, ActionResult, FeeRates, Fill, MAX_ACTIONS_PER_REQUEST, Market,
+    Request,
 };
 
 /// An account with more resting orders is large: one `cancel_all` of it outweighs a full request.
@@ -63,17 +64,24 @@ impl PayloadUsage {
     }
 
     /// A fee is valued in the quote asset, before its rounding, so a tiny fill pays for nothing.
-    pub(super) fn record_fill(&mut self, ledger: &Ledger, market: &Market, fill: &Fill) {
+    pub(super) fn record_fill(
+        &mut self,
+        ledger: &Ledger,
+        market: &Market,
+        rates: FeeRates,
+        fill: &Fill,
+    ) {
         let decimals = ledger.get_asset_decimals(market.quote_asset);
         let quote_atoms = fill.price_ticks as f64
             * fill.quantity_lots as f64
             * market.quote_atoms_per_tick_lot as f64;
         let work_per_ppm = quote_atoms * WORK_PER_FEE_UNIT / 10f64.powi(i32::from(decimals) + 6);
-        let rates = market.fee_rates;
-        for (account, fee_ppm) in
-            [(fill.maker_account, rates.maker_ppm), (fill.taker_account, rates.taker_ppm)]
+        // Only what the fee account keeps pays for work, so a rebate counts against the taker's fee.
+        let maker_ppm = f64::from(rates.maker_ppm);
+        let taker_ppm = f64::from(rates.taker_ppm) + maker_ppm.min(0.0);
+        for (account, fee_ppm) in [(fill.maker_account, maker_ppm), (fill.taker_account, taker_ppm)]
         {
-            if let work @ 1.. = (work_per_ppm * f64::from(fee_ppm)) as u32 {
+            if let work @ 1.. = (work_per_ppm * fee_ppm) as u32 {
                 self.credits.push((account, work));
             }
         }

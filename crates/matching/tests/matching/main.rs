@@ -6,6 +6,7 @@ mod funds;
 mod harness;
 mod orders;
 mod properties;
+mod protection;
 mod random_traffic;
 mod reference;
 mod requests;

@@ -124,7 +124,8 @@ impl RandomTraffic {
         let asset = AssetId(self.rng.random_range(0..=MARKET_COUNT));
         let duration_us = self.choose_value(&[0, 103, 200, 400, 400, 400]) * SECOND_US;
         let status = self.choose_value(&[MarketStatus::Halted, MarketStatus::CancelOnly]);
-        let fee_rates = FeeRates { maker_ppm: self.rng.random_range(0..10_000), taker_ppm: 5_000 };
+        let fee_rates =
+            FeeRates { maker_ppm: self.rng.random_range(-5_000..10_000), taker_ppm: 5_000 };
         let chain = &self.exchange.chain;
         let lock_deadline = chain.ledger.get_clock().add_us(duration_us);
         let lock = OwnerOperation::Lock { asset, amount: Amount(2_000), lock_deadline };

@@ -162,7 +162,7 @@ fn trading_key_trades_until_it_expires_or_is_revoked() {
         let expires_at = (!is_revoked).then(|| exchange.get_log_time().add_us(SECOND_US));
         exchange.commit_command(
             ALICE,
-            OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at }),
+            OwnerOperation::AddTradingKey(TradingKey::new(public_key, expires_at)),
         );
         let actions = vec![
             create_ask(1, 100, 1).to_action(),

@@ -264,9 +264,10 @@ impl BalanceModel {
         let quote = (market.quote_asset, quote_atoms);
         let (to_taker, to_maker) =
             if fill.taker_side == Side::Buy { (base, quote) } else { (quote, base) };
+        let maker_ppm = rates.maker_ppm.max(0).unsigned_abs();
         for (payer, payee, (asset, atoms), rate_ppm) in [
             (fill.maker_account, fill.taker_account, to_taker, rates.taker_ppm),
-            (fill.taker_account, fill.maker_account, to_maker, rates.maker_ppm),
+            (fill.taker_account, fill.maker_account, to_maker, maker_ppm),
         ] {
             self.debit_locked(payer, asset, atoms)?;
             let (asset, fee) =
@@ -274,6 +275,10 @@ impl BalanceModel {
             self.accounts[payee.0 as usize].locked[asset] += atoms - fee;
             self.accounts[self.parameters.fee_account.0 as usize].available[asset] += fee;
         }
+        let rebate = to_taker.1 * u64::from(rates.maker_ppm.min(0).unsigned_abs()) / 1_000_000;
+        let asset = usize::from(to_taker.0.0);
+        self.accounts[self.parameters.fee_account.0 as usize].available[asset] -= rebate;
+        self.accounts[fill.maker_account.0 as usize].locked[asset] += rebate;
         Ok(())
     }
 }

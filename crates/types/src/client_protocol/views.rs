@@ -2,9 +2,9 @@
 
 use crate::{
     AccountId, Amount, ArchiveNode, Asset, AssetId, AssetTerms, BlockHeight, BookGeneration,
-    ChainParameters, Digest, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, Market, MarketId,
-    MatcherSet, NewOrder, RulesActivation, RulesVersion, SECOND_US, Timestamp, TradingKey, View,
-    wire_types,
+    ChainParameters, Digest, Ed25519PublicKey, Epoch, FeeTier, GovernanceKeys, LedgerTime, Market,
+    MarketId, MarketLimits, MatcherSet, NewOrder, RulesActivation, RulesVersion, SECOND_US,
+    Timestamp, TradingKey, View, wire_types,
 };
 pub use crate::{EpochRecord as EpochView, EpochStart};
 
@@ -76,6 +76,9 @@ wire_types! {
         pub delisted_markets: Vec<MarketId>,
         pub settlement_archives: Vec<ArchiveNode>,
         pub order_log_archives: Vec<ArchiveNode>,
+        /// Indexed by `MarketId`. It is empty under rules version 1.
+        pub market_limits: Vec<MarketLimits>,
+        pub fee_tiers: Vec<FeeTier>,
     }
 
     #[derive(Copy)]
@@ -119,6 +122,7 @@ wire_types! {
         pub funds: Vec<TradingFundsView>,
         pub open_orders: Vec<OrderView>,
         pub cancel_all_trigger_at: Option<Timestamp>,
+        pub fee_tier: Option<FeeTier>,
     }
 
     /// Spendable funds are `locked - reserved - pending`, floored at zero.
@@ -159,6 +163,8 @@ wire_types! {
         pub bids: Vec<PriceLevelView>,
         pub asks: Vec<PriceLevelView>,
         pub next_fill_sequence: u64,
+        /// The center of the price bands. A market without one has no bands yet.
+        pub reference_price_ticks: Option<u64>,
     }
 
     #[derive(Copy)]

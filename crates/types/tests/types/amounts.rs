@@ -55,3 +55,13 @@ fn any_two_quorums_share_an_honest_member() {
         assert!(overlap > compute_fault_limit(member_count));
     }
 }
+
+#[test]
+fn rebate_rounds_down_and_never_exceeds_the_taker_fee() {
+    let rates = bexley_types::FeeRates { maker_ppm: -300, taker_ppm: 300 };
+    for atoms in [1, 3_333, 3_334, 1_000_000, u64::MAX] {
+        let fees = rates.compute_fees(Amount(7), Amount(atoms));
+        assert_eq!(u128::from(fees.maker_rebate.0), u128::from(atoms) * 300 / 1_000_000);
+        assert!(fees.maker_fee == Amount::ZERO && fees.maker_rebate <= fees.taker_fee);
+    }
+}

@@ -14,7 +14,7 @@ const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 fn list_owner_operations() -> [(&'static str, OwnerOperation); 6] {
     use OwnerOperation::*;
     let (asset, amount, lock_deadline) = (AssetId(3), Amount(4), LedgerTime(5));
-    let trading_key = TradingKey { public_key: PUBLIC_KEY, expires_at: Some(Timestamp(6)) };
+    let trading_key = TradingKey::new(PUBLIC_KEY, Some(Timestamp(6)));
     [
         ("withdraw", Withdraw { asset, amount, destination: "bank".into() }),
         ("transfer", Transfer { recipient: AccountId(7), asset, amount }),

@@ -1,0 +1,221 @@
+//! Price bands, the minimum notional, a key's limits, fee tiers and rebates.
+
+use bexley_types::{ActionError::*, client_protocol::AccountSelector, *};
+
+use crate::harness::*;
+
+/// Any valid key that does not own `ALICE`.
+fn get_trading_key(exchange: &Exchange) -> Ed25519PublicKey {
+    exchange.chain.genesis.issuer.get_public_key()
+}
+
+fn create_exchange(version: RulesVersion, limits: Vec<KeyLimit>) -> Exchange {
+    let mut exchange = Exchange::with_config(|config| {
+        (config.rules_version, config.market_count) = (version, 2);
+        config.market.fee_rates = FeeRates { maker_ppm: 200, taker_ppm: 500 };
+    });
+    let key = TradingKey { public_key: get_trading_key(&exchange), expires_at: None, limits };
+    exchange.commit_command(ALICE, OwnerOperation::AddTradingKey(key));
+    exchange
+}
+
+fn submit_with_key(exchange: &mut Exchange, action: impl ToAction) -> Result<(), ActionError> {
+    let public_key = get_trading_key(exchange);
+    let request =
+        Request { public_key, ..exchange.create_request(ALICE, vec![action.to_action()]) };
+    exchange.submit_request(&request).unwrap().results[0].map(drop)
+}
+
+fn trade_at(exchange: &mut Exchange, price_ticks: u64) {
+    exchange.enter_order(BOB, create_bid(90, price_ticks, 1));
+    assert_eq!(exchange.enter_order(CAROL, create_ask(90, price_ticks, 1)).filled_lots, 1);
+}
+
+fn get_reference(exchange: &Exchange) -> Option<u64> {
+    exchange.engine.get_order_book(MARKET, 0).unwrap().reference_price_ticks
+}
+
+fn set_limits(exchange: &mut Exchange, limits: MarketLimits) {
+    exchange.commit_proposal(GovernanceOperation::SetMarketLimits { market: MARKET, limits });
+}
+
+#[test]
+fn trading_key_cannot_give_funds_away_by_default() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    trade_at(exchange, 11_000);
+    // The accomplice's own trades do not move the band, however long ago they were.
+    trade_at(exchange, 1);
+    exchange.enter_order(BOB, create_bid(1, 1, 50));
+    (0..10).for_each(|_| _ = exchange.advance_settlement(SECOND_US, &[], 9));
+    exchange.restart_engine();
+    let [below, above] = [10_000, 12_100].map(|edge_ticks| Err(OutsidePriceBand { edge_ticks }));
+    assert_eq!(submit_with_key(exchange, create_ask(1, 1, 50)), below);
+    assert_eq!(submit_with_key(exchange, create_ask(1, 9_999, 50)), below);
+    assert_eq!(submit_with_key(exchange, create_bid(1, 12_101, 1)), above);
+    assert_eq!(submit_with_key(exchange, create_bid(2, 2, 1)), Ok(()));
+    assert_eq!(submit_with_key(exchange, create_ask(1, 10_000, 50)), Ok(()));
+    assert_eq!(submit_with_key(exchange, create_amend(1, 1, 49)), below);
+    assert_eq!(exchange.list_levels(Side::Sell), [(10_000, 50)]);
+}
+
+#[test]
+fn band_follows_a_crash_at_the_drift_rate() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    trade_at(exchange, 100_000);
+    exchange.enter_order(BOB, create_bid(1, 50_000, 1));
+    submit_with_key(exchange, create_ask(1, 100_000, 1)).unwrap();
+    let mut elapsed_seconds = 0;
+    while let Err(OutsidePriceBand { edge_ticks }) =
+        submit_with_key(exchange, create_amend(1, 50_000, 1))
+    {
+        submit_with_key(exchange, create_amend(1, edge_ticks, 1)).unwrap();
+        exchange.advance_settlement(SECOND_US - 2 * BLOCK_INTERVAL_US, &[], 9);
+        elapsed_seconds += 1;
+        assert!(elapsed_seconds <= 121, "the market is frozen");
+    }
+    // 1.1 * 1.005^120 is 2.
+    assert!(elapsed_seconds >= 119 && exchange.list_levels(Side::Buy).is_empty());
+}
+
+#[test]
+fn close_quotes_or_governance_set_the_reference_price() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    exchange.submit_actions(BOB, [create_bid(1, 10, 1), create_ask(2, 1_010, 1)]);
+    exchange.advance_settlement(SECOND_US, &[], 0);
+    assert_eq!(get_reference(exchange), None);
+    exchange.enter_order(BOB, create_bid(3, 990, 1));
+    exchange.advance_settlement(SECOND_US, &[], 0);
+    assert_eq!(get_reference(exchange), Some(1_000));
+    let set_price =
+        |price_ticks| GovernanceOperation::SetReferencePrice { market: MARKET, price_ticks };
+    let outcome = exchange.commit_transaction(exchange.chain.create_proposal(set_price(0)));
+    assert_eq!(outcome, Err(ErrorCode::InvalidReferencePrice.into()));
+    assert_eq!(get_reference(exchange), Some(1_000));
+    exchange.commit_proposal(set_price(5));
+    exchange.advance_settlement(SECOND_US, &[], 0);
+    assert_eq!(get_reference(exchange), Some(6));
+}
+
+#[test]
+fn governance_sets_the_minimum_notional_and_an_owner_band() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    trade_at(exchange, 1_000);
+    let min_notional = exchange.chain.genesis.config.market.compute_quote_amount(1_000, 5).unwrap();
+    let (trading_key_band_ppm, owner_key_band_ppm) = (None, Some(10_000));
+    set_limits(
+        exchange,
+        MarketLimits {
+            min_notional,
+            trading_key_band_ppm,
+            owner_key_band_ppm,
+            ..MarketLimits::DEFAULT
+        },
+    );
+    let too_small = Err(BelowMinNotional { min_notional });
+    assert_eq!(exchange.submit_action(BOB, create_bid(1, 999, 5)), too_small);
+    exchange.enter_order(BOB, create_bid(1, 1_000, 5));
+    assert_eq!(exchange.submit_action(BOB, create_amend(1, 1_000, 4)), too_small);
+    let outside = Err(OutsidePriceBand { edge_ticks: 1_010 });
+    assert_eq!(exchange.submit_action(BOB, create_bid(2, 1_011, 5)), outside);
+    assert_eq!(submit_with_key(exchange, create_bid(1, 9_000, 5)), Ok(()));
+}
+
+#[test]
+fn key_trades_only_its_markets_and_sizes() {
+    let limit = KeyLimit { market: MARKET, max_quantity_lots: 10 };
+    let exchange = &mut create_exchange(RulesVersion::V2, vec![limit]);
+    exchange.restart_engine();
+    let too_large = Err(KeyLimitExceeded { market: MARKET, max_quantity_lots: 10 });
+    assert_eq!(submit_with_key(exchange, create_bid(1, 100, 11)), too_large);
+    assert_eq!(submit_with_key(exchange, create_bid(1, 100, 10)), Ok(()));
+    assert_eq!(submit_with_key(exchange, create_amend(1, 100, 11)), too_large);
+    let market = MarketId(1);
+    let result = submit_with_key(exchange, NewOrder { market, ..create_bid(2, 100, 1) });
+    assert_eq!(result, Err(KeyLimitExceeded { market, max_quantity_lots: 0 }));
+    // It may reduce or cancel the owner's order, but not move it.
+    exchange.enter_order(ALICE, create_bid(3, 100, 50));
+    assert_eq!(submit_with_key(exchange, create_amend(3, 101, 40)), too_large);
+    assert_eq!(submit_with_key(exchange, create_amend(3, 100, 40)), Ok(()));
+    assert_eq!(submit_with_key(exchange, create_cancel(3)), Ok(()));
+
+    let (public_key, limits) = (get_trading_key(exchange), vec![limit; 2]);
+    let key = OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None, limits });
+    let outcome = exchange.commit_transaction(exchange.chain.create_command(ALICE, key));
+    assert_eq!(outcome, Err(ErrorCode::InvalidKeyLimits.into()));
+}
+
+#[test]
+fn rules_version_1_has_no_band_and_no_rebate() {
+    let exchange = &mut create_exchange(RulesVersion::V1, Vec::new());
+    trade_at(exchange, 11_000);
+    assert_eq!(
+        (get_reference(exchange), submit_with_key(exchange, create_ask(1, 1, 5))),
+        (None, Ok(()))
+    );
+    let fee_rates = FeeRates { maker_ppm: -1, taker_ppm: 5 };
+    let proposal = GovernanceOperation::SetFeeRates { market: MARKET, fee_rates };
+    let reason = "fee rate 4294967295 exceeds max_fee_rate_ppm 10000".into();
+    let outcome = exchange.commit_transaction(exchange.chain.create_proposal(proposal));
+    assert_eq!(outcome, Err(TransactionError::InvalidArgument { reason }));
+}
+
+fn get_total(exchange: &Exchange, account: AccountId, asset: AssetId) -> i64 {
+    let view = exchange.chain.ledger.get_account_view(AccountSelector::Id(account)).unwrap();
+    let balances = view.balances.iter().filter(|balance| balance.asset == asset);
+    balances.map(|balance| (balance.available.0 + balance.locked.0) as i64).sum()
+}
+
+#[test]
+fn tiers_lower_fees_and_the_rebate_stops_at_the_taker_fee() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    let rates = |maker_ppm, taker_ppm| FeeRates { maker_ppm, taker_ppm };
+    let set_tier = |tier, fee_rates| GovernanceOperation::SetFeeTier(FeeTier { tier, fee_rates });
+    let assign = |tier, accounts: &[_]| GovernanceOperation::AssignFeeTier {
+        tier,
+        accounts: accounts.to_vec(),
+    };
+    for (operation, code) in [
+        (set_tier(1, rates(-301, 300)), ErrorCode::FeeRateTooHigh),
+        (assign(Some(1), &[ALICE]), ErrorCode::UnknownFeeTier),
+    ] {
+        assert_eq!(
+            exchange.commit_transaction(exchange.chain.create_proposal(operation)),
+            Err(code.into())
+        );
+    }
+    exchange.commit_proposal(set_tier(1, rates(-300, 900)));
+    exchange.commit_proposal(set_tier(2, rates(900, 100)));
+    exchange.commit_proposal(assign(Some(1), &[ALICE]));
+    exchange.commit_proposal(assign(Some(2), &[CAROL]));
+    exchange.restart_engine();
+    let fee_account = exchange.chain.ledger.get_parameters().fee_account;
+    let list_totals = |exchange: &Exchange| {
+        [ALICE, BOB, CAROL, fee_account].map(|account| get_total(exchange, account, QUOTE))
+    };
+    let initial = list_totals(exchange);
+    let value = exchange.chain.genesis.config.market.compute_quote_amount(10_001, 100).unwrap().0;
+
+    exchange.enter_order(ALICE, create_bid(1, 10_001, 200));
+    let requests = [BOB, CAROL].map(|account| {
+        exchange.create_request(account, vec![create_ask(1, 10_001, 100).to_action()])
+    });
+    exchange.submit_requests(requests.into());
+    let receipts = list_receipts(&exchange.unsubmitted_batches);
+    let receipt_rates = receipts.iter().map(|receipt| match receipt.body {
+        ReceiptBody::Fills { fee_rates, .. } => fee_rates,
+        ReceiptBody::Unlock { .. } => unreachable!(),
+    });
+    assert_eq!(Vec::from_iter(receipt_rates), [rates(-300, 500), rates(-100, 100)]);
+    // No change after the match alters or voids its fills.
+    exchange.commit_proposal(assign(None, &[ALICE, CAROL]));
+    set_limits(exchange, MarketLimits { min_notional: Amount(u64::MAX), ..MarketLimits::DEFAULT });
+    assert_eq!(exchange.settle_batches(9), [ReceiptOutcome::Settled; 2]);
+
+    let fees = [500, 100].map(|ppm| (value * ppm).div_ceil(1_000_000) as i64);
+    let (rebate, value) =
+        ((value * 300 / 1_000_000 + value * 100 / 1_000_000) as i64, value as i64);
+    let changes =
+        [rebate - 2 * value, value - fees[0], value - fees[1], fees[0] + fees[1] - rebate];
+    assert!(rebate > 0);
+    assert_eq!(list_totals(exchange), std::array::from_fn(|index| initial[index] + changes[index]));
+}
