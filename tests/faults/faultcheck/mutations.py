@@ -194,6 +194,15 @@ def execute_retry_again(history: History) -> Change:
     return ack, {"log_height": ack["log_height"] + 1}
 
 
+@expect_violation("allowances")
+def refuse_compliant_account(history: History) -> Change:
+    account = history.events["allowance"][0]["compliant_account"]
+    calls = (event for event, _ in history.list_responses("Request"))
+    event = next(call for call in calls if call["query"].value["request"]["account"] == account)
+    error = Variant("AllowanceExceeded", {"retry_after_us": 1})
+    return event, {"response": Variant("Request", Variant("Err", error))}
+
+
 @expect_violation("expiry")
 def forget_result(history: History) -> Change:
     event, _ = find_ack(history)

@@ -9,6 +9,7 @@ from itertools import cycle, islice
 from pathlib import Path
 
 from .adapter_client import AdapterClient
+from .allowance_client import AllowanceClient
 from .client import ExchangeClient
 from .cluster import Node
 from .codec import Struct, Variant
@@ -45,6 +46,7 @@ class Session:
             await self.wait_for_recovery("start")
             await self.wait_for_task("setup", self.workload.set_up)
             await self.wait_for_task("clients", self.start_clients)
+            await self.wait_for_task("allowances", AllowanceClient(self.workload).start_clients)
             await self.wait_for_progress("first trades")
             log_progress("recording")
             await inject_faults()

@@ -3,7 +3,18 @@
 from collections.abc import Callable, Iterator
 
 from ..history import History
-from . import adapter, blocks, certificates, closures, gateway, ledger, recovery, streams, trading
+from . import (
+    adapter,
+    allowances,
+    blocks,
+    certificates,
+    closures,
+    gateway,
+    ledger,
+    recovery,
+    streams,
+    trading,
+)
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "agreement": blocks.check_agreement,
@@ -23,6 +34,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "expiry": trading.check_expiry,
     "fills": trading.check_fills,
     "book_views": trading.check_book_views,
+    "allowances": allowances.check_allowances,
     "closures": closures.check_closures,
     "outcome_unknown": closures.check_outcome_unknown,
     "gateway_streams": gateway.check_gateway_streams,
