@@ -16,6 +16,7 @@ pub fn sign_request(genesis: &TestGenesis, mut request: Request) -> SignedReques
 pub fn sign_transaction(genesis: &TestGenesis, transaction: Transaction) -> Transaction {
     match transaction {
         Transaction::Deposit { deposit, .. } => genesis.sign_deposit(deposit),
+        Transaction::Issuer { command, .. } => genesis.sign_issuer_command(command),
         Transaction::Owner { command, .. } => genesis.sign_command(command),
         Transaction::Governance { proposal, .. } => genesis.sign_proposal(proposal),
         other => other,

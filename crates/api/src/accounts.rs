@@ -133,6 +133,8 @@ json_types! {
         pub asset: Option<u16>,
         /// Set for a listing of a market.
         pub market: Option<u16>,
+        /// Set for a withdrawal, from rules version 2 on.
+        pub payout_sequence: Option<Uint64>,
     }
 
     /// A transaction that a final block executed.
@@ -265,12 +267,21 @@ impl From<types::RequestAck> for RequestAck {
 
 impl From<FinalTransaction> for TransactionResult {
     fn from(FinalTransaction { height, effect }: FinalTransaction) -> Self {
-        let result = Self { height: Uint64(height.0), account: None, asset: None, market: None };
+        let result = Self {
+            height: Uint64(height.0),
+            account: None,
+            asset: None,
+            market: None,
+            payout_sequence: None,
+        };
         match effect {
             TransactionEffect::Applied => result,
             TransactionEffect::Deposited { account } => Self { account: Some(account.0), ..result },
             TransactionEffect::AssetListed { asset } => Self { asset: Some(asset.0), ..result },
             TransactionEffect::MarketListed { market } => Self { market: Some(market.0), ..result },
+            TransactionEffect::Withdrawn { payout_sequence } => {
+                Self { payout_sequence: Some(Uint64(payout_sequence)), ..result }
+            }
         }
     }
 }

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
-    LedgerTime, Market, MarketId, OwnerOperation, Receipt, ReceiptBody, ReceiptOutcome,
-    SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
+    IssuerCommand, IssuerOperation, LedgerTime, Market, MarketId, OwnerOperation, Receipt,
+    ReceiptBody, ReceiptOutcome, SettlementBlock, SettlementContent, Side, Transaction,
+    TransactionEffect,
     client_protocol::{AccountSelector, AccountView},
 };
 
@@ -222,15 +223,9 @@ impl Bookkeeper {
 
     fn apply_transaction(&mut self, executed: &ExecutedTransaction) -> Result<(), Violation> {
         match (&executed.transaction, &executed.outcome) {
-            (
-                Transaction::Deposit { deposit, .. },
-                Ok(TransactionEffect::Deposited { account }),
-            ) => {
-                if account.0 as usize == self.accounts.len() {
-                    self.accounts.push(Account::default());
-                }
-                let cause = Cause::Deposit { deposit_sequence: deposit.deposit_sequence };
-                self.change_supply(cause, *account, deposit.asset, deposit.amount.0.into())
+            (Transaction::Deposit { .. } | Transaction::Issuer { .. }, Ok(effect)) => {
+                let command = executed.transaction.to_issuer_command();
+                self.apply_issuer_command(command.expect("an issuer signs it"), *effect)
             }
             (Transaction::Owner { command, .. }, Ok(_)) => {
                 self.apply_operation(command.account, &command.operation)
@@ -244,6 +239,26 @@ impl Bookkeeper {
                     _ => {}
                 }
                 Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn apply_issuer_command(
+        &mut self,
+        IssuerCommand { asset, deposit_sequence, operation, .. }: IssuerCommand,
+        effect: TransactionEffect,
+    ) -> Result<(), Violation> {
+        let cause = Cause::Deposit { deposit_sequence };
+        match (operation, effect) {
+            (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account }) => {
+                if account.0 as usize == self.accounts.len() {
+                    self.accounts.push(Account::default());
+                }
+                self.change_supply(cause, account, asset, amount.0.into())
+            }
+            (IssuerOperation::Refund { account, amount, .. }, _) => {
+                self.change_supply(cause, account, asset, amount.0.into())
             }
             _ => Ok(()),
         }

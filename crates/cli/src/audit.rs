@@ -1,18 +1,30 @@
 //! `bexley audit` and `bexley export`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bexley_audit::{
     audit_cluster,
-    export::{Period, export_actions, export_fills, export_statement, export_withdrawals},
+    export::{
+        Period, ProofHandler, WithdrawalFilter, export_actions, export_fills, export_statement,
+        export_withdrawals,
+    },
 };
 use bexley_cluster::Cluster;
-use bexley_terminal::output::{Output, format_table, list_cells};
-use bexley_types::AccountId;
+use bexley_terminal::{
+    files::create_directory,
+    output::{Output, format_table, list_cells},
+};
+use bexley_types::{AccountId, AssetId};
 use clap::{Args, Subcommand};
 
-use crate::chain::ChainOptions;
+use crate::{
+    chain::ChainOptions,
+    trader::{ProofDocument, ProofFile},
+};
 
 #[derive(Args)]
 pub struct AuditArguments {
@@ -36,8 +48,20 @@ pub enum ExportCommand {
     Actions(ExportArguments),
     /// Write every settled fill, in settlement order
     Fills(ExportArguments),
-    /// Write every withdrawal that took effect, numbered from 1
-    Withdrawals(ExportArguments),
+    /// Write every withdrawal that took effect, numbered from 1, and whether it is paid or refunded
+    Withdrawals {
+        /// Write only this asset's withdrawals
+        #[arg(long)]
+        asset: Option<AssetId>,
+        /// Write only the withdrawals after this withdrawal_sequence
+        #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
+        after: u64,
+        /// Also write each row's proof there, as withdrawal-SEQUENCE.json
+        #[arg(long, value_name = "DIR")]
+        proof_directory: Option<PathBuf>,
+        #[command(flatten)]
+        arguments: ExportArguments,
+    },
     /// Write every change of one account's balances, after its opening balances
     Statement {
         /// The account's ID
@@ -71,7 +95,14 @@ pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
     match command {
         ExportCommand::Actions(arguments) => export_rows(arguments, export_actions),
         ExportCommand::Fills(arguments) => export_rows(arguments, export_fills),
-        ExportCommand::Withdrawals(arguments) => export_rows(arguments, export_withdrawals),
+        ExportCommand::Withdrawals { asset, after, proof_directory, arguments } => {
+            let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
+            let mut write_proof = proof_directory.map(create_proof_writer).transpose()?;
+            let filter = WithdrawalFilter { asset, after_sequence: after };
+            let row_count =
+                export_withdrawals(&cluster, filter, &path, write_proof.as_deref_mut())?;
+            output.print_row_count(row_count, &path)
+        }
         ExportCommand::Statement { account, from, to, arguments } => {
             let (cluster, path) = (arguments.chain.open_cluster()?, arguments.output);
             let summary = export_statement(&cluster, account, Period { from, to }, &path)?;
@@ -87,4 +118,14 @@ pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
             output.print_result(&summary, text)
         }
     }
+}
+
+fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>> {
+    create_directory(&directory)?;
+    Ok(Box::new(move |sequence, proof, handovers| {
+        let document = ProofDocument::new(ProofFile::Withdrawal(proof.into()), handovers);
+        let path = directory.join(format!("withdrawal-{sequence}.json"));
+        fs::write(&path, serde_json::to_vec(&document)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }))
 }

@@ -17,7 +17,7 @@ use crate::{
     operator::AdminCommand,
     trader::{
         AccountCommand, LedgerCommand, MarketCommand, OrderCommand, ProofCommand,
-        TransactionCommand,
+        TransactionCommand, WithdrawalCommand,
     },
 };
 
@@ -41,6 +41,8 @@ enum Command {
     Key(KeyCommand),
     /// Deposit, move and lock funds, and manage trading keys
     Account(AccountCommand),
+    /// As an asset's issuer: mark a withdrawal as paid, or refund it
+    Withdrawal(WithdrawalCommand),
     /// Place, amend, cancel and look up orders
     Order(OrderCommand),
     /// Show a book, or stream fills
@@ -49,7 +51,7 @@ enum Command {
     Ledger(LedgerCommand),
     /// Look up a ledger transaction by its digest
     Transaction(TransactionCommand),
-    /// Fetch and verify proofs of fills and balances
+    /// Fetch proofs of fills and balances, and verify them and those of withdrawals
     Proof(ProofCommand),
     /// Serve a local Binance-spot-compatible API for one account
     Adapter(AdapterCommand),
@@ -82,6 +84,7 @@ impl Arguments {
             Command::Demo(command) => block_on(command.run_command(output)),
             Command::Key(command) => command.run_command(output),
             Command::Account(command) => block_on(command.run_command(output)),
+            Command::Withdrawal(command) => block_on(command.run_command(output)),
             Command::Order(command) => block_on(command.run_command(output)),
             Command::Market(command) => block_on(command.run_command(output)),
             Command::Ledger(command) => block_on(command.run_command(output)),

@@ -4,8 +4,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Approval, ChainId, Deposit, GovernanceProposal, OwnerCommand, Request, SignedRequest,
-    Timestamp, Transaction,
+    Approval, ChainId, Deposit, GovernanceProposal, IssuerCommand, OwnerCommand, Request,
+    SignedRequest, Timestamp, Transaction,
 };
 
 pub fn get_wall_time() -> Timestamp {
@@ -29,6 +29,15 @@ pub fn sign_deposit(
 ) -> Transaction {
     let signature = issuer.sign_message(&deposit.create_signing_message(chain_id));
     Transaction::Deposit { deposit, issuer_key: issuer.get_public_key(), signature }
+}
+
+pub fn sign_issuer_command(
+    issuer: &dyn Ed25519Signer,
+    chain_id: &ChainId,
+    command: IssuerCommand,
+) -> Transaction {
+    let signature = issuer.sign_message(&command.create_signing_message(chain_id));
+    Transaction::Issuer { command, issuer_key: issuer.get_public_key(), signature }
 }
 
 pub fn sign_owner_command(

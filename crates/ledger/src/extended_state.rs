@@ -15,7 +15,8 @@ use bexley_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AllowanceMultipliers, FeeTiers, UnsupportedRules, ValidatorRegistry, rules::RulesSchedule,
+    AllowanceMultipliers, FeeTiers, UnsupportedRules, ValidatorRegistry, payouts::Payouts,
+    rules::RulesSchedule,
 };
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +30,7 @@ pub(crate) struct ExtendedState {
     /// Indexed by `MarketId`. A market past its end has the default limits.
     pub market_limits: Arc<Vec<MarketLimits>>,
     pub fee_tiers: Arc<FeeTiers>,
+    pub payouts: Payouts,
 }
 
 /// What governance has changed since genesis or a listing.
@@ -76,8 +78,16 @@ impl ExtendedState {
     /// Appends the fields that differ from those of `parent`, or nothing if none does.
     /// The pattern is exhaustive, so a new field cannot be left out.
     pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { rules, asset_terms, allowances, validators, settings, market_limits, fee_tiers } =
-            self;
+        let Self {
+            rules,
+            asset_terms,
+            allowances,
+            validators,
+            settings,
+            market_limits,
+            fee_tiers,
+            payouts,
+        } = self;
         if self != parent {
             append_change(rules, &parent.rules, bytes);
             append_change(asset_terms, &parent.asset_terms, bytes);
@@ -86,6 +96,7 @@ impl ExtendedState {
             append_change(settings, &parent.settings, bytes);
             append_change(market_limits, &parent.market_limits, bytes);
             append_change(fee_tiers, &parent.fee_tiers, bytes);
+            payouts.append_changes(&parent.payouts, bytes);
         }
     }
 }

@@ -22,6 +22,7 @@ mod ledger;
 mod listings;
 mod lock_row;
 mod owner_index;
+mod payouts;
 mod replay_record;
 mod rules;
 mod snapshot;

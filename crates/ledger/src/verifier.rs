@@ -226,6 +226,9 @@ pub fn append_signature_checks(
         Transaction::Deposit { deposit, issuer_key, signature } => {
             append_check(*issuer_key, deposit.create_signing_message(chain_id), *signature);
         }
+        Transaction::Issuer { command, issuer_key, signature } => {
+            append_check(*issuer_key, command.create_signing_message(chain_id), *signature);
+        }
         Transaction::Owner { command, owner_key, signature } => {
             append_check(*owner_key, command.create_signing_message(chain_id), *signature);
             if let OwnerOperation::SetOwnerKey { owner_key, signature } = command.operation {

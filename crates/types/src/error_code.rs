@@ -5,8 +5,9 @@
 use crate::{
     MAX_ALLOWANCE_GRANT_COUNT, MAX_ALLOWANCE_MULTIPLIER, MAX_ARCHIVE_COUNT, MAX_ASSET_COUNT,
     MAX_DECIMALS_WITHOUT_TERMS, MAX_LIMITS_PER_KEY, MAX_LOCK_DURATION_YEARS, MAX_MARKET_COUNT,
-    MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT, MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT,
-    MAX_WITHDRAWAL_DESTINATION_BYTES, MIN_COMMITTEE_SIZE, wire_types,
+    MAX_REFERENCE_BYTES, MAX_RESOLVED_RUN_COUNT, MAX_SYMBOL_BYTES, MAX_TIERED_ACCOUNT_COUNT,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_VALIDATOR_COUNT, MAX_WITHDRAWAL_DESTINATION_BYTES,
+    MIN_COMMITTEE_SIZE, wire_types,
 };
 
 wire_types! {
@@ -120,5 +121,16 @@ wire_types! {
         UnknownFeeTier,
         #[error("more than {MAX_TIERED_ACCOUNT_COUNT} accounts would have a fee tier")]
         TieredAccountLimitReached,
+        #[error("reference exceeds {MAX_REFERENCE_BYTES} bytes, or has a control character")]
+        InvalidReference,
+        #[error("the asset has no withdrawal with that payout_sequence")]
+        UnknownWithdrawal,
+        #[error("the withdrawal is already paid or refunded")]
+        WithdrawalResolved,
+        #[error(
+            "the asset's paid and refunded withdrawals already form {MAX_RESOLVED_RUN_COUNT} \
+             separate runs; first resolve the withdrawals between two runs"
+        )]
+        ResolvedRunLimitReached,
     }
 }

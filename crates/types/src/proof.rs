@@ -1,8 +1,9 @@
 //! Evidence that a client verifies from the genesis header.
 
 use crate::{
-    AccountId, AggregateCertificate, BatchHeader, BlockHeader, FillId, FinalityProof, MatcherSet,
-    merkle::MerklePath, wire_types,
+    AccountId, AggregateCertificate, BatchHeader, BlockHeader, ExecutedTransaction, FillId,
+    FinalityProof, MatcherSet, PROOF_FORMAT_VERSION, SettlementBlock, merkle::MerklePath,
+    wire_types,
 };
 
 wire_types! {
@@ -61,9 +62,31 @@ wire_types! {
         pub path: MerklePath,
     }
 
+    /// Proves that `transactions[transaction_index]` is a withdrawal that took effect.
+    pub struct WithdrawalProof {
+        pub protocol_version: u16,
+        pub header: BlockHeader,
+        /// The preimage of the header's `transactions_digest`.
+        pub transactions: Vec<ExecutedTransaction>,
+        pub proof: FinalityProof,
+        pub transaction_index: u32,
+    }
+
     /// Proves that a chain has reached `header`.
     pub struct FinalHeader {
         pub header: BlockHeader,
         pub proof: FinalityProof,
+    }
+}
+
+impl WithdrawalProof {
+    pub fn new(finalized: &SettlementBlock, transaction_index: u32) -> Self {
+        Self {
+            protocol_version: PROOF_FORMAT_VERSION,
+            header: finalized.block.get_header().clone(),
+            transactions: finalized.block.get_transactions().to_vec(),
+            proof: finalized.proof.clone(),
+            transaction_index,
+        }
     }
 }

@@ -20,6 +20,7 @@ pub enum SigningDomain {
     ProofOfPossession = 9,
     Readiness = 10,
     OwnerKeyChange = 11,
+    IssuerCommand = 12,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

@@ -3,8 +3,8 @@
 use crate::{
     AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HandoverProof, HashDomain,
-    LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain, SigningMessage,
-    TradingKey, hash_value, wire_types,
+    IssuerCommand, LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain,
+    SigningMessage, TradingKey, hash_value, wire_types,
 };
 
 pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
@@ -24,9 +24,11 @@ wire_types! {
         Readiness { report: ReadinessReport, signature: Ed25519Signature },
         /// Opens the first block of a validator epoch. Only that block's proposer creates it.
         Handover(Box<HandoverProof>),
+        Issuer { command: IssuerCommand, issuer_key: Ed25519PublicKey, signature: Ed25519Signature },
     }
 
     /// Credits `available` of the account of `owner_key`, and opens it if there is none.
+    #[derive(Copy)]
     pub struct Deposit {
         pub asset: AssetId,
         /// Must equal the asset's `next_deposit_sequence`.
@@ -64,6 +66,8 @@ wire_types! {
         Deposited { account: AccountId },
         AssetListed { asset: AssetId },
         MarketListed { market: MarketId },
+        /// A withdrawal under rules version 1 has the effect `Applied`.
+        Withdrawn { payout_sequence: u64 },
     }
 
     /// An authorized transaction with the expected sequence consumes it even if it fails.
@@ -119,7 +123,8 @@ impl Transaction {
                 ..
             }
             | Self::Readiness { .. }
-            | Self::Handover(_) => RulesVersion::V2,
+            | Self::Handover(_)
+            | Self::Issuer { .. } => RulesVersion::V2,
             Self::Owner {
                 command: OwnerCommand { operation: OwnerOperation::AddTradingKey(key), .. },
                 ..

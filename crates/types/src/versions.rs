@@ -7,7 +7,7 @@ use crate::{BlockHeight, identifiers::integer_types, wire_types};
 pub const SIGNING_VERSION: u16 = 1;
 /// The `protocol_version` of a genesis header.
 pub const GENESIS_FORMAT_VERSION: u16 = 1;
-/// The `protocol_version` of a fill proof or a balance proof.
+/// The `protocol_version` of a proof of a fill, a balance or a withdrawal.
 pub const PROOF_FORMAT_VERSION: u16 = 1;
 
 integer_types! {

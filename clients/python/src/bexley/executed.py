@@ -71,7 +71,15 @@ _SEAL_FIELDS = [U64, Bytes32, U64, Bytes32, list[Bytes32], U64, Bytes32, Aggrega
 _SEAL = _define_struct("Seal", *_SEAL_FIELDS, VARIANT_INDEX=3)
 _READINESS = _define_struct("Readiness", Bytes32, U64, U64, Bytes64, VARIANT_INDEX=4)
 _HANDOVER = _define_struct("Handover", HandoverProof, VARIANT_INDEX=5)
-_EFFECTS = _define_variants(Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16])
+_ISSUER_OPERATIONS = _define_variants(
+    Deposit=[Bytes32, U64], MarkPaid=[U64], Refund=[U64, U32, U64]
+)
+_ISSUER = _define_struct(
+    "Issuer", U16, U64, _define_union(_ISSUER_OPERATIONS), str, Bytes32, Bytes64, VARIANT_INDEX=6
+)
+_EFFECTS = _define_variants(
+    Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16], Withdrawn=[U64]
+)
 _ERRORS = _define_variants(
     InvalidSignature=[],
     Unauthorized=[],
@@ -88,7 +96,7 @@ _ERRORS = _define_variants(
 )
 
 AnyTransaction: Any = _define_union(
-    [SignedDeposit, SignedOwnerCommand, _GOVERNANCE, _SEAL, _READINESS, _HANDOVER]
+    [SignedDeposit, SignedOwnerCommand, _GOVERNANCE, _SEAL, _READINESS, _HANDOVER, _ISSUER]
 )
 _Effect: Any = _define_union(_EFFECTS)
 _Error: Any = _define_union(_ERRORS)

@@ -12,4 +12,4 @@ mod withdrawals;
 pub use actions::export_actions;
 pub use fills::export_fills;
 pub use statement::{Period, StatementSummary, export_statement};
-pub use withdrawals::export_withdrawals;
+pub use withdrawals::{ProofHandler, WithdrawalFilter, export_withdrawals};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bexley_cluster::Cluster;
+use bexley_crypto::ValidatorHistory;
 use bexley_types::{
     BlockHeader, BlockHeight, Digest, GenesisHeader, ReceiptBatch, SettlementBlock,
 };
@@ -51,8 +52,13 @@ impl<I: Iterator<Item = Result<Arc<SettlementBlock>>>> VerifiedChain<I> {
         Ok(Some(block))
     }
 
-    pub fn verify_finality(self) -> Result<()> {
-        let Some(block) = self.last_block else { return Ok(()) };
+    pub fn get_validators(&self) -> &ValidatorHistory {
+        &self.validators.history
+    }
+
+    /// Covers every block that has been read.
+    pub fn verify_finality(&self) -> Result<()> {
+        let Some(block) = &self.last_block else { return Ok(()) };
         let header = block.block.get_header();
         (self.validators.history.verify_finality(header, &block.proof))
             .with_context(|| format!("block {} is not final", header.height))

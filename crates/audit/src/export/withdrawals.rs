@@ -1,42 +1,114 @@
-//! Writes the withdrawals that took effect, which their issuers must pay.
+//! Writes the withdrawals that took effect, and whether their issuers have paid or refunded them.
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path, sync::Arc};
 
 use anyhow::Result;
 use bexley_cluster::Cluster;
-use bexley_types::{OwnerOperation, Transaction};
+use bexley_types::{
+    AssetId, Block, BlockHeight, Epoch, IssuerCommand, IssuerOperation, ValidatorHandover,
+    Withdrawal, WithdrawalProof,
+};
 
 use super::{
     table::{TableWriter, escape_formula, format_time},
     verified_chain::VerifiedChain,
 };
 
-const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest";
+const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
+                      payout_sequence,status,resolution_height,reference";
 
-/// Returns the row count.
-pub fn export_withdrawals(cluster: &Cluster, path: &Path) -> Result<u64> {
+#[derive(Clone, Copy, Default)]
+pub struct WithdrawalFilter {
+    pub asset: Option<AssetId>,
+    /// Selects the withdrawals with a greater `withdrawal_sequence`.
+    pub after_sequence: u64,
+}
+
+/// Takes a `withdrawal_sequence`, its verified proof, and the handovers that the proof needs.
+pub type ProofHandler<'a> =
+    dyn FnMut(u64, WithdrawalProof, &[Arc<ValidatorHandover>]) -> Result<()> + 'a;
+
+struct Row {
+    withdrawal_sequence: u64,
+    height: BlockHeight,
+    time: String,
+    digest: String,
+    withdrawal: Withdrawal,
+}
+
+/// The status, height and reference of each resolution, by asset and `payout_sequence`.
+type Resolutions = HashMap<(AssetId, u64), Option<(&'static str, u64, String)>>;
+
+/// Returns the row count. The selected rows are in memory, because a later block can resolve any.
+pub fn export_withdrawals(
+    cluster: &Cluster,
+    filter: WithdrawalFilter,
+    path: &Path,
+    mut handle_proof: Option<&mut ProofHandler<'_>>,
+) -> Result<u64> {
+    let mut table = TableWriter::create(path, HEADER)?;
     let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
-    let (mut table, mut withdrawal_sequence) = (TableWriter::create(path, HEADER)?, 0u64);
+    let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
     while let Some(finalized) = chain.read_block()? {
-        let block = &finalized.block;
-        for executed in block.get_transactions().iter().filter(|it| it.outcome.is_ok()) {
-            if let Transaction::Owner { command, .. } = &executed.transaction
-                && let OwnerOperation::Withdraw { asset, amount, destination } = &command.operation
+        let (block, first_row_count) = (&finalized.block, rows.len());
+        for (executed, index) in block.get_transactions().iter().zip(0..) {
+            let Some(withdrawal) = executed.to_withdrawal() else { continue };
+            withdrawal_sequence += 1;
+            let Withdrawal { asset, payout_sequence, .. } = withdrawal;
+            if withdrawal_sequence <= filter.after_sequence
+                || filter.asset.is_some_and(|only| only != asset)
             {
-                withdrawal_sequence += 1;
-                table.write_row((
-                    withdrawal_sequence,
-                    block.get_header().height.0,
-                    command.account.0,
-                    asset.0,
-                    amount.0,
-                    escape_formula(destination),
-                    format_time(block.get_header().timestamp)?,
-                    executed.transaction.compute_digest().to_string(),
-                ))?;
+                continue;
             }
+            if let Some(handle_proof) = &mut handle_proof {
+                if rows.len() == first_row_count {
+                    chain.verify_finality()?;
+                }
+                let proof = WithdrawalProof::new(&finalized, index);
+                let handovers = chain.get_validators().get_handovers(Epoch(0));
+                handle_proof(withdrawal_sequence, proof, handovers)?;
+            }
+            resolutions.extend(payout_sequence.map(|sequence| ((asset, sequence), None)));
+            rows.push(Row {
+                withdrawal_sequence,
+                height: block.get_header().height,
+                time: format_time(block.get_header().timestamp)?,
+                digest: executed.transaction.compute_digest().to_string(),
+                withdrawal,
+            });
         }
+        record_resolutions(block, &mut resolutions);
     }
     chain.verify_finality()?;
+    rows.into_iter().try_for_each(|row| write_row(&mut table, row, &resolutions))?;
     table.finish()
+}
+
+fn record_resolutions(block: &Block, resolutions: &mut Resolutions) {
+    let applied = block.get_transactions().iter().filter(|executed| executed.outcome.is_ok());
+    for command in applied.filter_map(|executed| executed.transaction.to_issuer_command()) {
+        let IssuerCommand { asset, operation, reference, .. } = command;
+        let (status, payout_sequence) = match operation {
+            IssuerOperation::MarkPaid { payout_sequence } => ("paid", payout_sequence),
+            IssuerOperation::Refund { payout_sequence, .. } => ("refunded", payout_sequence),
+            IssuerOperation::Deposit { .. } => continue,
+        };
+        if let Some(resolution) = resolutions.get_mut(&(asset, payout_sequence)) {
+            *resolution = Some((status, block.get_header().height.0, reference));
+        }
+    }
+}
+
+fn write_row(table: &mut TableWriter, row: Row, resolutions: &Resolutions) -> Result<()> {
+    let Withdrawal { account, asset, amount, destination, payout_sequence } = row.withdrawal;
+    let resolution = match payout_sequence.map(|sequence| &resolutions[&(asset, sequence)]) {
+        Some(Some((status, height, reference))) => (*status, Some(height), &reference[..]),
+        Some(None) => ("pending", None, ""),
+        None => ("untracked", None, ""),
+    };
+    table.write_row((
+        (row.withdrawal_sequence, row.height.0, account.0, asset.0, amount.0),
+        (escape_formula(&destination), row.time, row.digest, payout_sequence),
+        (resolution.0, resolution.1, escape_formula(resolution.2)),
+    ))
 }

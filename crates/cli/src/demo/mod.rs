@@ -157,8 +157,7 @@ async fn fund_trader(
     let issuer = load_signer(&get_issuer_key_path(&cluster.directory))?;
     let mut trader = None;
     for (asset, amount) in deposits {
-        let signed =
-            sign_next_deposit(client, &*issuer, owner.get_public_key(), (asset, amount), None);
+        let signed = sign_next_deposit(client, &*issuer, owner.get_public_key(), (asset, amount));
         let deposit = client.submit_transaction(signed.await?).await?;
         let TransactionEffect::Deposited { account } = deposit.effect else {
             anyhow::bail!("the deposit's effect is {:?}", deposit.effect);

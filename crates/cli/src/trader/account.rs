@@ -2,20 +2,20 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, Trader, get_wall_time, sign_deposit};
+use anyhow::{Context, Result};
+use bexley_client::{Client, Trader, get_wall_time};
 use bexley_cluster::keys::{load_signer, parse_public_key};
-use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, Deposit, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerOperation,
-    SECOND_US, TradingKey, Transaction,
+    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerOperation, SECOND_US,
+    TradingKey,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::json;
 
 use super::{
+    issuer::DepositOptions,
     journal::RepeatOptions,
     text::{format_account, format_trading_account, format_transaction},
     transaction::{TransactionReport, submit_once},
@@ -132,30 +132,13 @@ struct PaymentOptions {
 }
 
 #[derive(Args, Clone, Copy, Serialize)]
-struct Funds {
+pub(super) struct Funds {
     /// The asset's ID
     #[arg(long)]
-    asset: AssetId,
+    pub asset: AssetId,
     /// The amount in atoms
     #[arg(long)]
-    amount: Amount,
-}
-
-#[derive(Args)]
-struct DepositOptions {
-    #[command(flatten)]
-    funds: Funds,
-    /// The public key to credit [default: the owner of --account, or --key]
-    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
-    owner: Option<Ed25519PublicKey>,
-    /// The issuer's key file [default: the generated one, with --directory]
-    #[arg(long, value_name = "FILE")]
-    issuer_key: Option<PathBuf>,
-    /// Set it so that the command credits once even from several machines [default: the asset's next]
-    #[arg(long)]
-    deposit_sequence: Option<u64>,
-    #[command(flatten)]
-    repeat: RepeatOptions,
+    pub amount: Amount,
 }
 
 fn parse_key_limit(text: &str) -> Result<KeyLimit> {
@@ -257,51 +240,6 @@ impl OwnerAction {
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }
     }
-}
-
-impl DepositOptions {
-    async fn submit_deposit(
-        self,
-        options: &AccountOptions,
-        client: &Client,
-    ) -> Result<TransactionReport> {
-        let Self { funds, owner, issuer_key, deposit_sequence, repeat } = self;
-        let issuer_path = issuer_key.or(options.chain.get_generated_issuer_key_path());
-        let issuer = load_signer(&issuer_path.context("set --issuer-key")?)?;
-        let owner_key = match owner {
-            Some(owner_key) => owner_key,
-            None => options.find_owner_key(client).await?,
-        };
-        let command = json!({
-            "deposit": { "funds": funds, "owner": owner_key, "deposit_sequence": deposit_sequence },
-        });
-        let payer = json!(issuer.get_public_key());
-        let journal = repeat.open_journal(client.get_chain_id(), payer, command)?;
-        let funds = (funds.asset, funds.amount);
-        let sign =
-            async || sign_next_deposit(client, &*issuer, owner_key, funds, deposit_sequence).await;
-        submit_once(client, journal, sign).await
-    }
-}
-
-/// `deposit_sequence` defaults to the asset's next.
-pub async fn sign_next_deposit(
-    client: &Client,
-    issuer: &dyn Ed25519Signer,
-    owner_key: Ed25519PublicKey,
-    (asset, amount): (AssetId, Amount),
-    deposit_sequence: Option<u64>,
-) -> Result<Transaction> {
-    let credentials = (client.get_issuer_credentials(asset).await?)
-        .with_context(|| format!("asset {asset} is not listed"))?;
-    ensure!(
-        credentials.issuer_key == issuer.get_public_key(),
-        "the signer is not authorized: the issuer_key of asset {asset} is {}",
-        credentials.issuer_key
-    );
-    let deposit_sequence = deposit_sequence.unwrap_or(credentials.next_deposit_sequence);
-    let deposit = Deposit { asset, deposit_sequence, owner_key, amount };
-    Ok(sign_deposit(issuer, client.get_chain_id(), deposit))
 }
 
 async fn show_account(options: &AccountOptions, client: &Client, output: Output) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The commands of a trader. Amounts are in atoms, prices in ticks and quantities in lots.
 
 mod account;
+mod issuer;
 mod journal;
 mod market;
 mod order;
@@ -9,9 +10,10 @@ mod text;
 mod transaction;
 mod unlock;
 
-pub use account::{AccountCommand, sign_next_deposit};
+pub use account::AccountCommand;
+pub use issuer::{WithdrawalCommand, sign_next_deposit};
 pub use market::{LedgerCommand, MarketCommand};
 pub use order::OrderCommand;
-pub use proof::{ProofCommand, VerifiedProof};
+pub use proof::{ProofCommand, ProofDocument, ProofFile, VerifiedProof};
 pub(crate) use text::format_transaction;
 pub use transaction::TransactionCommand;

@@ -3,14 +3,15 @@
 use std::{fmt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{VerifiedBalance, VerifiedFill, Verifier};
+use bexley_client::{VerifiedBalance, VerifiedFill, VerifiedWithdrawal, Verifier};
 use bexley_terminal::{
     files::{create_json_file, read_json},
     output::Output,
     progress::create_spinner,
 };
 use bexley_types::{
-    BalanceProof, BookGeneration, Epoch, FillProof, MarketId, ValidatorHandover, encode_value,
+    BalanceProof, BookGeneration, Epoch, FillProof, MarketId, ValidatorHandover, Withdrawal,
+    WithdrawalProof, encode_value,
 };
 use clap::{Args, Subcommand, value_parser};
 use serde::{Deserialize, Serialize};
@@ -64,13 +65,14 @@ enum ProofAction {
 pub enum ProofFile {
     Fill(Box<FillProof>),
     Balance(Box<BalanceProof>),
+    Withdrawal(Box<WithdrawalProof>),
 }
 
 /// With a longer history of validators, a proof stays small and needs the anchor file instead.
 const MAX_EMBEDDED_HANDOVER_BYTES: usize = 16 << 10;
 
 #[derive(Serialize, Deserialize)]
-struct ProofDocument {
+pub struct ProofDocument {
     #[serde(flatten)]
     proof: ProofFile,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -82,6 +84,19 @@ struct ProofDocument {
 pub enum VerifiedProof {
     Fill(VerifiedFill),
     Balance(VerifiedBalance),
+    Withdrawal(VerifiedWithdrawal),
+}
+
+impl ProofDocument {
+    /// `handovers` start at genesis.
+    pub fn new(proof: ProofFile, handovers: &[Arc<ValidatorHandover>]) -> Self {
+        let required = handovers.iter().take(proof.get_validator_epoch().0 as usize);
+        let mut validator_handovers: Vec<_> = required.cloned().collect();
+        if encode_value(&validator_handovers).len() > MAX_EMBEDDED_HANDOVER_BYTES {
+            validator_handovers.clear();
+        }
+        Self { proof, validator_handovers }
+    }
 }
 
 impl ProofCommand {
@@ -121,12 +136,10 @@ impl ProofCommand {
         };
         let verified_proof = proof.verify_proof(client.get_verifier())?;
         chain.open_anchor()?.store_handovers(client.get_verifier());
-        let mut validator_handovers = client.get_verifier().get_handovers();
-        validator_handovers.truncate(proof.get_validator_epoch().0 as usize);
-        if encode_value(&validator_handovers).len() > MAX_EMBEDDED_HANDOVER_BYTES {
-            validator_handovers.clear();
-        }
-        create_json_file(&path, &ProofDocument { proof, validator_handovers })?;
+        create_json_file(
+            &path,
+            &ProofDocument::new(proof, &client.get_verifier().get_handovers()),
+        )?;
         output.print_report(&verified_proof)
     }
 }
@@ -136,6 +149,7 @@ impl ProofFile {
         match self {
             Self::Fill(proof) => proof.block.header.epoch,
             Self::Balance(proof) => proof.header.epoch,
+            Self::Withdrawal(proof) => proof.header.epoch,
         }
     }
 
@@ -144,6 +158,9 @@ impl ProofFile {
             Self::Fill(proof) => verifier.verify_fill_proof(proof).map(VerifiedProof::Fill),
             Self::Balance(proof) => {
                 verifier.verify_balance_proof(proof).map(VerifiedProof::Balance)
+            }
+            Self::Withdrawal(proof) => {
+                verifier.verify_withdrawal_proof(proof).map(VerifiedProof::Withdrawal)
             }
         }
         .context("the proof is invalid")
@@ -175,14 +192,11 @@ impl fmt::Display for VerifiedProof {
                     "  Block    height {height}, finalized by {validator_count} validators"
                 )?;
                 if proof.are_validators_retired {
-                    writeln!(
-                        formatter,
-                        "  Note     the proof rests on the keys of validator epoch {}, which has ended",
-                        proof.validator_epoch
-                    )?;
+                    write_retirement_note(formatter, proof.validator_epoch)?;
                 }
                 write!(formatter, "  Digest   {block_digest}")
             }
+            Self::Withdrawal(proof) => write_withdrawal(formatter, proof),
             Self::Balance(VerifiedBalance { height, account }) => {
                 write!(
                     formatter,
@@ -192,4 +206,25 @@ impl fmt::Display for VerifiedProof {
             }
         }
     }
+}
+
+fn write_retirement_note(formatter: &mut fmt::Formatter<'_>, epoch: Epoch) -> fmt::Result {
+    writeln!(
+        formatter,
+        "  Note     the proof rests on the keys of validator epoch {epoch}, which has ended"
+    )
+}
+
+fn write_withdrawal(formatter: &mut fmt::Formatter<'_>, proof: &VerifiedWithdrawal) -> fmt::Result {
+    let Withdrawal { account, asset, amount, destination, payout_sequence } = &proof.withdrawal;
+    writeln!(formatter, "Proof verified: withdrawal at height {}", proof.height)?;
+    writeln!(formatter, "  Amount   {amount} atoms of asset {asset}, from account {account}")?;
+    writeln!(formatter, "  To       {destination:?}")?;
+    if let Some(sequence) = payout_sequence {
+        writeln!(formatter, "  Payout   sequence {sequence}")?;
+    }
+    if proof.are_validators_retired {
+        write_retirement_note(formatter, proof.validator_epoch)?;
+    }
+    write!(formatter, "  Digest   {}", proof.digest)
 }

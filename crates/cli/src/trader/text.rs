@@ -19,6 +19,9 @@ pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction
         TransactionEffect::Deposited { account } => format!("Deposited to account {account}"),
         TransactionEffect::AssetListed { asset } => format!("Listed asset {asset}"),
         TransactionEffect::MarketListed { market } => format!("Listed market {market}"),
+        TransactionEffect::Withdrawn { payout_sequence } => {
+            format!("Withdrawn with payout_sequence {payout_sequence}")
+        }
     };
     format!("{description} at height {height}")
 }

@@ -39,7 +39,7 @@ fn exports_withdrawals_and_a_statement_that_adds_up() {
     assert_eq!(join_columns(&withdrawals, 2..6), ["1,0,11,'=1+1", "2,0,13,bank"]);
     let (height, digest) = (&withdrawals[0][1], &withdrawals[0][7]);
     let shown = test.call(&format!("transaction show {digest} --from-height {height}"));
-    assert_eq!(shown["effect"], "applied");
+    assert_eq!(shown["effect"]["withdrawn"]["payout_sequence"], 1);
 
     let rows = export_rows(&test, "statement --account 1");
     let changes: Vec<_> = rows.iter().filter(|row| row[1] != "opening_balance").cloned().collect();
@@ -81,4 +81,50 @@ fn exports_withdrawals_and_a_statement_that_adds_up() {
         );
         assert!(!test.get_path("none.csv").exists());
     }
+    check_proofs(&test);
+    check_resolutions(&test, &withdrawals);
+}
+
+fn check_proofs(test: &TestCluster) {
+    let rows = export_rows(test, "withdrawals --after 1 --asset 0 --proof-directory proofs");
+    assert_eq!(join_columns(&rows, 0..1), ["2"]);
+    assert!(export_rows(test, "withdrawals --asset 1").is_empty());
+    let verified = test.call("proof verify proofs/withdrawal-2.json");
+    let fields = ["account", "amount", "destination", "payout_sequence", "digest"];
+    assert_eq!(json!(fields.map(|name| &verified[name])), json!([2, "13", "bank", 2, rows[0][7]]));
+    let text = fs::read_to_string(test.get_path("proofs/withdrawal-2.json")).unwrap();
+    for (original, forged, expected) in [
+        (r#""bank""#, r#""thief""#, "transactions_digest"),
+        (r#""payout_sequence":2"#, r#""payout_sequence":3"#, "transactions_digest"),
+        (r#""transaction_index":"#, r#""transaction_index":9"#, "not a withdrawal"),
+        (r#""timestamp":1"#, r#""timestamp":2"#, "invalid finality proof"),
+    ] {
+        fs::write(test.get_path("forged.json"), text.replace(original, forged)).unwrap();
+        test.assert_call_failure("proof verify forged.json", expected);
+    }
+}
+
+fn check_resolutions(test: &TestCluster, withdrawals: &[Vec<String>]) {
+    assert_eq!(join_columns(withdrawals, 8..12), ["1,pending,,", "2,pending,,"]);
+    let [first, second] = [0, 1].map(|index| &withdrawals[index][7]);
+    let get_balances = || test.call("account show --account 2")["account"]["balances"][0].clone();
+    let available: u64 = get_balances()["available"].as_str().unwrap().parse().unwrap();
+    let paid = test.call(&format!("withdrawal mark-paid {first} --reference @wire"));
+    let refunded = test.call(&format!("withdrawal refund {second} --height {}", withdrawals[1][1]));
+    for (action, digest) in [("refund", first), ("mark-paid", second), ("refund", second)] {
+        let command = format!("withdrawal {action} {digest} --idempotency-key {action}{digest}");
+        test.assert_call_failure(&command, "already paid or refunded");
+    }
+    let command = format!("withdrawal refund {}", paid["digest"].as_str().unwrap());
+    test.assert_call_failure(&command, "is not a withdrawal that took effect");
+    test.call("account deposit --account 2 --asset 0 --amount 3 --reference =tx9");
+    assert_eq!(get_balances()["available"], (available + 16).to_string());
+    let expected = [
+        format!("1,paid,{},'@wire", paid["height"]),
+        format!("2,refunded,{},", refunded["height"]),
+    ];
+    wait_until("the archive has both resolutions", || {
+        join_columns(&export_rows(test, "withdrawals"), 8..12) == expected
+    });
+    test.call("audit");
 }

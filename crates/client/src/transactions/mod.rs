@@ -120,6 +120,10 @@ impl Client {
             Transaction::Deposit { deposit, issuer_key, signature } => {
                 (deposit.create_signing_message(chain_id), vec![(*issuer_key, *signature)])
             }
+            Transaction::Issuer { command, issuer_key, signature } => {
+                command.check_arguments()?;
+                (command.create_signing_message(chain_id), vec![(*issuer_key, *signature)])
+            }
             Transaction::Owner { command, owner_key, signature } => {
                 command.operation.check_arguments(self.get_ledger_time())?;
                 (command.create_signing_message(chain_id), vec![(*owner_key, *signature)])

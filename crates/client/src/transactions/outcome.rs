@@ -26,7 +26,7 @@ pub fn has_consumed_sequence(executed: &ExecutedTransaction) -> bool {
         }
         (Unauthorized | SequenceUsed { .. } | SequenceAhead { .. }, _)
         | (Rejected { code: ErrorCode::ProposalExpired }, _)
-        | (UnknownAsset { .. }, Transaction::Deposit { .. })
+        | (UnknownAsset { .. }, Transaction::Deposit { .. } | Transaction::Issuer { .. })
         | (_, Transaction::Seal { .. }) => false,
         _ => true,
     }
@@ -37,13 +37,16 @@ fn infer_outcome(
     transaction: &Transaction,
     executed: &ExecutedTransaction,
 ) -> Option<TransactionOutcome> {
-    use Transaction::{Deposit, Governance, Owner, Seal};
+    use Transaction::{Deposit, Governance, Issuer, Owner, Seal};
     let (is_equal, is_same_sequence, sequence) = match (transaction, &executed.transaction) {
-        (Deposit { deposit, .. }, Deposit { deposit: other, .. }) => (
-            deposit == other,
-            (deposit.asset, deposit.deposit_sequence) == (other.asset, other.deposit_sequence),
-            deposit.deposit_sequence,
-        ),
+        (Deposit { .. } | Issuer { .. }, other) => {
+            let (command, other) = (transaction.to_issuer_command()?, other.to_issuer_command()?);
+            (
+                command == other,
+                (command.asset, command.deposit_sequence) == (other.asset, other.deposit_sequence),
+                command.deposit_sequence,
+            )
+        }
         (Owner { command, .. }, Owner { command: other, .. }) => (
             command == other,
             (command.account, command.nonce) == (other.account, other.nonce),

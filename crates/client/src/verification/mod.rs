@@ -21,7 +21,7 @@ use bexley_types::{
 };
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 pub(crate) use proofs::{FinalReceipt, iter_final_receipts};
-pub use proofs::{VerifiedBalance, VerifiedFill};
+pub use proofs::{VerifiedBalance, VerifiedFill, VerifiedWithdrawal};
 
 const MAX_CACHED_COMMITTEE_COUNT: usize = 64;
 
@@ -59,6 +59,10 @@ pub enum VerificationError {
     InvalidChunkPath,
     #[error("the chunk does not hold account {0}")]
     MissingAccount(AccountId),
+    #[error("the transactions differ from the header's transactions_digest")]
+    TransactionListMismatch,
+    #[error("transaction {0} of the block is not a withdrawal that took effect")]
+    MissingWithdrawal(u32),
 }
 
 pub struct Verifier {

@@ -1,4 +1,4 @@
-//! Fill proofs and balance proofs.
+//! Proofs of fills, withdrawals and balances.
 
 use std::slice;
 
@@ -6,7 +6,8 @@ use bexley_ledger::decode_account_from_chunk;
 use bexley_types::{
     BalanceProof, BatchHeader, BlockExtract, BlockHeight, Checkpoint, CheckpointHeader, Digest,
     Epoch, Fill, FillId, FillProof, LedgerTime, Receipt, ReceiptOutcome, RejectionReason,
-    Timestamp, client_protocol::AccountView, encode_value,
+    Timestamp, Withdrawal, WithdrawalProof, client_protocol::AccountView, encode_value,
+    hash_transactions,
 };
 
 use super::{VerificationError, Verifier, check_version};
@@ -41,6 +42,20 @@ pub struct VerifiedBalance {
     pub height: BlockHeight,
     /// If `lock_deadline` had passed at the checkpoint, it shows the refund.
     pub account: AccountView,
+}
+
+/// What a [`WithdrawalProof`] proves.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct VerifiedWithdrawal {
+    #[serde(flatten)]
+    pub withdrawal: Withdrawal,
+    /// Of the transaction.
+    pub digest: Digest,
+    pub height: BlockHeight,
+    pub timestamp: Timestamp,
+    pub validator_epoch: Epoch,
+    /// If so, the proof also trusts that no quorum of that epoch's keys has signed since.
+    pub are_validators_retired: bool,
 }
 
 pub(crate) struct FinalReceipt<'a> {
@@ -102,6 +117,29 @@ impl Verifier {
             validator_epoch: block.header.epoch,
             are_validators_retired: self.is_retired_height(block.header.height),
             validator_signer_count: block.proof.certificate.signature.get_signers().count_signers(),
+        })
+    }
+
+    pub fn verify_withdrawal_proof(
+        &self,
+        proof: &WithdrawalProof,
+    ) -> Result<VerifiedWithdrawal, VerificationError> {
+        let WithdrawalProof { header, transactions, transaction_index, .. } = proof;
+        check_version(proof.protocol_version)?;
+        self.verify_finality(header, &proof.proof)?;
+        if hash_transactions(transactions) != header.transactions_digest {
+            return Err(VerificationError::TransactionListMismatch);
+        }
+        let (executed, withdrawal) = (transactions.get(*transaction_index as usize))
+            .and_then(|executed| Some((executed, executed.to_withdrawal()?)))
+            .ok_or(VerificationError::MissingWithdrawal(*transaction_index))?;
+        Ok(VerifiedWithdrawal {
+            withdrawal,
+            digest: executed.transaction.compute_digest(),
+            height: header.height,
+            timestamp: header.timestamp,
+            validator_epoch: header.epoch,
+            are_validators_retired: self.is_retired_height(header.height),
         })
     }
 

@@ -81,15 +81,15 @@ async fn find_permanent_error(
                 (height, account.map(|it| (it.owner_key == *owner_key, command.nonce, it.next_nonce)))
             })
         }
-        Transaction::Deposit { deposit, issuer_key, .. } => {
+        _ => {
+            let Some(signed) = transaction.get_issuer_authorization() else { return Ok(None) };
             let ledger = state.get_ledger().await?;
-            let check = ledger.assets.get(usize::from(deposit.asset.0)).map(|view| {
-                let is_authorized = view.asset.issuer_key == *issuer_key && !view.is_frozen;
-                (is_authorized, deposit.deposit_sequence, view.next_deposit_sequence)
+            let check = ledger.assets.get(usize::from(signed.asset.0)).map(|view| {
+                let is_authorized = view.asset.issuer_key == signed.issuer_key && !view.is_frozen;
+                (is_authorized, signed.deposit_sequence, view.next_deposit_sequence)
             });
             (ledger.height, check)
         }
-        _ => return Ok(None),
     };
     // A used sequence comes first, because the key may have been replaced since it executed.
     let error = check.and_then(|(is_authorized, sequence, expected)| match sequence < expected {

@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 
 use bexley_types::{
-    AccountId, Digest, LedgerTime, MAX_BLOCK_BATCH_BYTES, OwnerOperation, Payload, ReceiptBatch,
-    Transaction,
+    AccountId, Digest, IssuerOperation, LedgerTime, MAX_BLOCK_BATCH_BYTES, OwnerOperation, Payload,
+    ReceiptBatch, Transaction,
 };
 
 use super::{
@@ -161,6 +161,13 @@ impl Ledger {
                 Transaction::Deposit { deposit, .. } => {
                     accounts.extend(self.accounts.find_account(&deposit.owner_key));
                 }
+                Transaction::Issuer { command, .. } => accounts.extend(match command.operation {
+                    IssuerOperation::Deposit { owner_key, .. } => {
+                        self.accounts.find_account(&owner_key)
+                    }
+                    IssuerOperation::Refund { account, .. } => Some(account),
+                    IssuerOperation::MarkPaid { .. } => None,
+                }),
                 Transaction::Owner { command, .. } => {
                     accounts.insert(command.account);
                     accounts.extend(match command.operation {

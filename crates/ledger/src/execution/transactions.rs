@@ -7,10 +7,10 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use bexley_types::{
-    AccountId, Amount, Approval, AssetId, Deposit, Ed25519PublicKey, ErrorCode, GovernanceKeys,
-    GovernanceOperation, LedgerTime, MAX_TRADING_KEYS_PER_ACCOUNT,
-    MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, RulesVersion, TradingKey, Transaction,
-    TransactionEffect, TransactionError, TransactionOutcome,
+    AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
+    GovernanceOperation, IssuerAuthorization, IssuerOperation, LedgerTime,
+    MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, RulesVersion,
+    TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 use crate::{
@@ -31,12 +31,13 @@ impl Ledger {
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         self.check_required_rules(transaction)?;
         match transaction {
-            Transaction::Deposit { deposit, issuer_key, .. } => {
-                let listed = self.globals.listings.get_asset(deposit.asset)?;
-                let is_frozen =
-                    self.globals.extended.settings.frozen_assets.contains(&deposit.asset);
-                require_authorization(listed.asset.issuer_key == *issuer_key && !is_frozen)?;
-                check_sequence(deposit.deposit_sequence, listed.next_deposit_sequence)
+            Transaction::Deposit { .. } | Transaction::Issuer { .. } => {
+                let IssuerAuthorization { asset, deposit_sequence, issuer_key } =
+                    transaction.get_issuer_authorization().expect("an issuer signs it");
+                let listed = self.globals.listings.get_asset(asset)?;
+                let is_frozen = self.globals.extended.settings.frozen_assets.contains(&asset);
+                require_authorization(listed.asset.issuer_key == issuer_key && !is_frozen)?;
+                check_sequence(deposit_sequence, listed.next_deposit_sequence)
             }
             Transaction::Owner { command, owner_key, .. } => {
                 let credentials = (self.accounts.get_credentials(command.account))
@@ -149,6 +150,7 @@ impl Ledger {
 fn check_arguments(globals: &Globals, transaction: &Transaction) -> Result<(), ErrorCode> {
     match transaction {
         Transaction::Owner { command, .. } => command.operation.check_arguments(globals.clock),
+        Transaction::Issuer { command, .. } => command.check_arguments(),
         Transaction::Governance { proposal, .. } => {
             proposal.operation.check_arguments(&globals.listings.markets)
         }
@@ -177,13 +179,17 @@ pub(super) struct Executor<'a> {
 impl Executor<'_> {
     fn run_transaction(&mut self, transaction: &Transaction) -> Result<TransactionEffect, Failure> {
         match transaction {
-            Transaction::Deposit { deposit, .. } => self.run_deposit(deposit),
+            Transaction::Deposit { .. } | Transaction::Issuer { .. } => {
+                let command = transaction.to_issuer_command().expect("an issuer signs it");
+                self.globals.listings.get_asset_mut(command.asset)?.next_deposit_sequence += 1;
+                self.check_arguments(transaction)?;
+                self.run_issuer_operation(command.asset, command.operation)
+            }
             Transaction::Owner { command, .. } => {
                 self.update_credentials(command.account, |credentials| credentials.next_nonce += 1);
                 self.complete_refund(command.account)?;
                 self.check_arguments(transaction)?;
-                self.run_owner_operation(command.account, &command.operation)?;
-                Ok(TransactionEffect::Applied)
+                self.run_owner_operation(command.account, &command.operation)
             }
             Transaction::Governance { proposal, .. } => {
                 self.globals.next_governance_nonce += 1;
@@ -213,23 +219,56 @@ impl Executor<'_> {
         check_arguments(self.globals, transaction)
     }
 
-    fn run_deposit(&mut self, deposit: &Deposit) -> Result<TransactionEffect, Failure> {
-        let listed = self.globals.listings.get_asset_mut(deposit.asset)?;
-        listed.next_deposit_sequence += 1;
-        let supply =
-            listed.supply.checked_add(deposit.amount).ok_or(TransactionError::SupplyOverflow)?;
-        let terms = self.globals.extended.asset_terms.get(&deposit.asset);
+    fn run_issuer_operation(
+        &mut self,
+        asset: AssetId,
+        operation: IssuerOperation,
+    ) -> Result<TransactionEffect, Failure> {
+        match operation {
+            IssuerOperation::Deposit { owner_key, amount } => {
+                self.check_supply(asset, amount)?;
+                let account = match self.writes.get_accounts().find_account(&owner_key) {
+                    Some(account) => account,
+                    None => self.open_account(&owner_key)?,
+                };
+                self.issue_funds(account, asset, amount)?;
+                return Ok(TransactionEffect::Deposited { account });
+            }
+            IssuerOperation::MarkPaid { payout_sequence } => {
+                self.globals.extended.payouts.resolve_withdrawal(asset, payout_sequence)?;
+            }
+            IssuerOperation::Refund { payout_sequence, account, amount } => {
+                self.check_supply(asset, amount)?;
+                self.get_lock(account)?;
+                self.globals.extended.payouts.resolve_withdrawal(asset, payout_sequence)?;
+                self.issue_funds(account, asset, amount)?;
+            }
+        }
+        Ok(TransactionEffect::Applied)
+    }
+
+    /// Checks that the supply of `asset` may grow by `amount`.
+    fn check_supply(&self, asset: AssetId, amount: Amount) -> Result<(), Failure> {
+        let supply = (self.globals.listings.get_asset(asset)?.supply.checked_add(amount))
+            .ok_or(TransactionError::SupplyOverflow)?;
+        let terms = self.globals.extended.asset_terms.get(&asset);
         if terms.is_some_and(|terms| supply > terms.max_supply) {
             return Err(ErrorCode::MaxSupplyExceeded.into());
         }
-        let account = match self.writes.get_accounts().find_account(&deposit.owner_key) {
-            Some(account) => account,
-            None => self.open_account(&deposit.owner_key)?,
-        };
+        Ok(())
+    }
+
+    /// It cannot fail if `account` exists and `check_supply` has passed.
+    fn issue_funds(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Failure> {
         self.complete_refund(account)?;
-        self.globals.listings.get_asset_mut(deposit.asset)?.supply = supply;
-        self.writes.credit_balance(Available, account, deposit.asset, deposit.amount);
-        Ok(TransactionEffect::Deposited { account })
+        self.globals.listings.get_asset_mut(asset)?.supply.0 += amount.0;
+        self.writes.credit_balance(Available, account, asset, amount);
+        Ok(())
     }
 
     fn open_account(&mut self, owner_key: &Ed25519PublicKey) -> Result<AccountId, Failure> {
@@ -259,7 +298,7 @@ impl Executor<'_> {
         &mut self,
         account: AccountId,
         operation: &OwnerOperation,
-    ) -> Result<(), Failure> {
+    ) -> Result<TransactionEffect, Failure> {
         match *operation {
             OwnerOperation::Withdraw { asset, amount, ref destination } => {
                 require_argument(
@@ -269,6 +308,10 @@ impl Executor<'_> {
                 )?;
                 self.debit_available(account, asset, amount)?;
                 self.globals.listings.get_asset_mut(asset)?.supply.0 -= amount.0;
+                if self.globals.extended.rules.version >= RulesVersion::V2 {
+                    let payout_sequence = self.globals.extended.payouts.add_withdrawal(asset);
+                    return Ok(TransactionEffect::Withdrawn { payout_sequence });
+                }
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 self.get_lock(recipient)?;
@@ -308,7 +351,7 @@ impl Executor<'_> {
                 });
             }
         }
-        Ok(())
+        Ok(TransactionEffect::Applied)
     }
 
     pub(super) fn get_lock(&self, account: AccountId) -> Result<LockStatus, TransactionError> {

@@ -74,7 +74,10 @@ fn a_frozen_or_replaced_issuer_cannot_deposit() {
         [BASE, QUOTE].map(|asset| deposit(&mut chain, asset)),
         [Err(Unauthorized), deposited.clone()]
     );
-    assert_eq!(run_command(&mut chain, BUYER, create_withdrawal(BASE, 1)), APPLIED);
+    assert_eq!(
+        run_command(&mut chain, BUYER, create_withdrawal(BASE, 1)),
+        Ok(bexley_types::TransactionEffect::Withdrawn { payout_sequence: 1 })
+    );
     let issuer = create_signer(&chain, 0);
     let issuer_key = Some(issuer.get_public_key());
     assert_eq!(run_proposal(&mut chain, SetIssuer { asset: BASE, issuer_key }), APPLIED);

@@ -6,6 +6,7 @@ mod forgeries;
 mod governance;
 mod key_changes;
 mod model;
+mod payouts;
 mod preexecution;
 mod properties;
 mod races;

@@ -118,7 +118,7 @@ fn fill_settles_after_the_maker_unlocks_shortens_withdraws_and_revokes() {
         create_withdrawal(BASE, FUNDS),
         RevokeTradingKey { public_key },
     ] {
-        assert_eq!(run_command(&mut chain, SELLER, operation), APPLIED);
+        run_command(&mut chain, SELLER, operation).unwrap();
     }
     chain.advance_clock(TTL_US);
     assert_batches_settle(&mut chain, &[trade, unlock]);
@@ -132,7 +132,7 @@ fn each_side_of_an_expired_receipt_withdraws_its_funds_once() {
     chain.advance_clock(TTL_US + 1);
     assert_eq!(list_outcomes(&chain.commit_block(0, &[], &batches).unwrap()), [Expired]);
     for (account, asset) in [(BUYER, QUOTE), (BUYER, BASE), (SELLER, QUOTE), (SELLER, BASE)] {
-        assert_eq!(run_command(&mut chain, account, create_withdrawal(asset, 2 * FUNDS)), APPLIED);
+        run_command(&mut chain, account, create_withdrawal(asset, 2 * FUNDS)).unwrap();
         assert!(run_command(&mut chain, account, create_withdrawal(asset, 1)).is_err());
         assert_eq!(chain.get_account(account).lock_generation, 1);
     }

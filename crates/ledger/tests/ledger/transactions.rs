@@ -35,7 +35,7 @@ fn supply_stops_at_the_largest_amount() {
     assert_eq!(chain.commit_transaction(deposit), Err(SupplyOverflow));
     assert_eq!(chain.ledger.get_account_count(), 8);
     assert!(chain.commit_transaction(chain.create_deposit(BUYER, BASE, Amount(headroom))).is_ok());
-    assert_eq!(run_command(&mut chain, BUYER, create_withdrawal(BASE, 5)), APPLIED);
+    assert!(run_command(&mut chain, BUYER, create_withdrawal(BASE, 5)).is_ok());
     assert_eq!(chain.ledger.get_view().assets[1].supply, Amount(u64::MAX - 5));
 }
 

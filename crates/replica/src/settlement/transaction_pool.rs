@@ -66,6 +66,9 @@ fn create_key(transaction: &Transaction) -> EntryKey {
         Transaction::Deposit { deposit, .. } => {
             (Counter::Deposits(deposit.asset), deposit.deposit_sequence)
         }
+        Transaction::Issuer { command, .. } => {
+            (Counter::Deposits(command.asset), command.deposit_sequence)
+        }
         Transaction::Owner { command, .. } => (Counter::Account(command.account), command.nonce),
     };
     (counter, sequence, transaction.compute_digest())

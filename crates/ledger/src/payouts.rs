@@ -1,0 +1,59 @@
+//! Numbers each asset's withdrawals, and records which of them the issuer has paid or refunded.
+//!
+//! A withdrawal adds no entry, so traders cannot grow this state. An issuer that resolves
+//! withdrawals in about their order keeps it at a few runs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bexley_types::{AssetId, ErrorCode, MAX_RESOLVED_RUN_COUNT};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payouts(Arc<BTreeMap<AssetId, Arc<AssetPayouts>>>);
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct AssetPayouts {
+    last_sequence: u64,
+    /// The last `payout_sequence` of each run, by its first. No two runs are adjacent.
+    resolved_runs: BTreeMap<u64, u64>,
+}
+
+impl Payouts {
+    fn get_asset_mut(&mut self, asset: AssetId) -> &mut AssetPayouts {
+        Arc::make_mut(Arc::make_mut(&mut self.0).entry(asset).or_default())
+    }
+
+    /// Returns the new withdrawal's `payout_sequence`.
+    pub fn add_withdrawal(&mut self, asset: AssetId) -> u64 {
+        let payouts = self.get_asset_mut(asset);
+        payouts.last_sequence += 1;
+        payouts.last_sequence
+    }
+
+    /// On `Err` nothing changed.
+    pub fn resolve_withdrawal(&mut self, asset: AssetId, sequence: u64) -> Result<(), ErrorCode> {
+        let runs = &(self.0.get(&asset))
+            .filter(|payouts| (1..=payouts.last_sequence).contains(&sequence))
+            .ok_or(ErrorCode::UnknownWithdrawal)?
+            .resolved_runs;
+        let first = match runs.range(..=sequence).next_back() {
+            Some((_, &last)) if last >= sequence => return Err(ErrorCode::WithdrawalResolved),
+            Some((&first, &last)) if last + 1 == sequence => first,
+            _ => sequence,
+        };
+        let is_new_run = first == sequence && !runs.contains_key(&(sequence + 1));
+        if is_new_run && runs.len() >= MAX_RESOLVED_RUN_COUNT {
+            return Err(ErrorCode::ResolvedRunLimitReached);
+        }
+        let runs = &mut self.get_asset_mut(asset).resolved_runs;
+        let last = runs.remove(&(sequence + 1)).unwrap_or(sequence);
+        runs.insert(first, last);
+        Ok(())
+    }
+
+    /// Appends the list of the assets whose entry differs from that of `parent`.
+    pub fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
+        let changes = self.0.iter().filter(|(asset, entry)| parent.0.get(asset) != Some(entry));
+        changes.collect::<Vec<_>>().serialize(bytes).expect("writing to a Vec cannot fail");
+    }
+}
