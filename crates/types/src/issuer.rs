@@ -38,6 +38,40 @@ wire_types! {
         /// Counts the asset's withdrawals from 1. It is `None` under rules version 1.
         pub payout_sequence: Option<u64>,
     }
+
+    /// An issuer's `MarkPaid` or `Refund` that took effect.
+    pub struct Resolution {
+        pub asset: AssetId,
+        pub payout_sequence: u64,
+        /// What a `Refund` credited.
+        pub refund: Option<(AccountId, Amount)>,
+        pub reference: String,
+    }
+
+    #[derive(Copy)]
+    pub enum WithdrawalStatus {
+        Pending,
+        Paid,
+        Refunded,
+        /// The issuer's refund credited another account or amount.
+        MismatchedRefund,
+        /// It executed under rules version 1, so the ledger cannot record its payment.
+        Untracked,
+    }
+}
+
+impl Withdrawal {
+    pub fn get_status(&self, resolution: Option<&Resolution>) -> WithdrawalStatus {
+        match resolution.map(|resolution| resolution.refund) {
+            None if self.payout_sequence.is_none() => WithdrawalStatus::Untracked,
+            None => WithdrawalStatus::Pending,
+            Some(None) => WithdrawalStatus::Paid,
+            Some(Some(refund)) if refund == (self.account, self.amount) => {
+                WithdrawalStatus::Refunded
+            }
+            Some(Some(_)) => WithdrawalStatus::MismatchedRefund,
+        }
+    }
 }
 
 /// The fields that authorize and order a deposit or an `IssuerCommand`.
@@ -95,6 +129,23 @@ impl From<Deposit> for IssuerCommand {
 }
 
 impl ExecutedTransaction {
+    pub fn to_resolution(&self) -> Option<Resolution> {
+        let command = self.transaction.to_issuer_command().filter(|_| self.outcome.is_ok())?;
+        let (payout_sequence, refund) = match command.operation {
+            IssuerOperation::MarkPaid { payout_sequence } => (payout_sequence, None),
+            IssuerOperation::Refund { payout_sequence, account, amount } => {
+                (payout_sequence, Some((account, amount)))
+            }
+            IssuerOperation::Deposit { .. } => return None,
+        };
+        Some(Resolution {
+            asset: command.asset,
+            payout_sequence,
+            refund,
+            reference: command.reference,
+        })
+    }
+
     /// Returns `None` unless this is a withdrawal that took effect.
     pub fn to_withdrawal(&self) -> Option<Withdrawal> {
         let (Transaction::Owner { command, .. }, Ok(effect)) = (&self.transaction, &self.outcome)

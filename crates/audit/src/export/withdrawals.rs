@@ -5,7 +5,7 @@ use std::{collections::HashMap, path::Path, sync::Arc};
 use anyhow::Result;
 use bexley_cluster::Cluster;
 use bexley_types::{
-    AssetId, Block, BlockHeight, Epoch, IssuerCommand, IssuerOperation, ValidatorHandover,
+    AssetId, Block, BlockHeight, Epoch, ExecutedTransaction, Resolution, ValidatorHandover,
     Withdrawal, WithdrawalProof,
 };
 
@@ -36,8 +36,8 @@ struct Row {
     withdrawal: Withdrawal,
 }
 
-/// The status, height and reference of each resolution, by asset and `payout_sequence`.
-type Resolutions = HashMap<(AssetId, u64), Option<(&'static str, u64, String)>>;
+/// The resolution of each selected withdrawal and its height, by asset and `payout_sequence`.
+type Resolutions = HashMap<(AssetId, u64), Option<(BlockHeight, Resolution)>>;
 
 /// Returns the row count. The selected rows are in memory, because a later block can resolve any.
 pub fn export_withdrawals(
@@ -85,30 +85,22 @@ pub fn export_withdrawals(
 }
 
 fn record_resolutions(block: &Block, resolutions: &mut Resolutions) {
-    let applied = block.get_transactions().iter().filter(|executed| executed.outcome.is_ok());
-    for command in applied.filter_map(|executed| executed.transaction.to_issuer_command()) {
-        let IssuerCommand { asset, operation, reference, .. } = command;
-        let (status, payout_sequence) = match operation {
-            IssuerOperation::MarkPaid { payout_sequence } => ("paid", payout_sequence),
-            IssuerOperation::Refund { payout_sequence, .. } => ("refunded", payout_sequence),
-            IssuerOperation::Deposit { .. } => continue,
-        };
-        if let Some(resolution) = resolutions.get_mut(&(asset, payout_sequence)) {
-            *resolution = Some((status, block.get_header().height.0, reference));
+    for resolution in block.get_transactions().iter().filter_map(ExecutedTransaction::to_resolution)
+    {
+        if let Some(entry) = resolutions.get_mut(&(resolution.asset, resolution.payout_sequence)) {
+            *entry = Some((block.get_header().height, resolution));
         }
     }
 }
 
 fn write_row(table: &mut TableWriter, row: Row, resolutions: &Resolutions) -> Result<()> {
-    let Withdrawal { account, asset, amount, destination, payout_sequence } = row.withdrawal;
-    let resolution = match payout_sequence.map(|sequence| &resolutions[&(asset, sequence)]) {
-        Some(Some((status, height, reference))) => (*status, Some(height), &reference[..]),
-        Some(None) => ("pending", None, ""),
-        None => ("untracked", None, ""),
-    };
+    let Withdrawal { account, asset, amount, ref destination, payout_sequence } = row.withdrawal;
+    let entry = payout_sequence.and_then(|sequence| resolutions[&(asset, sequence)].as_ref());
+    let (height, resolution) = entry.map(|(height, resolution)| (height.0, resolution)).unzip();
+    let reference = resolution.map(|resolution| escape_formula(&resolution.reference));
     table.write_row((
         (row.withdrawal_sequence, row.height.0, account.0, asset.0, amount.0),
-        (escape_formula(&destination), row.time, row.digest, payout_sequence),
-        (resolution.0, resolution.1, escape_formula(resolution.2)),
+        (escape_formula(destination), &row.time, &row.digest, payout_sequence),
+        (row.withdrawal.get_status(resolution), height, reference),
     ))
 }

@@ -6,7 +6,7 @@ use bexley_terminal::output::Output;
 use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     journal::{Journal, Stage},
@@ -42,11 +42,24 @@ struct PendingTransaction {
 }
 
 /// A successful transaction, as a command prints it.
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
+#[serde(into = "Value")]
 pub struct TransactionReport {
-    #[serde(flatten)]
     pub transaction: FinalTransaction,
     pub digest: Digest,
+}
+
+/// A withdrawal's `effect` is `applied` under every rules version, and its number is a further field.
+impl From<TransactionReport> for Value {
+    fn from(TransactionReport { transaction, digest }: TransactionReport) -> Self {
+        let FinalTransaction { height, effect } = transaction;
+        let mut report = json!({ "height": height, "effect": effect, "digest": digest });
+        if let TransactionEffect::Withdrawn { payout_sequence } = effect {
+            report["effect"] = json!(TransactionEffect::Applied);
+            report["payout_sequence"] = json!(payout_sequence);
+        }
+        report
+    }
 }
 
 type TransactionStage = Stage<PendingTransaction, (TransactionEffect, Digest)>;
@@ -62,13 +75,15 @@ impl TransactionCommand {
             )
         })?;
         let TransactionRecord { height, transaction, outcome } = record;
-        let report = json!({
-            "digest": digest,
-            "height": height,
-            "effect": outcome.as_ref().ok(),
-            "error": outcome.as_ref().err(),
-            "transaction": transaction,
-        });
+        let mut report = match outcome {
+            Ok(effect) => {
+                TransactionReport { transaction: FinalTransaction { height, effect }, digest }
+                    .into()
+            }
+            Err(_) => json!({ "digest": digest, "height": height, "effect": null }),
+        };
+        report["error"] = json!(outcome.as_ref().err());
+        report["transaction"] = json!(transaction);
         let summary = match outcome {
             Ok(effect) => format_transaction(&FinalTransaction { height, effect }),
             Err(error) => format!("Failed at height {height}: {error}"),

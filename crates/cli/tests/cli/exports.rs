@@ -39,7 +39,7 @@ fn exports_withdrawals_and_a_statement_that_adds_up() {
     assert_eq!(join_columns(&withdrawals, 2..6), ["1,0,11,'=1+1", "2,0,13,bank"]);
     let (height, digest) = (&withdrawals[0][1], &withdrawals[0][7]);
     let shown = test.call(&format!("transaction show {digest} --from-height {height}"));
-    assert_eq!(shown["effect"]["withdrawn"]["payout_sequence"], 1);
+    assert_eq!((&shown["effect"], &shown["payout_sequence"]), (&json!("applied"), &json!(1)));
 
     let rows = export_rows(&test, "statement --account 1");
     let changes: Vec<_> = rows.iter().filter(|row| row[1] != "opening_balance").cloned().collect();

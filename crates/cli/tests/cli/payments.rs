@@ -90,10 +90,7 @@ fn withdraws_once_across_an_outage_and_finds_the_transaction() {
 
     let digest = result["digest"].as_str().unwrap();
     let found = test.call(&format!("transaction show {digest}"));
-    assert_eq!(
-        (&found["height"], &found["effect"]),
-        (&result["height"], &json!({ "withdrawn": { "payout_sequence": 1 } }))
-    );
+    assert_eq!((&found["height"], &found["effect"]), (&result["height"], &json!("applied")));
     let missing = format!("transaction show {} --from-height {}", "00".repeat(32), found["height"]);
     test.assert_call_failure(&missing, "no searched block holds");
 }
