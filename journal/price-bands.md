@@ -36,3 +36,10 @@ atoms, and allowances already bound the number of orders.
 
 A market that has had neither a fill nor close quotes has no price to protect. Refusing trading keys there would stop a
 bot from being a market's first maker, so governance can set the price instead.
+
+## Wrong guesses
+
+The first version (`a428054`) kept governance's price only in the matching state, and made the first fill's price permanent. A
+review showed that every forced rotation then lost the price, and that two accounts could print one lot at $0.10 and so keep trading
+keys from buying for 44 minutes. The ledger now stores the stated price, a listing can state one, and for a minute close quotes
+replace a price that nobody stated.

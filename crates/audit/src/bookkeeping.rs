@@ -232,7 +232,10 @@ impl Bookkeeper {
             }
             (Transaction::Governance { proposal, .. }, Ok(_)) => {
                 match proposal.operation {
-                    GovernanceOperation::ListMarket(market) => self.markets.push(market),
+                    GovernanceOperation::ListMarket(market)
+                    | GovernanceOperation::ListMarketWithPrice { market, .. } => {
+                        self.markets.push(market)
+                    }
                     GovernanceOperation::SetFeeAccount { account } => {
                         self.parameters.fee_account = account
                     }

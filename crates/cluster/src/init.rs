@@ -85,6 +85,9 @@ fn write_cluster(options: &InitOptions, layouts: &[NodeLayout]) -> Result<()> {
     if draft.rules_version >= RulesVersion::V2 {
         draft.ledger.set_allowances(ledger.select_allowances(options.allowance_multiplier)?);
     }
+    if let Some(price_ticks) = options.reference_price_ticks {
+        draft.ledger.set_reference_prices(price_ticks);
+    }
     draft.write_genesis(directory)?;
     write_configs(directory, layouts, &SharedSettings::new(&chain_name, &nodes, intervals))?;
     let (account_count, market_count) = (options.accounts, options.markets);

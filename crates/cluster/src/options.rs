@@ -44,6 +44,9 @@ pub struct InitOptions {
     /// Multiply the allowance of every account that the trace does not give a larger one
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=i64::from(MAX_ALLOWANCE_MULTIPLIER)))]
     pub allowance_multiplier: u32,
+    /// The center of every market's price bands at the start [default: its first fill or quotes]
+    #[arg(long, conflicts_with = "rules_version", value_parser = value_parser!(u64).range(1..))]
+    pub reference_price_ticks: Option<u64>,
     /// The seed of the test accounts' keys [default: random]
     #[arg(long)]
     pub account_seed: Option<u64>,

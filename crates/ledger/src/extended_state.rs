@@ -42,6 +42,8 @@ pub(crate) struct Settings {
     pub delisted_markets: BTreeSet<MarketId>,
     /// Indexed by `Tier`.
     pub archives: [Vec<ArchiveNode>; 2],
+    /// The last that governance stated, in ticks. Empty books start from them.
+    pub reference_prices: BTreeMap<MarketId, u64>,
 }
 
 impl Settings {

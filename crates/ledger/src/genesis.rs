@@ -46,6 +46,13 @@ impl GenesisLedgerBuilder {
         self.extended.allowances = Arc::new(allowances);
     }
 
+    /// States the reference price of every market so far. It needs rules version 2.
+    pub fn set_reference_prices(&mut self, price_ticks: u64) {
+        let markets = (0..self.markets.len() as u16).map(MarketId);
+        Arc::make_mut(&mut self.extended.settings).reference_prices =
+            markets.map(|market| (market, price_ticks)).collect();
+    }
+
     pub fn add_asset(&mut self, asset: Asset) -> AssetId {
         self.assets.push(asset);
         AssetId((self.assets.len() - 1) as u16)

@@ -131,7 +131,7 @@ pub(crate) struct UndoFrame {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyRole {
     Owner,
-    /// May trade, but not move or unlock funds.
+    /// May trade, but not transfer, withdraw or unlock funds.
     Trading,
 }
 
@@ -227,6 +227,11 @@ impl Ledger {
     /// Returns `None` under rules version 1.
     pub fn get_market_limits(&self, market: MarketId) -> Option<&MarketLimits> {
         self.globals.extended.get_market_limits(market)
+    }
+
+    /// Returns the last reference price that governance stated, in ticks.
+    pub fn get_stated_price(&self, market: MarketId) -> Option<u64> {
+        self.globals.extended.settings.reference_prices.get(&market).copied()
     }
 
     pub fn get_fee_tiers(&self) -> &FeeTiers {

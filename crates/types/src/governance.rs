@@ -72,6 +72,8 @@ wire_types! {
         SetFeeTier(FeeTier),
         /// Moves `accounts` to `tier`, or with `None` out of their tiers.
         AssignFeeTier { tier: Option<u8>, accounts: Vec<AccountId> },
+        /// Lists a market whose price bands apply from its first order.
+        ListMarketWithPrice { market: Market, reference_price_ticks: u64 },
     }
 }
 
@@ -116,7 +118,14 @@ impl GovernanceOperation {
             {
                 Err(ErrorCode::InvalidAssetTerms)
             }
-            Self::ListMarket(market) if markets.iter().any(|listed| market.duplicates(listed)) => {
+            Self::ListMarketWithPrice { market, reference_price_ticks }
+                if !(1..=market.max_price_ticks).contains(reference_price_ticks) =>
+            {
+                Err(ErrorCode::InvalidReferencePrice)
+            }
+            Self::ListMarket(market) | Self::ListMarketWithPrice { market, .. }
+                if markets.iter().any(|listed| market.duplicates(listed)) =>
+            {
                 Err(ErrorCode::DuplicateMarket)
             }
             Self::SetMarketStatus { market, status } if *status != MarketStatus::Halted => {

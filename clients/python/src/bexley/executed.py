@@ -33,10 +33,11 @@ def _define_union(variants: list[Any]) -> Any:
 
 _ASSET = [str, U8, Bytes32]
 _FEE_RATES = [U32, U32]
+_MARKET = [U16, U16, U64, U64, U64, U64, *_FEE_RATES, U8]
 _ARCHIVE = _define_struct("ArchiveNode", Bytes32, str, str)
 _OPERATIONS = _define_variants(
     ListAsset=_ASSET,
-    ListMarket=[U16, U16, U64, U64, U64, U64, *_FEE_RATES, U8],
+    ListMarket=_MARKET,
     SetFeeRates=[U16, *_FEE_RATES],
     SetMarketStatus=[U16, U8],
     ScheduleMatchers=[MatcherSet],
@@ -55,6 +56,7 @@ _OPERATIONS = _define_variants(
     SetReferencePrice=[U16, U64],
     SetFeeTier=[U8, *_FEE_RATES],
     AssignFeeTier=[U8 | None, list[U32]],
+    ListMarketWithPrice=[*_MARKET, U64],
 )
 _EXPIRING_OPERATION = _define_struct(
     "ExpiringOperation", U64, _define_union(_OPERATIONS), VARIANT_INDEX=0xFF

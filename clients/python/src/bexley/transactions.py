@@ -64,7 +64,7 @@ class KeyLimit:
 
 @dataclass(frozen=True)
 class TradingKey:
-    """A key that can trade but not move funds. As an operation, it adds or renews the key.
+    """A key that can trade but not transfer, withdraw or unlock. The operation adds or renews it.
 
     `expires_at` defaults to 90 days from now. `None` never expires. With `limits`, the key
     places orders only in their markets.

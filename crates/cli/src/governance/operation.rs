@@ -245,6 +245,10 @@ pub struct MarketOptions {
     /// The largest quantity of an order
     #[arg(long)]
     max_quantity_lots: u64,
+    /// The center of the price bands at the start [default: the first fill or quotes, which anyone
+    /// can make]
+    #[arg(long)]
+    reference_price_ticks: Option<u64>,
     #[command(flatten)]
     fees: FeeOptions,
 }
@@ -302,7 +306,12 @@ impl OperationOptions {
                     height: height.unwrap_or_default(),
                 })
             }
-            Self::ListMarket(options) => GovernanceOperation::ListMarket(options.into()),
+            Self::ListMarket(options) => match (options.reference_price_ticks, options.into()) {
+                (None, market) => GovernanceOperation::ListMarket(market),
+                (Some(reference_price_ticks), market) => {
+                    GovernanceOperation::ListMarketWithPrice { market, reference_price_ticks }
+                }
+            },
             Self::SetFeeRates { market, fees } => {
                 GovernanceOperation::SetFeeRates { market, fee_rates: fees.into() }
             }

@@ -22,7 +22,8 @@ pub fn summarize_proposal(
                 format_decimal(terms.max_supply.0, asset.decimals)
             )]
         }
-        GovernanceOperation::ListMarket(market) => {
+        GovernanceOperation::ListMarket(market)
+        | GovernanceOperation::ListMarketWithPrice { market, .. } => {
             let hint = "Units: run `show --online` once both assets are listed";
             let mut lines = summarize_units(market, assets).unwrap_or(vec![hint.into()]);
             lines.push(summarize_fees(market.fee_rates));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal,
-    MarketLimits, MarketStatus, RulesActivation, TransactionEffect,
+    Asset, AssetId, ChainParameters, ErrorCode, GovernanceOperation, GovernanceProposal, Market,
+    MarketId, MarketLimits, MarketStatus, RulesActivation, TransactionEffect,
 };
 
 use super::transactions::Executor;
@@ -31,12 +31,11 @@ impl Executor<'_> {
                 return Ok(TransactionEffect::AssetListed { asset });
             }
             GovernanceOperation::ListMarket(market) => {
-                let market = self.globals.listings.add_market(
-                    market,
-                    parameters.max_fee_rate_ppm,
-                    version,
-                )?;
-                self.globals.replay_record.add_market();
+                return Ok(TransactionEffect::MarketListed { market: self.list_market(market)? });
+            }
+            GovernanceOperation::ListMarketWithPrice { market, reference_price_ticks } => {
+                let market = self.list_market(market)?;
+                self.get_settings_mut().reference_prices.insert(market, reference_price_ticks);
                 return Ok(TransactionEffect::MarketListed { market });
             }
             GovernanceOperation::SetFeeRates { market, fee_rates } => {
@@ -115,9 +114,9 @@ impl Executor<'_> {
                 all_limits.resize(self.globals.listings.markets.len(), MarketLimits::DEFAULT);
                 all_limits[usize::from(market.0)] = limits;
             }
-            // The matchers keep the price.
-            GovernanceOperation::SetReferencePrice { market, .. } => {
+            GovernanceOperation::SetReferencePrice { market, price_ticks } => {
                 self.globals.listings.get_market(market)?;
+                self.get_settings_mut().reference_prices.insert(market, price_ticks);
             }
             GovernanceOperation::SetFeeTier(tier) => {
                 check_fee_rates(tier.fee_rates, parameters.max_fee_rate_ppm, version)?;
@@ -142,6 +141,14 @@ impl Executor<'_> {
     fn get_parameters_mut(&mut self) -> &mut ChainParameters {
         let initial = self.chain.genesis.parameters;
         self.get_settings_mut().parameters.get_or_insert(initial)
+    }
+
+    fn list_market(&mut self, market: Market) -> Result<MarketId, Failure> {
+        let max_fee_rate_ppm = self.chain.genesis.parameters.max_fee_rate_ppm;
+        let version = self.globals.extended.rules.version;
+        let market = self.globals.listings.add_market(market, max_fee_rate_ppm, version)?;
+        self.globals.replay_record.add_market();
+        Ok(market)
     }
 
     fn list_asset(&mut self, asset: &Asset) -> Result<AssetId, Failure> {

@@ -92,7 +92,7 @@ impl MatchingEngine {
             return Err(ActionError::TooManyOpenOrders { limit });
         }
         let lock = self.check_lock(account)?;
-        self.clearing.check_order_limits(key, &order, false)?;
+        self.clearing.check_order_limits(key, &order)?;
         self.check_order_funds(&order, 0)?;
         let effect = self.books.place_order(order, &mut self.clearing)?;
         if effect.resting_lots > 0 {
@@ -115,7 +115,10 @@ impl MatchingEngine {
             current.request_expires_at.max(self.clearing.request_expires_at);
         let is_reduction =
             price_ticks == current.terms.price_ticks && remaining_lots < current.remaining_lots;
-        self.clearing.check_order_limits(key, &amended, is_reduction)?;
+        // A reduction is exempt, as a cancel is.
+        if !is_reduction {
+            self.clearing.check_order_limits(key, &amended)?;
+        }
         let released_atoms = self.clearing.compute_reservation(current, current.remaining_lots);
         self.check_order_funds(&amended, released_atoms)?;
         let effect = self.books.amend_order(slot, amended, &mut self.clearing)?;

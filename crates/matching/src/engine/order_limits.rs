@@ -24,9 +24,18 @@ pub(super) struct RequestKey<'a> {
     pub public_key: &'a Ed25519PublicKey,
 }
 
-/// In ticks, indexed by `MarketId`. It is empty under rules version 1.
+/// Anyone can make a market's first fill, so close quotes replace its price for this long.
+const PROVISIONAL_DURATION_US: u64 = 60 * SECOND_US;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Reference {
+    price_ticks: u64,
+    provisional_until: Timestamp,
+}
+
+/// Indexed by `MarketId`. It is empty under rules version 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct ReferencePrices(Arc<Vec<Option<u64>>>);
+pub struct ReferencePrices(Arc<Vec<Option<Reference>>>);
 
 impl ReferencePrices {
     pub fn is_empty(&self) -> bool {
@@ -34,14 +43,14 @@ impl ReferencePrices {
     }
 
     #[inline]
-    pub fn get_price(&self, market: MarketId) -> Option<u64> {
+    fn find_reference(&self, market: MarketId) -> Option<Reference> {
         *self.0.get(usize::from(market.0))?
     }
 
-    fn set_price(&mut self, market: MarketId, price_ticks: u64) {
+    fn set_price(&mut self, market: MarketId, price_ticks: u64, provisional_until: Timestamp) {
         let (prices, index) = (Arc::make_mut(&mut self.0), usize::from(market.0));
         prices.resize(prices.len().max(index + 1), None);
-        prices[index] = Some(price_ticks);
+        prices[index] = Some(Reference { price_ticks, provisional_until });
     }
 
     pub fn apply_transaction(&mut self, executed: &ExecutedTransaction) {
@@ -50,29 +59,41 @@ impl ReferencePrices {
             && let GovernanceOperation::SetReferencePrice { market, price_ticks } =
                 proposal.operation
         {
-            self.set_price(market, price_ticks);
+            self.set_price(market, price_ticks, Timestamp(0));
         }
     }
 }
 
 impl Clearing {
+    /// Until the book moves it, it is the price that governance stated.
+    #[inline]
+    fn find_reference(&self, market: MarketId) -> Option<Reference> {
+        self.reference_prices.find_reference(market).or_else(|| {
+            let price_ticks = self.ledger.get_stated_price(market)?;
+            Some(Reference { price_ticks, provisional_until: Timestamp(0) })
+        })
+    }
+
+    pub(super) fn get_reference_price(&self, market: MarketId) -> Option<u64> {
+        self.find_reference(market).map(|reference| reference.price_ticks)
+    }
+
     /// The first fill gives a market its reference price, unless it has one.
     #[inline]
     pub(super) fn seed_reference_price(&mut self, market: MarketId, price_ticks: u64) {
-        if self.reference_prices.get_price(market).is_none()
+        if self.find_reference(market).is_none()
             && self.ledger.get_rules_version() >= RulesVersion::V2
         {
-            self.reference_prices.set_price(market, price_ticks);
+            let provisional_until = self.get_log_time().add_us(PROVISIONAL_DURATION_US);
+            self.reference_prices.set_price(market, price_ticks, provisional_until);
         }
     }
 
-    /// `order` is within its market's maximum price and quantity. `is_reduction` exempts an amend
-    /// that only lowers the quantity from the band and the key's limits, as a cancel is.
+    /// `order` is within its market's maximum price and quantity.
     pub(super) fn check_order_limits(
         &self,
         key: RequestKey<'_>,
         order: &Order,
-        is_reduction: bool,
     ) -> Result<(), ActionError> {
         let NewOrder { market, side, price_ticks, quantity_lots, .. } = order.terms;
         let Some(limits) = self.ledger.get_market_limits(market) else { return Ok(()) };
@@ -84,7 +105,6 @@ impl Clearing {
             return Err(ActionError::BelowMinNotional { min_notional });
         }
         let band_ppm = match key.role {
-            _ if is_reduction => None,
             KeyRole::Owner => limits.owner_key_band_ppm,
             KeyRole::Trading => {
                 let max_quantity_lots = (self.ledger)
@@ -97,7 +117,7 @@ impl Clearing {
             }
         };
         if let Some(band_ppm) = band_ppm
-            && let Some(reference_ticks) = self.reference_prices.get_price(market)
+            && let Some(reference_ticks) = self.get_reference_price(market)
         {
             let edge_ticks = compute_band_edge(reference_ticks, band_ppm, side);
             let is_outside = match side {
@@ -122,27 +142,33 @@ impl MatchingEngine {
             let Some(limits) = self.clearing.ledger.get_market_limits(market) else { return };
             let best_prices = [Side::Buy, Side::Sell]
                 .map(|side| Some(self.books.iter_levels(market, side).next()?.price_ticks));
-            let prices = &mut self.clearing.reference_prices;
-            if let Some(next_ticks) = find_next_price(prices.get_price(market), best_prices, limits)
-            {
-                prices.set_price(market, next_ticks);
+            let (reference, log_time) =
+                (self.clearing.find_reference(market), self.clearing.get_log_time());
+            let provisional_until = reference
+                .map_or(log_time.add_us(PROVISIONAL_DURATION_US), |it| it.provisional_until);
+            let next_ticks = find_quoted_price(best_prices, limits)
+                .filter(|_| log_time < provisional_until)
+                .or_else(|| find_next_price(reference?.price_ticks, best_prices, limits));
+            if let Some(next_ticks) = next_ticks {
+                self.clearing.reference_prices.set_price(market, next_ticks, provisional_until);
             }
         }
     }
 }
 
+/// Quotes that are further apart than the band say nothing about the price.
+fn find_quoted_price([bid, ask]: [Option<u64>; 2], limits: &MarketLimits) -> Option<u64> {
+    let (bid, ask) = bid.zip(ask)?;
+    let band_ppm = limits.trading_key_band_ppm.unwrap_or(MarketLimits::DEFAULT_BAND_PPM);
+    (ask <= compute_band_edge(bid, band_ppm, Side::Buy)).then(|| bid.midpoint(ask))
+}
+
 /// Returns `None` if the reference price stays as it is.
 fn find_next_price(
-    reference_ticks: Option<u64>,
+    reference_ticks: u64,
     [bid, ask]: [Option<u64>; 2],
     limits: &MarketLimits,
 ) -> Option<u64> {
-    let Some(reference_ticks) = reference_ticks else {
-        // Quotes that are further apart than the band say nothing about the price.
-        let (bid, ask) = bid.zip(ask)?;
-        let band_ppm = limits.trading_key_band_ppm.unwrap_or(MarketLimits::DEFAULT_BAND_PPM);
-        return (ask <= compute_band_edge(bid, band_ppm, Side::Buy)).then(|| bid.midpoint(ask));
-    };
     let compute_step = |side| compute_band_edge(reference_ticks, limits.drift_ppm_per_second, side);
     match (bid, ask) {
         (Some(bid), _) if bid > reference_ticks => Some(bid.min(compute_step(Side::Buy))),

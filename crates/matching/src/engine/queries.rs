@@ -106,7 +106,7 @@ impl MatchingEngine {
             bids: list_levels(Side::Buy),
             asks: list_levels(Side::Sell),
             next_fill_sequence: self.clearing.batcher.get_next_fill_sequence(market),
-            reference_price_ticks: self.clearing.reference_prices.get_price(market),
+            reference_price_ticks: self.clearing.get_reference_price(market),
         })
     }
 

@@ -1,5 +1,6 @@
 //! Price bands, the minimum notional, a key's limits, fee tiers and rebates.
 
+use bexley_matching::MatchingEngine;
 use bexley_types::{ActionError::*, client_protocol::AccountSelector, *};
 
 use crate::harness::*;
@@ -114,7 +115,8 @@ fn governance_sets_the_minimum_notional_and_an_owner_band() {
     let too_small = Err(BelowMinNotional { min_notional });
     assert_eq!(exchange.submit_action(BOB, create_bid(1, 999, 5)), too_small);
     exchange.enter_order(BOB, create_bid(1, 1_000, 5));
-    assert_eq!(exchange.submit_action(BOB, create_amend(1, 1_000, 4)), too_small);
+    assert_eq!(exchange.submit_action(BOB, create_amend(1, 999, 4)), too_small);
+    exchange.enter_order(BOB, create_amend(1, 1_000, 4));
     let outside = Err(OutsidePriceBand { edge_ticks: 1_010 });
     assert_eq!(exchange.submit_action(BOB, create_bid(2, 1_011, 5)), outside);
     assert_eq!(submit_with_key(exchange, create_bid(1, 9_000, 5)), Ok(()));
@@ -218,4 +220,40 @@ fn tiers_lower_fees_and_the_rebate_stops_at_the_taker_fee() {
         [rebate - 2 * value, value - fees[0], value - fees[1], fees[0] + fees[1] - rebate];
     assert!(rebate > 0);
     assert_eq!(list_totals(exchange), std::array::from_fn(|index| initial[index] + changes[index]));
+}
+
+#[test]
+fn close_quotes_replace_the_first_fill_only_for_a_minute() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    trade_at(exchange, 1);
+    exchange.submit_actions(BOB, [create_bid(1, 990, 1), create_ask(2, 1_010, 1)]);
+    exchange.advance_settlement(SECOND_US, &[], 9);
+    assert_eq!(get_reference(exchange), Some(1_000));
+    exchange.advance_settlement(60 * SECOND_US, &[], 9);
+    exchange.restart_engine();
+    exchange.submit_actions(BOB, [create_amend(1, 10, 1), create_amend(2, 11, 1)]);
+    exchange.advance_settlement(SECOND_US, &[], 9);
+    assert_eq!(get_reference(exchange), Some(996));
+}
+
+#[test]
+fn stated_price_protects_a_new_market_and_restarted_books() {
+    let exchange = &mut create_exchange(RulesVersion::V2, Vec::new());
+    let listed = exchange.chain.genesis.config.market;
+    let market = Market { base_asset: QUOTE, quote_asset: BASE, ..listed };
+    let reference_price_ticks = 1_100;
+    exchange.commit_proposal(GovernanceOperation::ListMarketWithPrice {
+        market,
+        reference_price_ticks,
+    });
+    let result = submit_with_key(exchange, NewOrder { market: MarketId(2), ..create_ask(1, 1, 1) });
+    assert_eq!(result, Err(OutsidePriceBand { edge_ticks: 1_000 }));
+    exchange.commit_proposal(GovernanceOperation::SetReferencePrice {
+        market: MARKET,
+        price_ticks: 2_200,
+    });
+    exchange.engine = MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
+    trade_at(exchange, 1);
+    let result = submit_with_key(exchange, create_ask(1, 1, 1));
+    assert_eq!(result, Err(OutsidePriceBand { edge_ticks: 2_000 }));
 }

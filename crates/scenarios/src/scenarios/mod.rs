@@ -167,6 +167,7 @@ fn create_options(size: Size) -> InitOptions {
         archive_matchers: 2,
         gateways: 0,
         allowance_multiplier: 1_000,
+        reference_price_ticks: None,
         ..InitOptions::new("")
     }
 }
