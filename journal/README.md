@@ -31,6 +31,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [account-order](account-order.md) | How an account's requests keep their order |
 | [fair-admission](fair-admission.md) | Allowances, and who is refused under overload |
 | [calls-that-execute-nothing](calls-that-execute-nothing.md) | Limiting refusals and replays, and shares of common queues |
+| [bounded-removals](bounded-removals.md) | Bounding `cancel_all` and sweeps per block |
 
 ## Consensus and cryptography
 

@@ -10,6 +10,6 @@ mod collections;
 mod engine;
 
 pub use engine::{
-    AdmissionRule, BookEvent, EngineRestorer, LARGE_ACCOUNT_ORDER_COUNT, LogBlockResult,
-    MatchingEngine, PayloadUsage, RestoreError,
+    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, PayloadUsage,
+    RestoreError,
 };

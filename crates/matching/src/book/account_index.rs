@@ -14,9 +14,10 @@ struct AccountSummary {
 }
 
 #[derive(Clone, Copy, Default)]
-struct ListHead {
-    key: (AccountId, MarketId),
-    newest_slot: OrderSlot,
+pub struct ListHead {
+    pub key: (AccountId, MarketId),
+    pub newest_slot: OrderSlot,
+    pub order_count: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,7 +58,7 @@ impl AccountIndex {
 
     /// Starts loading the link that the next insertion into the list writes.
     pub fn prefetch_newest_link(&self, account: AccountId, market: MarketId) {
-        self.find_newest_slot((account, market)).inspect(|slot| self.prefetch_link(*slot));
+        self.find_head((account, market)).inspect(|head| self.prefetch_link(head.newest_slot));
     }
 
     pub fn prefetch_link(&self, slot: OrderSlot) {
@@ -70,9 +71,23 @@ impl AccountIndex {
         self.prefetch_link(older);
     }
 
-    fn find_newest_slot(&self, key: (AccountId, MarketId)) -> Option<OrderSlot> {
-        let head = self.heads.find_value(self.heads.hash_key(key), |head| head.key == key);
-        head.map(|head| head.newest_slot)
+    fn find_head(&self, key: (AccountId, MarketId)) -> Option<ListHead> {
+        self.heads.find_value(self.heads.hash_key(key), |head| head.key == key).copied()
+    }
+
+    /// Yields the lists that have an order, by ascending market.
+    pub fn iter_lists(
+        &self,
+        account: AccountId,
+        market: Option<MarketId>,
+    ) -> impl Iterator<Item = ListHead> {
+        let filter = self.summaries.get(account.0).map_or(0, |summary| summary.market_filter);
+        let market_count = if filter == 0 { 0 } else { self.market_count };
+        let markets = market.map_or(0..market_count, |id| id.0..id.0.saturating_add(1));
+        (markets.map(MarketId))
+            .filter(move |market| filter & get_filter_bit(*market) != 0)
+            .filter_map(move |market| self.find_head((account, market)))
+            .filter(|head| head.order_count > 0)
     }
 
     pub fn iter_slots(
@@ -80,23 +95,19 @@ impl AccountIndex {
         account: AccountId,
         market: Option<MarketId>,
     ) -> impl Iterator<Item = OrderSlot> {
-        let filter = self.summaries.get(account.0).map_or(0, |summary| summary.market_filter);
-        let market_count = if filter == 0 { 0 } else { self.market_count };
-        let markets = market.map_or(0..market_count, |id| id.0..id.0.saturating_add(1));
-        (markets.map(MarketId))
-            .filter(move |market| filter & get_filter_bit(*market) != 0)
-            .flat_map(move |market| self.iter_list((account, market)))
-    }
-
-    fn iter_list(&self, key: (AccountId, MarketId)) -> impl Iterator<Item = OrderSlot> {
-        let get_older = |slot: &OrderSlot| self.links.get(*slot).map(|link| link.older);
-        std::iter::successors(self.find_newest_slot(key), get_older)
-            .take_while(|slot| *slot != NO_SLOT)
+        let get_older =
+            |slot: &OrderSlot| Some(self.links[*slot].older).filter(|it| *it != NO_SLOT);
+        (self.iter_lists(account, market))
+            .flat_map(move |head| std::iter::successors(Some(head.newest_slot), get_older))
     }
 
     /// Returns `NO_SLOT` for the newest order of its list.
     pub fn get_newer_slot(&self, slot: OrderSlot) -> OrderSlot {
         self.links[slot].newer
+    }
+
+    pub fn get_older_slot(&self, slot: OrderSlot) -> OrderSlot {
+        self.links[slot].older
     }
 
     /// Inserts `slot` after `newer`, which is `NO_SLOT` for a new order.
@@ -108,8 +119,10 @@ impl AccountIndex {
         market: MarketId,
         newer: OrderSlot,
     ) {
+        let head = self.get_head_mut((account, market));
+        head.order_count += 1;
         let older = match newer {
-            NO_SLOT => self.replace_head((account, market), slot),
+            NO_SLOT => std::mem::replace(&mut head.newest_slot, slot),
             _ => std::mem::replace(&mut self.links[newer].older, slot),
         };
         if older != NO_SLOT {
@@ -124,8 +137,10 @@ impl AccountIndex {
 
     pub fn remove_slot(&mut self, slot: OrderSlot, account: AccountId, market: MarketId) {
         let ListLink { newer, older } = self.links[slot];
+        let head = self.get_head_mut((account, market));
+        head.order_count -= 1;
         match newer {
-            NO_SLOT => _ = self.replace_head((account, market), older),
+            NO_SLOT => head.newest_slot = older,
             _ => self.links[newer].older = older,
         }
         if older != NO_SLOT {
@@ -138,13 +153,10 @@ impl AccountIndex {
         }
     }
 
-    fn replace_head(&mut self, key: (AccountId, MarketId), newest_slot: OrderSlot) -> OrderSlot {
-        let hash = self.heads.hash_key(key);
-        if let Some(head) = self.heads.find_value_mut(hash, |head| head.key == key) {
-            return std::mem::replace(&mut head.newest_slot, newest_slot);
-        }
-        let is_live = |head: &ListHead| head.newest_slot != NO_SLOT;
-        self.heads.insert_value(hash, ListHead { key, newest_slot }, is_live);
-        NO_SLOT
+    #[inline]
+    fn get_head_mut(&mut self, key: (AccountId, MarketId)) -> &mut ListHead {
+        let empty = ListHead { key, newest_slot: NO_SLOT, order_count: 0 };
+        let is_live = |head: &ListHead| head.order_count > 0;
+        self.heads.find_or_insert(self.heads.hash_key(key), |head| head.key == key, empty, is_live)
     }
 }

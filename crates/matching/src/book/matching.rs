@@ -95,7 +95,7 @@ impl OrderBooks {
             .flat_map(|level| self.levels.iter_queue(level))
             .take_while(|_| scan.try_visit())
             .map(|slot| self.get_order(slot))
-            .filter(|maker| listener.find_closing_status(maker).is_none())
+            .filter(|maker| self.find_closing_status(maker, listener).is_none())
     }
 
     fn can_fill(&self, taker: &Order, scan: &Scan, listener: &impl BookListener) -> bool {
@@ -126,18 +126,25 @@ impl OrderBooks {
         effect
     }
 
-    /// Returns whether self-trade prevention cancelled `taker`.
+    /// Returns whether self-trade prevention or the sweep limit cancelled `taker`.
     fn match_order(
         &mut self,
         taker: &mut Order,
         effect: &mut OrderEffect,
         listener: &mut impl BookListener,
     ) -> bool {
+        let (mut swept_count, mut is_cancelled) = (0, false);
         while taker.remaining_lots > 0
+            && !is_cancelled
             && let Some(slot) = self.levels.find_maker_slot(&taker.terms)
         {
+            if swept_count == listener.get_sweep_limit() {
+                is_cancelled = true;
+                break;
+            }
+            swept_count += 1;
             let maker = self.get_order(slot);
-            if let Some(status) = listener.find_closing_status(maker) {
+            if let Some(status) = self.find_closing_status(maker, listener) {
                 self.close_order(slot, status, listener);
             } else if maker.account != taker.account {
                 effect.filled_lots += self.fill_order(slot, taker, listener);
@@ -146,12 +153,11 @@ impl OrderBooks {
                 if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
                     self.close_order(slot, OrderStatus::Cancelled, listener);
                 }
-                if taker.terms.self_trade_mode != SelfTradeMode::CancelMaker {
-                    return true;
-                }
+                is_cancelled = taker.terms.self_trade_mode != SelfTradeMode::CancelMaker;
             }
         }
-        false
+        listener.record_sweep(swept_count);
+        is_cancelled
     }
 
     /// Returns the filled quantity.

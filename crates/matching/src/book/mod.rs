@@ -1,8 +1,10 @@
 //! The order books of all markets, with price-time priority and no knowledge of funds.
 //!
-//! A book is never crossed. Only `slots` is part of a snapshot; every index is derived from it.
+//! A book is never crossed. Only `slots` and `closures` are part of a snapshot; every index is
+//! derived from them.
 
 mod account_index;
+mod closures;
 mod levels;
 mod matching;
 mod order;
@@ -17,6 +19,7 @@ use bexley_types::{
     AccountId, ClientOrderId, MarketId, NewOrder, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
+use closures::{Closure, ClosureKey};
 use levels::PriceLevels;
 pub use order::{BookListener, Order};
 pub(crate) use prefetch::OrderHint;
@@ -41,6 +44,7 @@ pub struct OrderBooks {
     accounts: AccountIndex,
     /// Good-till-time orders by `(expires_at, priority)`.
     expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
+    closures: BTreeMap<ClosureKey, Closure>,
     undo_log: UndoLog<BookChange>,
 }
 
@@ -73,6 +77,12 @@ impl OrderBooks {
         self.accounts.iter_slots(account, market)
     }
 
+    /// Returns how many orders of `iter_account_slots` are not closed.
+    pub(crate) fn count_open_orders(&self, account: AccountId, market: Option<MarketId>) -> u32 {
+        let lists = self.accounts.iter_lists(account, market);
+        lists.map(|list| list.order_count - self.count_closed_orders(list.key)).sum()
+    }
+
     /// Yields the best price first.
     pub fn iter_levels(
         &self,
@@ -82,14 +92,17 @@ impl OrderBooks {
         self.levels.iter_levels(market, side).map(|level| level.to_view())
     }
 
-    /// Removes a resting order and reports it to `listener` with `status`.
+    /// Removes a resting order and reports it to `listener` with `status`, or with that of its
+    /// closure.
     pub fn close_order(
         &mut self,
         slot: OrderSlot,
         status: OrderStatus,
         listener: &mut impl BookListener,
     ) {
-        let order = self.remove_order(slot, listener);
+        let (status, expires_at) = self.detach_from_closure(slot).unwrap_or((status, Timestamp(0)));
+        let mut order = self.remove_order(slot, listener);
+        order.request_expires_at = order.request_expires_at.max(expires_at);
         listener.record_status(&order, status);
     }
 

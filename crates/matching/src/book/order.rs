@@ -84,6 +84,15 @@ pub trait BookListener {
     /// A check visited `visit_count` levels and orders, and rejected the order.
     fn record_failed_scan(&mut self, _account: AccountId, _visit_count: usize) {}
 
+    /// Returns how many resting orders the next action may fill or remove. It is at least
+    /// `get_scan_limit`, so an order that passed its check is never cut short.
+    fn get_sweep_limit(&self) -> usize {
+        usize::MAX
+    }
+
+    /// An action filled or removed `order_count` resting orders.
+    fn record_sweep(&mut self, _order_count: usize) {}
+
     fn record_fill(&mut self, market: MarketId, fill: Fill);
 
     /// The quantity that `order` has in the book changed from `previous_lots` to its

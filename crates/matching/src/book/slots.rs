@@ -90,6 +90,10 @@ impl OrderSlots {
         *std::mem::replace(&mut self.entries[slot as usize], entry).get_order()
     }
 
+    pub fn get_next_priority(&self) -> u64 {
+        self.cursor.next_priority
+    }
+
     pub fn has_vacant_slot(&self) -> bool {
         self.cursor.first_vacant_slot != NO_SLOT
     }

@@ -2,7 +2,7 @@
 //!
 //! Slot numbers, priorities and the order of every list are restored exactly.
 
-use super::{Order, OrderBooks, OrderSlot};
+use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot};
 
 #[derive(Clone, Copy)]
 pub(super) enum BookChange {
@@ -21,6 +21,10 @@ pub(super) enum BookChange {
     Reduced {
         slot: OrderSlot,
         previous: Order,
+    },
+    ClosureChanged {
+        key: ClosureKey,
+        previous: Option<Closure>,
     },
 }
 
@@ -50,6 +54,7 @@ impl OrderBooks {
                 let remaining_lots = self.slots.replace_order(slot, previous).remaining_lots;
                 self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
             }
+            BookChange::ClosureChanged { key, previous } => self.set_closure(key, previous),
         }
     }
 }

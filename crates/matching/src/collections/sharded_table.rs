@@ -70,14 +70,33 @@ impl<V: Copy + Default, const SHARD_COUNT: usize> ShardedTable<V, SHARD_COUNT> {
         shard.find_index(hash.tag, is_match).map(|index| &mut shard.slots[index].value)
     }
 
+    /// Inserts `value` like `insert_value`, unless one passes `is_match`.
+    pub fn find_or_insert(
+        &mut self,
+        hash: KeyHash,
+        is_match: impl Fn(&V) -> bool,
+        value: V,
+        is_live: impl Fn(&V) -> bool,
+    ) -> &mut V {
+        match self.shards[hash.shard_index].find_index(hash.tag, is_match) {
+            Some(index) => &mut self.shards[hash.shard_index].slots[index].value,
+            None => self.insert_value(hash, value, is_live),
+        }
+    }
+
     /// Inserts a value whose key is absent. A resize drops the values that fail `is_live`.
-    pub fn insert_value(&mut self, hash: KeyHash, value: V, is_live: impl Fn(&V) -> bool) {
+    pub fn insert_value(
+        &mut self,
+        hash: KeyHash,
+        value: V,
+        is_live: impl Fn(&V) -> bool,
+    ) -> &mut V {
         let shard = &mut self.shards[hash.shard_index];
         if shard.occupied_count * 100 >= shard.slots.len() * MAX_LOAD_PERCENT {
             // The growth factor differs by shard, so that shards do not resize simultaneously.
             shard.resize(200 + 100 * hash.shard_index / SHARD_COUNT, is_live);
         }
-        shard.insert_slot(Slot { tag: hash.tag, value });
+        shard.insert_slot(Slot { tag: hash.tag, value })
     }
 
     pub fn remove_value(&mut self, hash: KeyHash, is_match: impl Fn(&V) -> bool) {
@@ -108,13 +127,14 @@ impl<V: Copy + Default> Shard<V> {
         }
     }
 
-    fn insert_slot(&mut self, slot: Slot<V>) {
+    fn insert_slot(&mut self, slot: Slot<V>) -> &mut V {
         let mut index = self.get_home_index(slot.tag);
         while self.slots[index].tag != 0 {
             index = self.get_next_index(index);
         }
         self.slots[index] = slot;
         self.occupied_count += 1;
+        &mut self.slots[index].value
     }
 
     /// Backward-shift deletion, which leaves no tombstone.
@@ -144,6 +164,6 @@ impl<V: Copy + Default> Shard<V> {
         }
         let capacity = MIN_SHARD_CAPACITY + live_count * capacity_percent / 100;
         self.slots = vec![Slot::default(); capacity].into();
-        live_slots[..live_count].iter().for_each(|slot| self.insert_slot(*slot));
+        live_slots[..live_count].iter().for_each(|slot| _ = self.insert_slot(*slot));
     }
 }

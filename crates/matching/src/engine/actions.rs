@@ -88,9 +88,12 @@ impl MatchingEngine {
             return Err(ActionError::DuplicateClientOrderId { client_order_id });
         }
         let limit = self.clearing.ledger.get_parameters().max_open_orders_per_account;
-        if order.can_rest() && self.books.count_account_orders(account) >= limit {
-            return Err(ActionError::TooManyOpenOrders { limit });
-        }
+        self.check_without_closed_orders((account, Some(market)), |engine| {
+            match order.can_rest() && engine.books.count_account_orders(account) >= limit {
+                true => Err(ActionError::TooManyOpenOrders { limit }),
+                false => Ok(()),
+            }
+        })?;
         let lock = self.check_lock(account)?;
         self.clearing.check_order_limits(key, &order)?;
         self.check_order_funds(&order, 0)?;
@@ -127,9 +130,7 @@ impl MatchingEngine {
 
     fn cancel_all_orders(&mut self, account: AccountId, market: Option<MarketId>) -> ActionResult {
         market.map(|market| self.find_market(market)).transpose()?;
-        let (status, clearing) = (OrderStatus::Cancelled, &mut self.clearing);
-        let count =
-            self.books.close_account_orders((account, market), usize::MAX, status, clearing);
+        let count = self.close_all_orders((account, market), OrderStatus::Cancelled);
         Ok(ActionEffect::Cancelled { order_count: count as u32 })
     }
 
@@ -138,7 +139,9 @@ impl MatchingEngine {
             return Err(ActionError::InvalidAmount);
         }
         self.check_lock(account)?;
-        self.check_funds((account, asset), amount, 0)?;
+        self.check_without_closed_orders((account, None), |engine| {
+            engine.check_funds((account, asset), amount, 0)
+        })?;
         let clearing = &mut self.clearing;
         clearing.funds.add_pending(((account, asset), amount.0));
         let body = ReceiptBody::Unlock { account, asset, atoms: amount.0 };
@@ -157,7 +160,9 @@ impl MatchingEngine {
     /// Finds a resting order, and closes it instead if it is due to close.
     fn find_live_slot(&mut self, (account, id): (AccountId, ClientOrderId)) -> Option<OrderSlot> {
         let slot = self.books.find_slot(account, id)?;
-        let Some(status) = self.clearing.find_closing_status(self.books.get_order(slot)) else {
+        let Some(status) =
+            self.books.find_closing_status(self.books.get_order(slot), &self.clearing)
+        else {
             return Some(slot);
         };
         self.books.close_order(slot, status, &mut self.clearing);
@@ -200,10 +205,12 @@ impl MatchingEngine {
             .ok_or(ActionError::LockDeadlineTooNear)
     }
 
-    fn check_order_funds(&self, order: &Order, released_atoms: u64) -> Result<(), ActionError> {
+    fn check_order_funds(&mut self, order: &Order, released_atoms: u64) -> Result<(), ActionError> {
         let asset = get_paid_asset(self.clearing.get_market(order.terms.market), order.terms.side);
         let required = Amount(self.clearing.compute_reservation(order, order.remaining_lots));
-        self.check_funds((order.account, asset), required, released_atoms)
+        self.check_without_closed_orders((order.account, Some(order.terms.market)), |engine| {
+            engine.check_funds((order.account, asset), required, released_atoms)
+        })
     }
 
     /// `released_atoms` is the reservation of the order that the action replaces.

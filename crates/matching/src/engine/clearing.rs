@@ -11,6 +11,7 @@ use super::{
     batcher::Batcher,
     funds::{Funds, compute_fill_debits, compute_payment, get_paid_asset},
     order_limits::ReferencePrices,
+    removals::SweepBudget,
     scan_budget::ScanBudget,
     timers::Timers,
     usage::PayloadUsage,
@@ -58,6 +59,8 @@ pub struct Clearing {
     pub block_fill_count: u64,
     /// Empty between blocks.
     pub scan_budget: ScanBudget,
+    /// Empty between blocks.
+    pub sweep_budget: SweepBudget,
     /// Empty between payloads.
     pub usage: PayloadUsage,
 }
@@ -134,7 +137,16 @@ impl BookListener for Clearing {
     }
 
     fn get_scan_limit(&self, account: AccountId) -> usize {
-        self.scan_budget.get_scan_limit(self.ledger.get_rules_version(), account)
+        let limit = self.scan_budget.get_scan_limit(self.ledger.get_rules_version(), account);
+        limit.min(self.get_sweep_limit())
+    }
+
+    fn get_sweep_limit(&self) -> usize {
+        self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version())
+    }
+
+    fn record_sweep(&mut self, order_count: usize) {
+        self.sweep_budget.record_sweep(order_count);
     }
 
     fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {

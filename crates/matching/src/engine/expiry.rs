@@ -1,8 +1,8 @@
 //! Removes orders that are due to close: by their own expiry, their account's lock or scheduled
-//! cancel, or a market halt.
+//! cancel, a market halt, or a large `cancel_all`.
 //!
 //! Removal is spread over blocks. A due order never matches in the meantime, because the books
-//! consult `BookListener::find_closing_status` and a halted market admits no order.
+//! consult `find_closing_status` and a halted market admits no order.
 
 use bexley_types::{AccountId, LedgerTime, MarketId, Timestamp, client_protocol::OrderStatus};
 
@@ -15,6 +15,7 @@ enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
     Market(MarketId),
+    ClosedOrders(AccountId),
 }
 
 impl MatchingEngine {
@@ -45,7 +46,8 @@ impl MatchingEngine {
             return Some(DueWork::Account(account));
         }
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
-        self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
+        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
+            .or_else(|| self.books.find_closed_account().map(DueWork::ClosedOrders))
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -56,6 +58,9 @@ impl MatchingEngine {
             self.expiry_budget -= match work {
                 DueWork::Account(account) => self.close_due_account(account, budget).max(1),
                 DueWork::Market(market) => self.close_market_orders(market, budget),
+                DueWork::ClosedOrders(account) => {
+                    self.books.remove_closed_orders((account, None), budget, &mut self.clearing)
+                }
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
                     1
@@ -66,17 +71,33 @@ impl MatchingEngine {
 
     /// Closes up to `max_count` orders if one of the account's timers is due, and clears the due
     /// timers once no order remains. Returns the number of closed orders.
-    pub(super) fn close_due_account(&mut self, account: AccountId, max_count: usize) -> usize {
+    fn close_due_account(&mut self, account: AccountId, max_count: usize) -> usize {
         let clearing = &mut self.clearing;
         let Some(status) = clearing.find_account_closing_status(account) else { return 0 };
         let count = self.books.close_account_orders((account, None), max_count, status, clearing);
         if self.books.count_account_orders(account) == 0 {
-            let trigger_at = clearing.timers.get_account(account).cancel_all_trigger_at;
-            let future_trigger_at = trigger_at.filter(|time| *time >= clearing.get_log_time());
-            clearing.timers.set_trigger(account, future_trigger_at);
-            clearing.timers.set_lock(account, None);
+            self.clear_due_timers(account);
         }
         count
+    }
+
+    /// Precedes the account's request, which could otherwise revive its due orders.
+    pub(super) fn close_all_due_orders(&mut self, account: AccountId) {
+        if let Some(status) = self.clearing.find_account_closing_status(account) {
+            self.close_all_orders((account, None), status);
+            self.clear_due_timers(account);
+        }
+    }
+
+    /// The account has no open order. It keeps its lock timer while a closed one awaits removal.
+    fn clear_due_timers(&mut self, account: AccountId) {
+        let clearing = &mut self.clearing;
+        let trigger_at = clearing.timers.get_account(account).cancel_all_trigger_at;
+        let future_trigger_at = trigger_at.filter(|time| *time >= clearing.get_log_time());
+        clearing.timers.set_trigger(account, future_trigger_at);
+        if self.books.count_account_orders(account) == 0 {
+            clearing.timers.set_lock(account, None);
+        }
     }
 
     pub(super) fn close_market_orders(&mut self, market: MarketId, max_count: usize) -> usize {
@@ -98,15 +119,14 @@ impl MatchingEngine {
         account: AccountId,
         previous_receipt_deadline: LedgerTime,
     ) {
-        let clearing = &mut self.clearing;
+        let clearing = &self.clearing;
         let Some((deadline, generation)) = clearing.timers.get_account(account).lock else {
             return;
         };
         let Some(lock) = clearing.ledger.get_lock(account) else { return };
         if lock.generation != generation || deadline < previous_receipt_deadline {
-            let status = OrderStatus::Expired;
-            self.books.close_account_orders((account, None), usize::MAX, status, clearing);
+            self.close_all_orders((account, None), OrderStatus::Expired);
         }
-        clearing.timers.set_lock(account, Some((lock.deadline, lock.generation)));
+        self.clearing.timers.set_lock(account, Some((lock.deadline, lock.generation)));
     }
 }

@@ -11,6 +11,7 @@ mod funds;
 mod order_limits;
 mod prefetch;
 mod queries;
+mod removals;
 mod requests;
 mod restore;
 mod scan_budget;
@@ -32,7 +33,7 @@ use funds::{BalanceKey, collect_receipt_debits};
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 use speculation::Savepoint;
-pub use usage::{LARGE_ACCOUNT_ORDER_COUNT, PayloadUsage};
+pub use usage::PayloadUsage;
 
 use crate::{book::OrderBooks, collections::RetentionLog};
 
@@ -102,6 +103,7 @@ impl MatchingEngine {
                 events: None,
                 block_fill_count: 0,
                 scan_budget: Default::default(),
+                sweep_budget: Default::default(),
                 usage: PayloadUsage::default(),
             },
         };
@@ -196,7 +198,7 @@ impl MatchingEngine {
         if closes_batch || is_close_due {
             clearing.batcher.close_batch(&clearing.template);
         }
-        clearing.scan_budget = Default::default();
+        (clearing.scan_budget, clearing.sweep_budget) = Default::default();
         LogBlockResult {
             results,
             usage,

@@ -54,7 +54,7 @@ impl MatchingEngine {
             self.books.iter_account_slots(account, None).map(|slot| self.create_order_view(slot));
         Some(TradingAccountView {
             funds: view.balances.iter().map(create_funds_view).collect(),
-            open_orders: orders.collect(),
+            open_orders: orders.filter(|view| view.status == OrderStatus::Resting).collect(),
             cancel_all_trigger_at: self.clearing.timers.get_account(account).cancel_all_trigger_at,
             fee_tier: self.clearing.ledger.get_fee_tiers().find_account_tier(account),
         })
@@ -68,29 +68,17 @@ impl MatchingEngine {
             .or_else(|| self.clearing.closed_orders.find_value((account, id.0), log_time))
     }
 
-    pub fn count_account_orders(&self, account: AccountId) -> u32 {
-        self.books.count_account_orders(account)
-    }
-
-    /// Returns how many orders `action` would remove now as a cancel. It visits, and counts, at
-    /// most `max_count`.
-    pub fn count_cancelled_orders(
-        &self,
-        account: AccountId,
-        action: &Action,
-        max_count: usize,
-    ) -> usize {
-        let slots = match *action {
-            Action::Cancel { client_order_id, market } => {
-                let slot = self.books.find_slot(account, client_order_id);
-                return slot
-                    .is_some_and(|slot| self.books.get_order(slot).terms.market == market)
-                    .into();
-            }
-            Action::CancelAll { market } => self.books.iter_account_slots(account, market),
-            _ => return 0,
-        };
-        slots.take(max_count).count()
+    /// Returns whether `action` is a cancel that would remove an order now.
+    pub fn is_effective_cancel(&self, account: AccountId, action: &Action) -> bool {
+        match *action {
+            Action::Cancel { client_order_id, market } => (self
+                .books
+                .find_slot(account, client_order_id))
+            .map(|slot| self.create_order_view(slot))
+            .is_some_and(|view| view.status == OrderStatus::Resting && view.order.market == market),
+            Action::CancelAll { market } => self.books.count_open_orders(account, market) > 0,
+            _ => false,
+        }
     }
 
     pub fn get_order_book(
@@ -111,8 +99,9 @@ impl MatchingEngine {
     }
 
     /// An order that is due to close rests until its removal, as it does in its price level and in
-    /// the events.
+    /// the events. One that a request closed has its status at once.
     fn create_order_view(&self, slot: OrderSlot) -> OrderView {
-        self.books.get_order(slot).to_view(OrderStatus::Resting)
+        let order = self.books.get_order(slot);
+        order.to_view(self.books.find_closed_status(order).unwrap_or(OrderStatus::Resting))
     }
 }

@@ -93,7 +93,7 @@ impl MatchingEngine {
                 Admission::Retry(ack) => return Ok(ack),
                 Admission::New { key_role, is_backlogged } => (key_role, is_backlogged),
             };
-        self.close_due_account(request.account, usize::MAX);
+        self.close_all_due_orders(request.account);
         self.clearing.request_expires_at = request.expires_at;
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
@@ -104,8 +104,7 @@ impl MatchingEngine {
             self.execute_action(request.account, key, action)
         };
         let results: Vec<_> = request.actions.iter().map(execute_action).collect();
-        let order_count = self.books.count_account_orders(request.account);
-        self.clearing.usage.record_request(request, &results, order_count);
+        self.clearing.usage.record_request(request, &results);
         self.clearing.request_expires_at = Timestamp(0);
 
         let ack = RequestAck { log_height: self.log_height, results };

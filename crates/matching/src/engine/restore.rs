@@ -55,7 +55,7 @@ impl EngineRestorer {
         let kind: ChunkKind = borsh::from_slice(&[*kind])?;
         let last_kind = std::mem::replace(&mut self.last_kind, kind);
         let create_order_error = || create_error(format!("{kind:?} follows {last_kind:?}"));
-        if kind < last_kind {
+        if (kind == ChunkKind::End, kind) < (last_kind == ChunkKind::End, last_kind) {
             return Err(create_order_error().into());
         }
         if last_kind <= ChunkKind::Orders && kind > ChunkKind::Orders {
@@ -127,6 +127,13 @@ impl MatchingEngine {
             }
             ChunkKind::ClosedOrders => {
                 self.clearing.closed_orders.restore_records(&decode_items(body, Record::decode)?);
+            }
+            ChunkKind::Closures => {
+                for (key, closure) in decode_items(body, BorshDeserialize::deserialize)? {
+                    if !self.books.restore_closure(key, closure) {
+                        return Err(create_error(format!("the closure of {key:?} is invalid")));
+                    }
+                }
             }
             ChunkKind::Ledger | ChunkKind::Summary | ChunkKind::End => {}
         }

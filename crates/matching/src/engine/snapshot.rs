@@ -25,6 +25,8 @@ pub enum ChunkKind {
     ClosedOrders,
     /// Exactly one empty chunk, so that a truncated snapshot does not restore.
     End,
+    /// Precedes `End`.
+    Closures,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,6 +71,7 @@ impl MatchingEngine {
         let batches = self.get_unresolved_batches().clone();
         let retained_results = self.retained_results.capture_records(log_time);
         let closed_orders = clearing.closed_orders.capture_records(log_time);
+        let closures = self.books.capture_closures();
         let chunks = (ledger.into_chunks().map(|chunk| finish_chunk(ChunkKind::Ledger, chunk)))
             .chain([finish_chunk(ChunkKind::Summary, summary)])
             .chain(encode_items(ChunkKind::Timers, timers))
@@ -76,6 +79,7 @@ impl MatchingEngine {
             .chain(encode_items(ChunkKind::UnresolvedBatches, batches))
             .chain(fill_chunks(ChunkKind::RetainedResults, retained_results))
             .chain(fill_chunks(ChunkKind::ClosedOrders, closed_orders))
+            .chain(encode_items(ChunkKind::Closures, closures))
             .chain([finish_chunk(ChunkKind::End, Vec::new())]);
         Box::new(chunks)
     }

@@ -53,6 +53,7 @@ impl MatchingEngine {
             events: _,
             block_fill_count: _,
             scan_budget: _,
+            sweep_budget: _,
             usage: _,
         } = clearing;
         let savepoint = Savepoint {

@@ -3,13 +3,8 @@
 //! It is an output only: no state and no result depends on it.
 
 use bexley_ledger::Ledger;
-use bexley_types::{
-    AccountId, Action, ActionEffect, ActionResult, FeeRates, Fill, MAX_ACTIONS_PER_REQUEST, Market,
-    Request,
-};
+use bexley_types::{AccountId, Action, ActionEffect, ActionResult, FeeRates, Fill, Market, Request};
 
-/// An account with more resting orders is large: one `cancel_all` of it outweighs a full request.
-pub const LARGE_ACCOUNT_ORDER_COUNT: usize = MAX_ACTIONS_PER_REQUEST;
 /// Searching this many levels or orders takes about as long as executing one action.
 const VISITS_PER_WORK_UNIT: usize = 16;
 /// The work that a fee of one whole unit of the quote asset pays for.
@@ -21,8 +16,6 @@ pub struct PayloadUsage {
     pub charges: Vec<(AccountId, u32)>,
     /// The work that the payload's fills paid for.
     pub credits: Vec<(AccountId, u32)>,
-    /// The accounts that were large after their request.
-    pub large_accounts: Vec<AccountId>,
     /// The actions of retries and of refused requests. Anyone can replay a request, so its account
     /// is not charged for them.
     pub unexecuted_action_count: usize,
@@ -38,21 +31,13 @@ impl PayloadUsage {
     }
 
     /// Placing an order pays for its removal, so a cancel that removes one is free.
-    pub(super) fn record_request(
-        &mut self,
-        request: &Request,
-        results: &[ActionResult],
-        order_count: u32,
-    ) {
+    pub(super) fn record_request(&mut self, request: &Request, results: &[ActionResult]) {
         let compute_work = |(action, result): (&Action, &ActionResult)| match result {
             Ok(ActionEffect::Cancelled { order_count: 1.. }) => 0,
             _ => action.estimate_work(),
         };
         let work = request.actions.iter().zip(results).map(compute_work).sum();
         self.charges.push((request.account, work));
-        if order_count as usize > LARGE_ACCOUNT_ORDER_COUNT {
-            self.large_accounts.push(request.account);
-        }
         self.unexecuted_action_count -= request.actions.len();
     }
 

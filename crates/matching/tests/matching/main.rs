@@ -9,6 +9,7 @@ mod properties;
 mod protection;
 mod random_traffic;
 mod reference;
+mod removals;
 mod requests;
 mod snapshots;
 mod speculation;

@@ -17,7 +17,7 @@ fn describe_state(engine: &MatchingEngine) -> impl PartialEq + use<> {
 }
 
 /// Before each block of `history`, executes and reverts the requests of up to `lookahead` blocks.
-fn assert_reverts_change_nothing(
+pub fn assert_reverts_change_nothing(
     mut expected: MatchingEngine,
     exchange: &Exchange,
     lookahead: usize,

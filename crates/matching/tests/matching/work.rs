@@ -69,8 +69,8 @@ fn charges_for_every_action_but_a_cancel_that_removes_an_order() {
         (cancel_all, 1),
         (unlock, 50),
     ] {
-        let removed_count = exchange.engine.count_cancelled_orders(ALICE, &action, 10);
-        assert_eq!(removed_count, usize::from(expected_work == 0), "{action:?}");
+        let is_effective = exchange.engine.is_effective_cancel(ALICE, &action);
+        assert_eq!(is_effective, expected_work == 0, "{action:?}");
         exchange.submit_action(ALICE, action).ok();
         assert_eq!(get_usage(&exchange).charges, [(ALICE, expected_work)], "{action:?}");
     }

@@ -61,7 +61,7 @@ pub(super) struct Ingress {
     /// The requests that await `validate_requests`.
     arrivals: VecDeque<WaitingRequest>,
     deferred: DeferredRequests,
-    /// Whether an inspection or a batch has finished since the deferred requests were offered.
+    /// Whether an inspection has finished since the deferred requests were offered.
     may_retry_deferred: bool,
     admission: Admission,
     next_expiry_at: MonotonicTime,
@@ -181,7 +181,6 @@ impl Ingress {
 
     fn finish_work(&mut self, context: &mut Context<'_>, work: PipelineWork) {
         self.admission.finish_work(context.now, work);
-        self.may_retry_deferred = true;
         context.schedule_poll(context.now);
     }
 

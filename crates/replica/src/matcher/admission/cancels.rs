@@ -28,7 +28,7 @@ impl CancelClaims {
         &mut self,
         now: MonotonicTime,
         request: &Request,
-        removal_counts: &[usize],
+        removals: &[bool],
     ) -> usize {
         while let Some((_, claim)) =
             self.claim_times.pop_front_if(|(at, _)| now.get_us_since(*at) > CLAIM_LIFETIME_US)
@@ -37,7 +37,7 @@ impl CancelClaims {
         }
         let previous_count = self.claims.len();
         for (action, _) in
-            request.actions.iter().zip(removal_counts).filter(|(_, count)| **count > 0)
+            request.actions.iter().zip(removals).filter(|(_, is_removal)| **is_removal)
         {
             let claim = match *action {
                 Action::CancelAll { market } => (request.account, market, None),

@@ -1,4 +1,4 @@
-//! The requests that wait for an inspection, or for a large `cancel_all` of another account.
+//! The requests that wait for an inspection.
 //!
 //! Only their own flows wait behind them. One task of inspections runs at a time, and it is short,
 //! because a final block waits for it. Connections take turns of equal work in it.
@@ -102,7 +102,7 @@ impl DeferredRequests {
     }
 
     /// Passes each flow's requests to `decide_request` in order, until it returns one undecided.
-    /// That one is inspected, unless it already was.
+    /// That one is inspected.
     pub fn retry_requests(
         &mut self,
         mut decide_request: impl FnMut(WaitingRequest) -> Option<WaitingRequest>,
@@ -117,9 +117,8 @@ impl DeferredRequests {
                 }
                 let decided_count = waiting.count_actions();
                 if let Some(undecided) = decide_request(waiting) {
-                    let id =
-                        undecided.inspection.is_none().then(|| inspections.add_request(&undecided));
-                    entries.push_front((undecided, id));
+                    let id = inspections.add_request(&undecided);
+                    entries.push_front((undecided, Some(id)));
                     break;
                 }
                 *action_count -= decided_count;

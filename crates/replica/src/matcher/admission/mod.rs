@@ -14,15 +14,12 @@ mod queue;
 mod tests;
 mod window;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use bexley_ledger::AllowanceMultipliers;
-use bexley_matching::{LARGE_ACCOUNT_ORDER_COUNT, PayloadUsage};
+use bexley_matching::PayloadUsage;
 use bexley_types::{
-    AccountId, Action, MILLISECOND_US, MonotonicTime, RequestError, RequestResult, SECOND_US,
+    AccountId, MILLISECOND_US, MonotonicTime, RequestError, RequestResult, SECOND_US,
     SignedRequest, Timestamp,
 };
 
@@ -44,9 +41,6 @@ const SHARED_EXCESS_WINDOW_WORK: usize = 128;
 const EXCESS_SHARING_US: u64 = 200 * MILLISECOND_US;
 /// What a request's signature check adds to its work in that window.
 const SIGNATURE_WORK: usize = 3;
-/// A request that removes more than `LARGE_ACCOUNT_ORDER_COUNT` orders waits while this many are
-/// being removed.
-const BULK_WINDOW_WORK: usize = 2_048;
 /// More than one of 12 matchers gets in a second with 230,000 actions.
 const MAX_NORMAL_QUEUE_WORK: usize = 32_768;
 /// Fits one account's 10,000 open orders.
@@ -83,20 +77,17 @@ struct FlowKey {
 pub(super) struct PipelineWork {
     normal: usize,
     excess: usize,
-    bulk: usize,
 }
 
 impl PipelineWork {
     pub fn add_work(&mut self, other: Self) {
         self.normal += other.normal;
         self.excess += other.excess;
-        self.bulk += other.bulk;
     }
 
     fn subtract_work(&mut self, other: Self) {
         self.normal -= other.normal;
         self.excess -= other.excess;
-        self.bulk -= other.bulk;
     }
 }
 
@@ -134,14 +125,13 @@ impl WaitingRequest {
         self.signed.request.estimate_work() as usize
     }
 
-    /// Returns 0 without an inspection.
-    fn count_removed_orders(&self) -> usize {
-        self.inspection.as_ref().map_or(0, |inspection| inspection.removal_counts.iter().sum())
-    }
-
     /// Such a request is never refused for its account's allowance.
     fn only_removes_orders(&self) -> bool {
-        self.signed.request.is_cancel_only() && self.count_removed_orders() > 0
+        self.signed.request.is_cancel_only()
+            && self
+                .inspection
+                .as_ref()
+                .is_some_and(|inspection| inspection.removals.contains(&true))
     }
 
     fn get_flow_key(&self) -> FlowKey {
@@ -158,8 +148,6 @@ pub(super) struct Admission {
     meter: UsageMeter,
     queue: FairQueue,
     claims: CancelClaims,
-    /// The accounts that may have more than `LARGE_ACCOUNT_ORDER_COUNT` orders.
-    large_accounts: BTreeSet<AccountId>,
     window: Window,
     /// The work that is released and has no result.
     pipeline: PipelineWork,
@@ -180,12 +168,9 @@ impl Admission {
     /// removes, or to answer it as a retry, if it would be refused or retries flood the log.
     pub fn needs_inspection(&self, now: MonotonicTime, waiting: &WaitingRequest) -> bool {
         let request = &waiting.signed.request;
-        let is_cancel_all = |action: &Action| matches!(action, Action::CancelAll { .. });
         self.is_log_flooded(now)
             || self.meter.get_standing(request.account).find_refusal_us().is_some()
             || (request.is_cancel_only() && !self.trusts_cancel(self.select_lane(waiting)))
-            || (request.actions.iter().any(is_cancel_all)
-                && self.large_accounts.contains(&request.account))
     }
 
     /// Returns whether the log holds many requests that do not execute, and so cost no allowance.
@@ -205,7 +190,7 @@ impl Admission {
     }
 
     /// Releases, queues or answers a request that is valid or inspected. Returns it if it must be
-    /// offered again: after an inspection, or if it has had one, after `finish_work`.
+    /// offered again after an inspection.
     pub fn add_request(
         &mut self,
         now: MonotonicTime,
@@ -219,21 +204,14 @@ impl Admission {
             return None;
         };
         let request = &waiting.signed.request;
-        if !inspection.is_large_account {
-            self.large_accounts.remove(&request.account);
-        }
         if let Some(result) = inspection.verdict.clone().transpose() {
             self.answered.push((waiting.caller, result));
         } else if inspection.may_expire && self.is_log_flooded(now) {
             self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
-        } else if waiting.count_removed_orders() > LARGE_ACCOUNT_ORDER_COUNT
-            && self.pipeline.bulk >= BULK_WINDOW_WORK
-        {
-            return Some(waiting);
         } else {
             let is_effective_cancel = request.is_cancel_only()
                 && self.pipeline.normal < MAX_PIPELINE_WORK
-                && 2 * self.claims.claim_orders(now, request, &inspection.removal_counts)
+                && 2 * self.claims.claim_orders(now, request, &inspection.removals)
                     >= request.actions.len();
             self.schedule_request(now, waiting, is_effective_cancel);
         }
@@ -340,11 +318,10 @@ impl Admission {
     }
 
     fn release_request(&mut self, now: MonotonicTime, waiting: WaitingRequest, lane: Lane) {
-        let (work, removal_count) = (waiting.estimate_work(), waiting.count_removed_orders());
-        let bulk = if removal_count > LARGE_ACCOUNT_ORDER_COUNT { removal_count } else { 0 };
+        let work = waiting.estimate_work();
         let pipeline_work = match lane {
-            Lane::Normal => PipelineWork { normal: work, excess: 0, bulk },
-            Lane::Excess => PipelineWork { normal: 0, excess: work + bulk + SIGNATURE_WORK, bulk },
+            Lane::Normal => PipelineWork { normal: work, excess: 0 },
+            Lane::Excess => PipelineWork { normal: 0, excess: work + SIGNATURE_WORK },
         };
         self.pipeline.add_work(pipeline_work);
         self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
@@ -405,7 +382,6 @@ impl Admission {
 
     /// Charges for one executed payload, of this matcher if `is_own` and else of another.
     pub fn record_usage(&mut self, now: MonotonicTime, usage: &PayloadUsage, is_own: bool) {
-        self.large_accounts.extend(&usage.large_accounts);
         if self.meter.record_usage(usage) > 0 && !is_own {
             self.excess_shared_until = now.add_us(EXCESS_SHARING_US);
         }

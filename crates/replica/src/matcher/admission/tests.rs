@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::fixtures::TestChain;
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    BookGeneration, ClientOrderId, Ed25519Signature, GovernanceOperation, MarketId, NewOrder,
-    Request, Side, TimeInForce,
+    Action, BookGeneration, ClientOrderId, Ed25519Signature, GovernanceOperation, MarketId,
+    NewOrder, Request, Side, TimeInForce,
 };
 
 use super::{window::MIN_WINDOW_WORK, *};
@@ -95,7 +95,8 @@ impl TestMatcher {
         let requests = (0..order_count).map(create_request).collect();
         let (_, result) = execute_requests(&self.fixture, &mut self.engine, requests);
         self.admission.record_usage(self.now, &result.usage[0], true);
-        assert_eq!(u64::from(self.engine.count_account_orders(AccountId(account))), order_count);
+        let view = self.engine.get_trading_account(AccountId(account)).unwrap();
+        assert_eq!(view.open_orders.len() as u64, order_count);
     }
 
     /// Another matcher has served `work` of the account, whose fees have paid for `credit`.
@@ -261,21 +262,6 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
     let cancel_id = matcher.send_actions(FLOODER, vec![CANCEL_ALL]);
     assert_eq!(matcher.take_released_ids(), [&ids[..4], &[cancel_id]].concat());
     assert!(matcher.take_refusals().iter().map(|(id, _)| id).eq(&ids[4..]));
-}
-
-#[test]
-fn large_cancel_alls_enter_one_after_another() {
-    let mut matcher = TestMatcher::new();
-    for (account, order_count) in [(MAKER, 3_000), (FLOODER, 3_000), (TRADER, 256)] {
-        matcher.rest_orders(account, order_count);
-    }
-    matcher.send_actions(MAKER, vec![CANCEL_ALL]);
-    let waiting = matcher.create_waiting(FLOODER, vec![CANCEL_ALL]);
-    let waiting = matcher.offer_request(waiting).unwrap();
-    matcher.send_actions(TRADER, vec![CANCEL_ALL]);
-    assert_eq!(matcher.complete_requests().len(), 2);
-    assert!(matcher.offer_request(waiting).is_none());
-    assert_eq!(matcher.complete_requests().len(), 1);
 }
 
 #[test]

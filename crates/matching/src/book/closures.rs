@@ -1,0 +1,146 @@
+//! Closes all of an account's orders in a market in constant time, and removes them later.
+//!
+//! Priorities only grow, so one priority separates a list's closed orders from its later ones. A
+//! closed order keeps its price level and its reservation until its removal, and never matches.
+
+use bexley_types::{AccountId, MarketId, Timestamp, client_protocol::OrderStatus};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{BookChange, BookListener, Order, OrderBooks, OrderSlot};
+
+pub(crate) type ClosureKey = (AccountId, MarketId);
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Closure {
+    status: OrderStatus,
+    /// The `expires_at` of the closing request, or 0.
+    request_expires_at: Timestamp,
+    first_open_priority: u64,
+    /// The closed orders that await removal; above 0.
+    order_count: u32,
+    newest_slot: OrderSlot,
+}
+
+impl OrderBooks {
+    /// Closes the account's open orders in `market`, or in all, and returns their count.
+    pub(crate) fn mark_orders_closed(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+        status: OrderStatus,
+        request_expires_at: Timestamp,
+    ) -> usize {
+        let first_open_priority = self.slots.get_next_priority();
+        let mut closed_count = 0;
+        for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
+            let (newest_slot, order_count) = (list.newest_slot, list.order_count);
+            let mut closure = Closure {
+                status,
+                request_expires_at,
+                first_open_priority,
+                order_count,
+                newest_slot,
+            };
+            let previous = self.closures.get(&list.key);
+            closed_count += order_count - previous.map_or(0, |previous| previous.order_count);
+            if let Some(previous) = previous {
+                closure.request_expires_at = request_expires_at.max(previous.request_expires_at);
+                // An order whose cancel was acked must not become `Expired`.
+                if previous.status == OrderStatus::Cancelled {
+                    closure.status = previous.status;
+                }
+            }
+            self.set_closure(list.key, Some(closure));
+        }
+        closed_count as usize
+    }
+
+    /// Returns the status of a closed order that awaits removal.
+    #[inline]
+    pub(crate) fn find_closed_status(&self, order: &Order) -> Option<OrderStatus> {
+        self.find_closure(order).map(|closure| closure.status)
+    }
+
+    /// Returns the status of a resting order that must no longer match, for any reason.
+    #[inline]
+    pub(crate) fn find_closing_status(
+        &self,
+        order: &Order,
+        listener: &impl BookListener,
+    ) -> Option<OrderStatus> {
+        self.find_closed_status(order).or_else(|| listener.find_closing_status(order))
+    }
+
+    #[inline]
+    fn find_closure(&self, order: &Order) -> Option<&Closure> {
+        (self.closures.get(&(order.account, order.terms.market)))
+            .filter(|closure| order.priority < closure.first_open_priority)
+    }
+
+    pub(crate) fn count_closed_orders(&self, key: ClosureKey) -> u32 {
+        self.closures.get(&key).map_or(0, |closure| closure.order_count)
+    }
+
+    /// Returns an account with a closed order.
+    pub(crate) fn find_closed_account(&self) -> Option<AccountId> {
+        self.closures.first_key_value().map(|((account, _), _)| *account)
+    }
+
+    /// Removes up to `max_count` closed orders, in the order of `iter_account_slots`, and returns
+    /// their count.
+    pub(crate) fn remove_closed_orders(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+        max_count: usize,
+        listener: &mut impl BookListener,
+    ) -> usize {
+        let [first, last] = [0, u16::MAX].map(|id| (account, market.unwrap_or(MarketId(id))));
+        let mut count = 0;
+        while count < max_count
+            && let Some((_, &closure)) = self.closures.range(first..=last).next()
+        {
+            self.close_order(closure.newest_slot, closure.status, listener);
+            count += 1;
+        }
+        count
+    }
+
+    /// Precedes the removal of `slot`. If its order is closed, returns the closure's status and
+    /// `request_expires_at`.
+    #[inline]
+    pub(super) fn detach_from_closure(
+        &mut self,
+        slot: OrderSlot,
+    ) -> Option<(OrderStatus, Timestamp)> {
+        let order = self.get_order(slot);
+        let (key, mut closure) = ((order.account, order.terms.market), *self.find_closure(order)?);
+        closure.order_count -= 1;
+        if closure.newest_slot == slot {
+            closure.newest_slot = self.accounts.get_older_slot(slot);
+        }
+        self.set_closure(key, (closure.order_count > 0).then_some(closure));
+        Some((closure.status, closure.request_expires_at))
+    }
+
+    pub(super) fn set_closure(&mut self, key: ClosureKey, closure: Option<Closure>) {
+        let previous = match closure {
+            Some(closure) => self.closures.insert(key, closure),
+            None => self.closures.remove(&key),
+        };
+        self.undo_log.record_change(|| BookChange::ClosureChanged { key, previous });
+    }
+
+    pub(crate) fn capture_closures(&self) -> impl Iterator<Item = (ClosureKey, Closure)> + use<> {
+        self.closures.clone().into_iter()
+    }
+
+    /// Adds an item of `capture_closures`. Returns `false` if it contradicts the restored orders.
+    pub(crate) fn restore_closure(&mut self, key: ClosureKey, closure: Closure) -> bool {
+        self.closures.insert(key, closure);
+        let mut slots = (self.iter_account_slots(key.0, Some(key.1)))
+            .filter(|slot| self.find_closure(self.get_order(*slot)).is_some());
+        matches!(closure.status, OrderStatus::Cancelled | OrderStatus::Expired)
+            && closure.first_open_priority <= self.slots.get_next_priority()
+            && slots.next() == Some(closure.newest_slot)
+            && slots.count() + 1 == closure.order_count as usize
+    }
+}

@@ -1,0 +1,72 @@
+//! From rules version 2, bounds the orders that one block's actions take out of the books.
+//!
+//! The constants are consensus rules. See `journal/bounded-removals.md`.
+
+use bexley_types::{AccountId, ActionError, MarketId, RulesVersion, client_protocol::OrderStatus};
+
+use super::MatchingEngine;
+use crate::book::BookListener;
+
+/// Any action may fill or remove this many orders, whatever the block's other actions did.
+const FREE_REMOVAL_COUNT: usize = 64;
+/// What a block's actions may fill or remove in addition. It costs about as much as a full block.
+const MAX_SWEPT_ORDERS_PER_BLOCK: usize = 32_768;
+
+/// The orders that the current block's actions swept beyond `FREE_REMOVAL_COUNT` each.
+#[derive(Clone, Default)]
+pub struct SweepBudget(usize);
+
+impl SweepBudget {
+    pub fn get_sweep_limit(&self, rules_version: RulesVersion) -> usize {
+        if rules_version < RulesVersion::V2 {
+            return usize::MAX;
+        }
+        FREE_REMOVAL_COUNT + MAX_SWEPT_ORDERS_PER_BLOCK.saturating_sub(self.0)
+    }
+
+    pub fn record_sweep(&mut self, order_count: usize) {
+        self.0 += order_count.saturating_sub(FREE_REMOVAL_COUNT);
+    }
+}
+
+impl MatchingEngine {
+    /// Closes the account's orders in `market`, or in all, and returns their count. Those beyond the
+    /// block's `expiry_budget` leave the books later.
+    pub(super) fn close_all_orders(
+        &mut self,
+        scope @ (account, _): (AccountId, Option<MarketId>),
+        status: OrderStatus,
+    ) -> usize {
+        let Self { books, clearing, expiry_budget, .. } = self;
+        let is_small = books.count_account_orders(account) as usize <= FREE_REMOVAL_COUNT
+            && books.find_closed_account().is_none();
+        if is_small || clearing.ledger.get_rules_version() < RulesVersion::V2 {
+            return books.close_account_orders(scope, usize::MAX, status, clearing);
+        }
+        let closed_count = books.mark_orders_closed(scope, status, clearing.request_expires_at);
+        let removed_count =
+            books.remove_closed_orders(scope, FREE_REMOVAL_COUNT + *expiry_budget, clearing);
+        *expiry_budget -= removed_count.saturating_sub(FREE_REMOVAL_COUNT);
+        closed_count
+    }
+
+    /// Repeats a failing `check` after removing each of the account's closed orders, which still count
+    /// as open and reserve funds. Those in `market` go first.
+    pub(super) fn check_without_closed_orders(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+        check: impl Fn(&Self) -> Result<(), ActionError>,
+    ) -> Result<(), ActionError> {
+        let (mut result, mut removed_count) = (check(self), 0);
+        while result.is_err()
+            && removed_count < self.clearing.get_sweep_limit()
+            && [market, None].into_iter().any(|market| {
+                self.books.remove_closed_orders((account, market), 1, &mut self.clearing) > 0
+            })
+        {
+            (result, removed_count) = (check(self), removed_count + 1);
+        }
+        self.clearing.record_sweep(removed_count);
+        result
+    }
+}

@@ -1,0 +1,139 @@
+//! The bounds on the orders that one block removes.
+
+use bexley_matching::BookEvent;
+use bexley_types::{client_protocol::OrderStatus, *};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    harness::*, snapshots::assert_restores_match, speculation::assert_reverts_change_nothing,
+};
+
+const CANCEL_ALL: Action = Action::CancelAll { market: None };
+const ORDER_COUNT: u64 = 40_000;
+
+/// `ALICE` has as many asks as she may, and they reserve all her base asset.
+fn create_full_account(rules_version: RulesVersion) -> Exchange {
+    let mut exchange = Exchange::with_config(|config| {
+        config.rules_version = rules_version;
+        config.parameters.max_open_orders_per_account = ORDER_COUNT as u32;
+        config.market.base_atoms_per_lot = 1_000;
+        config.locked = Amount(ORDER_COUNT * 1_000);
+    });
+    let results = exchange.submit_actions(ALICE, (0..ORDER_COUNT).map(|id| create_ask(id, 1, 1)));
+    assert!(results.iter().all(Result::is_ok));
+    exchange
+}
+
+fn count_removals(exchange: &Exchange) -> usize {
+    let is_removal = |event: &&BookEvent| matches!(event, BookEvent::OrderChanged { account: ALICE, order } if order.status != OrderStatus::Resting);
+    exchange.get_last_result().events.iter().filter(is_removal).count()
+}
+
+#[test]
+fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
+    for (rules_version, expected_count) in [(RulesVersion::V1, 40_000), (RulesVersion::V2, 2_112)] {
+        let mut exchange = create_full_account(rules_version);
+        let result = exchange.submit_action(ALICE, CANCEL_ALL);
+        assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 40_000 }));
+        assert_eq!(count_removals(&exchange), expected_count);
+        assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders, []);
+        assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Cancelled));
+        assert!(!exchange.engine.is_effective_cancel(ALICE, &CANCEL_ALL));
+        assert!(!exchange.engine.is_effective_cancel(ALICE, &create_cancel(0)));
+        while exchange.engine.get_next_due_time().is_some() {
+            exchange.execute_block(0, Vec::new());
+            assert!((1..=2_048).contains(&count_removals(&exchange)));
+        }
+        assert_eq!(exchange.list_levels(Side::Sell), []);
+        assert_eq!(exchange.get_claims(ALICE, BASE), (0, 0));
+        assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Cancelled));
+    }
+}
+
+#[test]
+fn new_orders_reuse_the_ids_funds_and_count_of_cancelled_ones() {
+    let mut exchange = create_full_account(RulesVersion::V2);
+    let unlock = Action::Unlock { asset: BASE, amount: Amount(5_000_000) };
+    let asks = [create_ask(0, 2, 1), create_ask(ORDER_COUNT, 2, 9_000)].map(Action::Place);
+    let results = exchange.submit_actions(ALICE, [CANCEL_ALL, asks[0], asks[1], unlock]);
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    let effect = exchange.enter_order(BOB, create_bid(1, 2, 10_000));
+    assert_eq!((effect.fill_count, effect.filled_lots), (2, 9_001));
+}
+
+#[test]
+fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
+    let mut exchange = create_full_account(RulesVersion::V2);
+    let trigger_at = Some(exchange.get_log_time().add_us(BLOCK_INTERVAL_US + 1));
+    exchange.submit_action(ALICE, Action::ScheduleCancelAll { trigger_at }).unwrap();
+    assert_eq!(exchange.enter_order(ALICE, create_ask(ORDER_COUNT, 1, 1)).resting_lots, 1);
+    assert_eq!(count_removals(&exchange), 2_112);
+    assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders.len(), 1);
+}
+
+#[test]
+fn a_sweep_beyond_the_blocks_budget_loses_its_remainder() {
+    for is_cancelled in [false, true] {
+        let mut exchange = create_full_account(RulesVersion::V2);
+        if is_cancelled {
+            exchange.submit_action(ALICE, CANCEL_ALL).unwrap();
+        }
+        let fok = set_time_in_force(TimeInForce::Fok, create_bid(3, 1, 65));
+        let results =
+            exchange.submit_actions(BOB, [create_bid(1, 1, 40_000), create_bid(2, 1, 65), fok]);
+        for (result, fill_count) in results.iter().zip([32_832, 64]) {
+            let Ok(ActionEffect::Order(effect)) = result else { panic!("{result:?}") };
+            let expected_count = if is_cancelled { 0 } else { fill_count };
+            assert_eq!((effect.fill_count, effect.resting_lots), (expected_count, 0));
+        }
+        assert_eq!(results[2], Err(ActionError::ScanLimitExceeded));
+        assert_eq!(exchange.get_order_status(BOB, 1), Some(OrderStatus::Cancelled));
+        assert_eq!(exchange.list_levels(Side::Buy), []);
+    }
+    let mut exchange = create_full_account(RulesVersion::V1);
+    assert_eq!(exchange.enter_order(BOB, create_bid(1, 1, 40_000)).fill_count, 40_000);
+}
+
+fn create_random_action(rng: &mut ChaCha8Rng, log_time: Timestamp) -> Action {
+    let (id, market) = (rng.random_range(0..9_000), MarketId(rng.random_range(0..2)));
+    let (client_order_id, price_ticks) = (ClientOrderId(id), rng.random_range(11..20));
+    match rng.random_range(0..8_000) {
+        0 => CANCEL_ALL,
+        1 => Action::CancelAll { market: Some(market) },
+        2 => Action::ScheduleCancelAll { trigger_at: Some(log_time.add_us(SECOND_US)) },
+        3..50 => Action::Place(NewOrder { market, ..create_bid(id, 11, 3) }),
+        50..400 => Action::Amend { client_order_id, market, price_ticks, quantity_lots: 1 },
+        400..800 => Action::Cancel { client_order_id, market },
+        _ => Action::Place(NewOrder { market, ..create_ask(id, price_ticks, 2) }),
+    }
+}
+
+/// Rules version 1 removes every order at once, so it is the reference.
+#[test]
+fn deferred_removal_changes_no_result_and_survives_restores_and_reverts() {
+    let [mut eager, mut deferred] = [RulesVersion::V1, RulesVersion::V2].map(|rules_version| {
+        Exchange::with_config(|config| {
+            (config.rules_version, config.market_count) = (rules_version, 2);
+            config.parameters.max_open_orders_per_account = 5_000;
+            config.parameters.result_retention_us = 0;
+        })
+    });
+    let (initial_engine, mut rng) = (deferred.engine.clone(), ChaCha8Rng::seed_from_u64(1));
+    let (mut snapshots, mut deferred_block_count) = (Vec::new(), 0);
+    for index in 0..24 {
+        let (account, time) = ([ALICE, BOB][index % 2], eager.get_log_time());
+        let actions: Vec<_> = (0..12_000).map(|_| create_random_action(&mut rng, time)).collect();
+        let expected = eager.submit_actions(account, actions.clone());
+        assert!(deferred.submit_actions(account, actions) == expected, "block {index}");
+        let list_orders =
+            |it: &Exchange| it.engine.get_trading_account(account).unwrap().open_orders;
+        assert!(list_orders(&deferred) == list_orders(&eager), "block {index}");
+        let [eager_levels, levels] = [&eager, &deferred].map(|it| it.list_levels(Side::Sell));
+        deferred_block_count += usize::from(levels != eager_levels);
+        snapshots.push(list_chunks(&deferred.engine));
+    }
+    assert!(deferred_block_count >= 8, "{deferred_block_count}");
+    assert_restores_match(&deferred, &snapshots[16..], 16);
+    assert_reverts_change_nothing(initial_engine, &deferred, 3);
+}
