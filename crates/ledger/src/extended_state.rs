@@ -10,7 +10,7 @@ use std::{
 
 use bexley_types::{
     ArchiveNode, AssetId, AssetTerms, BlockHeight, ChainParameters, GenesisHeader, GovernanceKeys,
-    MarketId, MarketLimits, RulesVersion,
+    LedgerTime, MarketId, MarketLimits, RulesVersion,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -68,12 +68,17 @@ impl ExtendedState {
         })
     }
 
-    pub fn activate_due_rules(&mut self, height: BlockHeight) -> Result<(), UnsupportedRules> {
+    pub fn activate_due_rules(
+        &mut self,
+        height: BlockHeight,
+        clock: LedgerTime,
+    ) -> Result<(), UnsupportedRules> {
         let previous_version = self.rules.version;
         self.rules = self.rules.advance_to_height(height)?;
         if previous_version < RulesVersion::V2 && self.rules.version >= RulesVersion::V2 {
-            self.allowances = Arc::new(AllowanceMultipliers::for_upgraded_chain());
+            self.allowances = Arc::new(AllowanceMultipliers::for_upgraded_chain(clock));
         }
+        self.allowances.expire_default(clock);
         Ok(())
     }
 

@@ -156,7 +156,7 @@ impl Ledger {
         log: &mut WriteLog,
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
-        self.globals.extended.activate_due_rules(self.globals.height)?;
+        self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;

@@ -5,9 +5,9 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig, TestGenesis},
 };
 use bexley_types::{
-    Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, ErrorCode,
+    AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, ErrorCode,
     GovernanceOperation::*, GovernanceProposal, LedgerTime, MAX_LOCK_DURATION_US,
-    OwnerOperation::*, RulesActivation, RulesVersion, Transaction, TransactionEffect,
+    OwnerOperation::*, RulesActivation, RulesVersion, SECOND_US, Transaction, TransactionEffect,
     TransactionError, TransactionOutcome, decode_value, encode_value,
 };
 
@@ -48,6 +48,24 @@ fn activates_at_the_scheduled_height_on_a_follower_and_after_a_restore() {
     assert_eq!(follower.get_view(), chain.ledger.get_view());
     assert_eq!(follower.get_allowances().unwrap().get_default_multiplier(), 1_000);
     assert_eq!(schedule_rules(&mut chain, 1, 0), Err(ErrorCode::RulesDowngrade.into()));
+}
+
+#[test]
+fn an_upgrades_default_multiplier_lasts_a_day_unless_governance_sets_one() {
+    for (account, expected) in [(Some(AccountId(1)), [1, 120]), (None, [120, 120])] {
+        let mut config = TestConfig { rules_version: RulesVersion::V1, ..TestConfig::default() };
+        config.parameters.max_clock_step_us = 60 * SECOND_US;
+        let mut chain = TestChain::new(bexley_crypto::FakeCrypto::new_shared(), config);
+        assert_eq!(schedule_rules(&mut chain, 2, 0), APPLIED);
+        let get_multipliers = |chain: &TestChain| {
+            [0, 1].map(|id| chain.ledger.get_allowances().unwrap().get_multiplier(AccountId(id)))
+        };
+        chain.advance_clock(23 * 3_600 * SECOND_US);
+        assert_eq!(get_multipliers(&chain), [1_000; 2]);
+        assert_eq!(run_proposal(&mut chain, SetAllowance { account, multiplier: 120 }), APPLIED);
+        chain.advance_clock(2 * 3_600 * SECOND_US);
+        assert_eq!(get_multipliers(&chain), expected);
+    }
 }
 
 #[test]
