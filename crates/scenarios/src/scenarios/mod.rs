@@ -64,6 +64,9 @@ pub struct RunArguments {
     /// In `flood`, run only these floods [default: all]
     #[arg(long, value_delimiter = ',')]
     floods: Vec<flood::FloodKind>,
+    /// In `flood`, give each matcher, the validators, the gateway and the honest client their own cores
+    #[arg(long, conflicts_with = "directory")]
+    pin_nodes: bool,
     /// Run `rotation`, `rotate-validators`, `bad-receipts` or `flood` on this generated cluster, which `bexley-scenario cluster
     /// start` has started on each of its hosts
     #[arg(long, value_name = "DIR")]
@@ -85,7 +88,7 @@ pub async fn run_scenario(arguments: RunArguments) -> Result<()> {
 }
 
 async fn run_checks(arguments: RunArguments) -> Result<()> {
-    let RunArguments { name, size, no_floods, .. } = arguments;
+    let RunArguments { name, size, no_floods, pin_nodes, .. } = arguments;
     let floods = arguments.floods.clone();
     let flood_cores = (name == Scenario::Flood).then(flood::reserve_flood_cores).transpose()?;
     let harness = &start_harness(arguments).await?;
@@ -98,6 +101,9 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
         Scenario::Flood => {
+            if pin_nodes {
+                flood::pin_nodes(harness.get_cluster())?;
+            }
             flood::run_checks(harness, size, &floods, flood_cores.unwrap_or_default()).await?
         }
     }

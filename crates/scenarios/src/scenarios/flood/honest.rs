@@ -4,6 +4,7 @@
 //! cancels it, so none earns allowance by fees. Latency runs from the scheduled time.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::{
         Arc, Mutex,
@@ -66,16 +67,29 @@ pub struct WindowOutcomes {
     pub sent_count: usize,
     pub errors: Vec<String>,
     /// Ascending. A failure has the largest latency.
-    latencies: Vec<(Duration, Path)>,
+    /// The last field is the scheduled time, from the start of the window.
+    latencies: Vec<(Duration, Path, Duration)>,
 }
 
 impl WindowOutcomes {
     pub fn compute_p99_ms(&self, path: Path) -> f64 {
         let latencies: Vec<_> = self.latencies.iter().filter(|sample| sample.1 == path).collect();
         match latencies.get(latencies.len() * 99 / 100) {
-            Some((Duration::MAX, _)) | None => f64::INFINITY,
-            Some((latency, _)) => latency.as_secs_f64() * 1e3,
+            Some((Duration::MAX, ..)) | None => f64::INFINITY,
+            Some((latency, ..)) => latency.as_secs_f64() * 1e3,
         }
+    }
+
+    /// Tells a stall from a steady delay.
+    pub fn describe_acks(&self) -> String {
+        let acks: Vec<_> =
+            self.latencies.iter().filter(|sample| sample.1 == Path::Matcher).collect();
+        let mut slowest_ms = BTreeMap::new();
+        slowest_ms.extend(
+            acks.iter().map(|(latency, _, offset)| (offset.as_secs(), latency.as_millis())),
+        );
+        let median = acks.get(acks.len() / 2).map_or(Duration::MAX, |sample| sample.0);
+        format!("p50 is {median:.1?}, and each second's slowest {:?} ms", slowest_ms.values())
     }
 }
 
@@ -190,10 +204,14 @@ impl HonestLoad {
         for sample in samples.iter().filter(|sample| window.contains(&sample.scheduled_at)) {
             let outcome = sample.outcome.as_ref()?;
             errors.extend(outcome.as_ref().err().cloned());
-            latencies.push((*outcome.as_ref().unwrap_or(&Duration::MAX), sample.path));
+            latencies.push((
+                *outcome.as_ref().unwrap_or(&Duration::MAX),
+                sample.path,
+                sample.scheduled_at - window.start,
+            ));
         }
         drop(samples);
-        latencies.sort_by_key(|(latency, _)| *latency);
+        latencies.sort_by_key(|(latency, ..)| *latency);
         Some(WindowOutcomes { sent_count: latencies.len(), errors, latencies })
     }
 }

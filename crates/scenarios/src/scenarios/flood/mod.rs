@@ -23,7 +23,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::thread::CpuSet;
 use tokio::time::{Instant, sleep};
 
-pub use self::cores::reserve_flood_cores;
+pub use self::cores::{pin_nodes, reserve_flood_cores};
 use self::{
     accounts::{Accounts, place_bids},
     floods::Flood,
@@ -47,6 +47,8 @@ const FLOOD_SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FloodKind {
+    /// The control: 10 requests a second, which show how much p99 varies by itself
+    Control,
     MissingCancels,
     Unlocks,
     IdleIocs,
@@ -215,6 +217,7 @@ impl FloodScenario<'_> {
         let trader = harness.create_probe()?;
         let create_colluders = || (0..COLLUDER_COUNT).map(|_| harness.create_probe());
         match kind {
+            FloodKind::Control => flood.send_at_rate(trader, cancel, 10),
             FloodKind::MissingCancels => flood.send_full_requests(trader, cancel),
             FloodKind::Unlocks => flood.send_full_requests(trader, unlock),
             FloodKind::IdleIocs => flood.send_full_requests(trader, ioc),
@@ -335,7 +338,8 @@ fn check_latencies(harness: &Harness, measurements: &[Measurement]) {
         let flooded_ms = paths.map(|path| flooded.compute_p99_ms(path));
         let ratios = [0, 1].map(|index| flooded_ms[index] / calm_ms[index]);
         let claim = format_args!(
-            "{kind:?}: p99 is {flooded_ms:.0?} ms; acks take {ratios:.2?} times calm (limit {MAX_P99_RATIO})"
+            "{kind:?}: p99 is {flooded_ms:.0?} ms; acks take {ratios:.2?} times calm (limit {MAX_P99_RATIO}); {}",
+            flooded.describe_acks()
         );
         harness.report.check_timing(ratios.iter().all(|ratio| *ratio <= MAX_P99_RATIO), claim);
     }
