@@ -1,5 +1,5 @@
 //! Removes orders that are due to close: by their own expiry, their account's lock or scheduled
-//! cancel, a market halt, or a large `cancel_all`.
+//! cancel, or a market halt.
 //!
 //! Removal is spread over blocks. A due order never matches in the meantime, because the books
 //! consult `find_closing_status` and a halted market admits no order.
@@ -15,7 +15,6 @@ enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
     Market(MarketId),
-    ClosedOrders(AccountId),
 }
 
 impl MatchingEngine {
@@ -24,7 +23,9 @@ impl MatchingEngine {
     pub fn get_next_due_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_first_expiry().map(|(time, _)| time.add_us(1));
         let trigger = self.clearing.timers.get_first_trigger().map(|(time, _)| time.add_us(1));
-        let backlog = self.find_due_work().map(|_| self.clearing.get_log_time());
+        let has_backlog =
+            self.find_due_work().is_some() || self.books.find_closed_account().is_some();
+        let backlog = has_backlog.then(|| self.clearing.get_log_time());
         [self.get_batch_close_time(), expiry, trigger, backlog].into_iter().flatten().min()
     }
 
@@ -46,8 +47,7 @@ impl MatchingEngine {
             return Some(DueWork::Account(account));
         }
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
-        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market))
-            .or_else(|| self.books.find_closed_account().map(DueWork::ClosedOrders))
+        self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -58,9 +58,6 @@ impl MatchingEngine {
             self.expiry_budget -= match work {
                 DueWork::Account(account) => self.close_due_account(account, budget).max(1),
                 DueWork::Market(market) => self.close_market_orders(market, budget),
-                DueWork::ClosedOrders(account) => {
-                    self.books.remove_closed_orders((account, None), budget, &mut self.clearing)
-                }
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
                     1

@@ -163,6 +163,7 @@ impl MatchingEngine {
             usage.push(std::mem::take(&mut self.clearing.usage));
         }
         self.close_due_orders();
+        self.remove_deferred_orders();
         let closes_batch = header.ends_epoch() || payloads.iter().any(LogPayload::is_settlement);
         self.finish_block(closes_batch, results, usage)
     }

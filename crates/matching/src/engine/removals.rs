@@ -11,6 +11,7 @@ use crate::book::BookListener;
 const FREE_REMOVAL_COUNT: usize = 64;
 /// What a block's actions may fill or remove in addition. It costs about as much as a full block.
 const MAX_SWEPT_ORDERS_PER_BLOCK: usize = 32_768;
+const MAX_DEFERRED_REMOVALS_PER_BLOCK: usize = 512;
 
 /// The orders that the current block's actions swept beyond `FREE_REMOVAL_COUNT` each.
 #[derive(Clone, Default)]
@@ -44,10 +45,24 @@ impl MatchingEngine {
             return books.close_account_orders(scope, usize::MAX, status, clearing);
         }
         let closed_count = books.mark_orders_closed(scope, status, clearing.request_expires_at);
+        let free_count = if closed_count <= FREE_REMOVAL_COUNT { FREE_REMOVAL_COUNT } else { 0 };
         let removed_count =
-            books.remove_closed_orders(scope, FREE_REMOVAL_COUNT + *expiry_budget, clearing);
-        *expiry_budget -= removed_count.saturating_sub(FREE_REMOVAL_COUNT);
+            books.remove_closed_orders(scope, free_count + *expiry_budget, clearing);
+        *expiry_budget -= removed_count.saturating_sub(free_count);
         closed_count
+    }
+
+    /// Ends a block's requests. Nobody waits for these removals, and the block's acks do, so they
+    /// are few.
+    pub(super) fn remove_deferred_orders(&mut self) {
+        let mut budget = self.expiry_budget.min(MAX_DEFERRED_REMOVALS_PER_BLOCK);
+        while budget > 0
+            && let Some(account) = self.books.find_closed_account()
+        {
+            let count =
+                self.books.remove_closed_orders((account, None), budget, &mut self.clearing);
+            (budget, self.expiry_budget) = (budget - count, self.expiry_budget - count);
+        }
     }
 
     /// Repeats a failing `check` after removing each of the account's closed orders, which still count

@@ -3,7 +3,9 @@
 //! It is an output only: no state and no result depends on it.
 
 use bexley_ledger::Ledger;
-use bexley_types::{AccountId, Action, ActionEffect, ActionResult, FeeRates, Fill, Market, Request};
+use bexley_types::{
+    AccountId, Action, ActionEffect, ActionResult, FeeRates, Fill, Market, Request,
+};
 
 /// Searching this many levels or orders takes about as long as executing one action.
 const VISITS_PER_WORK_UNIT: usize = 16;

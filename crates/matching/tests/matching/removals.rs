@@ -32,7 +32,7 @@ fn count_removals(exchange: &Exchange) -> usize {
 
 #[test]
 fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
-    for (rules_version, expected_count) in [(RulesVersion::V1, 40_000), (RulesVersion::V2, 2_112)] {
+    for (rules_version, expected_count) in [(RulesVersion::V1, 40_000), (RulesVersion::V2, 2_048)] {
         let mut exchange = create_full_account(rules_version);
         let result = exchange.submit_action(ALICE, CANCEL_ALL);
         assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 40_000 }));
@@ -43,7 +43,7 @@ fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
         assert!(!exchange.engine.is_effective_cancel(ALICE, &create_cancel(0)));
         while exchange.engine.get_next_due_time().is_some() {
             exchange.execute_block(0, Vec::new());
-            assert!((1..=2_048).contains(&count_removals(&exchange)));
+            assert!((1..=512).contains(&count_removals(&exchange)));
         }
         assert_eq!(exchange.list_levels(Side::Sell), []);
         assert_eq!(exchange.get_claims(ALICE, BASE), (0, 0));
@@ -68,7 +68,7 @@ fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
     let trigger_at = Some(exchange.get_log_time().add_us(BLOCK_INTERVAL_US + 1));
     exchange.submit_action(ALICE, Action::ScheduleCancelAll { trigger_at }).unwrap();
     assert_eq!(exchange.enter_order(ALICE, create_ask(ORDER_COUNT, 1, 1)).resting_lots, 1);
-    assert_eq!(count_removals(&exchange), 2_112);
+    assert_eq!(count_removals(&exchange), 2_048);
     assert_eq!(exchange.engine.get_trading_account(ALICE).unwrap().open_orders.len(), 1);
 }
 
