@@ -152,6 +152,9 @@ impl Ingress {
         {
             admission.expire_requests(now);
         }
+        while admission.find_release_time().is_some_and(|time| context.is_due(time)) {
+            admission.release_queued(now);
+        }
         self.send_answers(context);
         self.deferred.start_task()
     }

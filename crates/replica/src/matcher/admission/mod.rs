@@ -1,12 +1,13 @@
 //! Decides when this matcher's requests may enter the order log; see `docs/limits.md`.
 //!
 //! While the pipeline has room, a request enters at once, in constant time. Otherwise it waits in
-//! a fair queue. Accounts above their allowance share a small window of their own, so they never
+//! a fair queue. Accounts above their allowance share a small, paced window of their own, so they never
 //! fill the pipeline. A cancel that can remove an order passes the queue, but never a request of its
 //! own flow that names the same order.
 
 mod cancels;
 mod deferred;
+mod excess_pace;
 mod inspection;
 mod meter;
 mod queue;
@@ -25,7 +26,10 @@ use bexley_types::{
 
 pub(super) use self::deferred::DeferredRequests;
 pub(crate) use self::inspection::Inspection;
-use self::{cancels::CancelClaims, meter::UsageMeter, queue::FairQueue, window::Window};
+use self::{
+    cancels::CancelClaims, excess_pace::ExcessPace, meter::UsageMeter, queue::FairQueue,
+    window::Window,
+};
 use crate::Caller;
 
 /// Until an overload is sustained, the window is at least this, so that jitter holds no order.
@@ -34,11 +38,8 @@ const OVERLOAD_WORK: usize = 2_048;
 const CANCEL_WINDOW_COUNT: usize = 4;
 /// Even a cancel that can remove an order waits above this.
 const MAX_PIPELINE_WORK: usize = 32_768;
-/// The window of the accounts above their allowance, and the smaller one that applies while other
-/// matchers serve such accounts too.
+/// The window of the accounts above their allowance.
 const EXCESS_WINDOW_WORK: usize = 1_024;
-const SHARED_EXCESS_WINDOW_WORK: usize = 128;
-const EXCESS_SHARING_US: u64 = 200 * MILLISECOND_US;
 /// What a request's signature check adds to its work in that window.
 const SIGNATURE_WORK: usize = 3;
 /// More than one of 12 matchers gets in a second with 230,000 actions.
@@ -154,7 +155,7 @@ pub(super) struct Admission {
     /// Since when the normal lane has had a queue.
     backlogged_at: Option<MonotonicTime>,
     overloaded_until: MonotonicTime,
-    excess_shared_until: MonotonicTime,
+    excess_pace: ExcessPace,
     /// A leaky bucket of the log's unexecuted actions.
     unexecuted_drained_at: MonotonicTime,
 }
@@ -304,11 +305,11 @@ impl Admission {
                 pipeline.normal < self.window.get_size()
             }
             Lane::Normal => pipeline.normal < self.window.get_size().max(OVERLOAD_WORK),
-            Lane::Excess if queued_work > 0 => false,
-            Lane::Excess if now < self.excess_shared_until => {
-                pipeline.excess < SHARED_EXCESS_WINDOW_WORK
+            Lane::Excess => {
+                queued_work == 0
+                    && pipeline.excess < EXCESS_WINDOW_WORK
+                    && now >= self.excess_pace.get_next_release_time()
             }
-            Lane::Excess => pipeline.excess < EXCESS_WINDOW_WORK,
         }
     }
 
@@ -323,12 +324,15 @@ impl Admission {
             Lane::Normal => PipelineWork { normal: work, excess: 0 },
             Lane::Excess => PipelineWork { normal: 0, excess: work + SIGNATURE_WORK },
         };
+        if lane == Lane::Excess {
+            self.excess_pace.record_release(now, pipeline_work.excess);
+        }
         self.pipeline.add_work(pipeline_work);
         self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
     }
 
     /// Releases the queued requests that fit. An account may have used its allowance meanwhile.
-    fn release_queued(&mut self, now: MonotonicTime) {
+    pub fn release_queued(&mut self, now: MonotonicTime) {
         while let Some((lane, key)) = self.queue.find_first_flow(&self.meter)
             && self.has_capacity(now, lane)
             && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
@@ -343,6 +347,14 @@ impl Admission {
         }
         let is_backlogged = self.queue.get_lane_work(Lane::Normal) > 0;
         self.backlogged_at = is_backlogged.then(|| self.backlogged_at.unwrap_or(now));
+    }
+
+    /// Returns when `release_queued` must run next, if a request waits only for time to pass.
+    pub fn find_release_time(&self) -> Option<MonotonicTime> {
+        let is_waiting = self.queue.get_lane_work(Lane::Excess) > 0
+            && self.queue.get_lane_work(Lane::Normal) == 0
+            && self.pipeline.excess < EXCESS_WINDOW_WORK;
+        is_waiting.then(|| self.excess_pace.get_next_release_time())
     }
 
     pub fn has_queue(&self) -> bool {
@@ -382,8 +394,9 @@ impl Admission {
 
     /// Charges for one executed payload, of this matcher if `is_own` and else of another.
     pub fn record_usage(&mut self, now: MonotonicTime, usage: &PayloadUsage, is_own: bool) {
-        if self.meter.record_usage(usage) > 0 && !is_own {
-            self.excess_shared_until = now.add_us(EXCESS_SHARING_US);
+        let excess_work = self.meter.record_usage(usage);
+        if !is_own {
+            self.excess_pace.record_foreign_work(now, excess_work);
         }
         let cost_us =
             usage.unexecuted_action_count as u64 * SECOND_US / UNEXECUTED_ACTIONS_PER_SECOND;

@@ -184,16 +184,29 @@ fn a_full_queue_refuses_the_heaviest_account_and_serves_the_lightest() {
 }
 
 #[test]
-fn accounts_above_their_allowance_share_a_small_window() {
-    let mut matcher = TestMatcher::new();
-    for account in (4..32).cycle().take(28 * 20) {
-        matcher.record_usage(account, 400, 0);
-        matcher.send_actions(account, vec![create_amend(0)]);
+fn accounts_above_their_allowance_get_a_rate_that_more_matchers_do_not_multiply() {
+    for (matcher_count, expected_rates) in
+        [(1, 27_000..31_000), (2, 18_000..22_000), (12, 35_000..45_000)]
+    {
+        let (mut matcher, mut total_count) = (TestMatcher::new(), 0);
+        (4..32).for_each(|account| matcher.record_usage(account, 400, 0));
+        matcher.now = matcher.now.add_us(SECOND_US);
+        for millisecond in 0..2_000 {
+            matcher.now = matcher.now.add_us(MILLISECOND_US);
+            matcher.send_actions(4 + millisecond % 28, vec![create_amend(0); 64]);
+            let id = matcher.send_actions(MAKER, vec![create_amend(0)]);
+            let released = std::mem::take(&mut matcher.admission.released);
+            assert!(released.iter().any(|waiting| waiting.caller.call_id == id));
+            for waiting in released {
+                matcher.admission.finish_work(matcher.now, waiting.pipeline_work);
+                if waiting.caller.call_id != id {
+                    matcher.record_usage(FLOODER, 64 * (matcher_count - 1), 0);
+                    total_count += u32::from(millisecond >= 1_000) * 64 * matcher_count;
+                }
+            }
+        }
+        assert!(expected_rates.contains(&total_count), "{matcher_count}: {total_count}");
     }
-    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
-    let released_ids = matcher.take_released_ids();
-    assert_eq!(released_ids.len(), SHARED_EXCESS_WINDOW_WORK / (1 + SIGNATURE_WORK) + 1);
-    assert_eq!(released_ids.last(), Some(&id));
 }
 
 #[test]
@@ -260,8 +273,8 @@ fn a_cancel_takes_no_excess_orders_around_the_queue() {
     matcher.record_usage(FLOODER, 400, 0);
     let ids = [(); 8].map(|()| matcher.send_actions(FLOODER, vec![create_amend(0); 256]));
     let cancel_id = matcher.send_actions(FLOODER, vec![CANCEL_ALL]);
-    assert_eq!(matcher.take_released_ids(), [&ids[..4], &[cancel_id]].concat());
-    assert!(matcher.take_refusals().iter().map(|(id, _)| id).eq(&ids[4..]));
+    assert_eq!(matcher.take_released_ids(), [&ids[..2], &[cancel_id]].concat());
+    assert!(matcher.take_refusals().iter().map(|(id, _)| id).eq(&ids[2..]));
 }
 
 #[test]
