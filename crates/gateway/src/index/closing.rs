@@ -5,7 +5,7 @@
 
 use bexley_types::{MarketId, SECOND_US, Timestamp, client_protocol::LogPosition};
 
-use super::{BlockEntries, Index};
+use super::{BlockEntries, Index, IndexState};
 
 impl Index {
     pub fn get_closed_time(&self) -> Timestamp {
@@ -22,20 +22,26 @@ impl Index {
         let _ = self.closed_time.subscribe().wait_for(|time| time.0 / SECOND_US >= time_s).await;
     }
 
-    /// Records that the order log had no unresolved receipt at `position`.
+    /// Records that the order log had no unresolved receipt at `position`. It takes effect once the
+    /// position's settlement block is written, and no later position replaces it until then.
     pub fn record_idle_log(&self, position: LogPosition) {
-        let block_time = {
-            let state = self.state.lock();
-            let is_written = state.written.height >= position.settlement_height
-                && state.written.book_generation == position.book_generation;
-            is_written.then_some(state.written_clocks.0)
-        };
-        block_time.inspect(|time| self.raise_closed_time(position.log_time.min(*time)));
+        self.state.lock().idle_position.get_or_insert(position);
+        self.apply_idle_position();
     }
 
     pub(super) fn record_written_block(&self, entries: &BlockEntries) {
         if let Some(last_fill) = entries.fills.last() {
             self.raise_closed_time(last_fill.log_time.min(entries.block.timestamp));
+        }
+        self.apply_idle_position();
+    }
+
+    fn apply_idle_position(&self) {
+        let IndexState { written, written_clocks, idle_position, .. } = &mut *self.state.lock();
+        if let Some(position) = idle_position.take_if(|it| written.height >= it.settlement_height)
+            && written.book_generation == position.book_generation
+        {
+            self.raise_closed_time(position.log_time.min(written_clocks.0));
         }
     }
 

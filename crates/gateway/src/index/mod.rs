@@ -28,6 +28,7 @@ use std::{
 
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, FillId, LedgerTime, MarketId, Timestamp,
+    client_protocol::LogPosition,
 };
 use candles::OpenCandles;
 pub use candles::{CandleRecord, select_resolution};
@@ -82,6 +83,8 @@ struct IndexState {
     written: Arc<Checkpoint>,
     /// Of the block at `written.height`.
     written_clocks: (Timestamp, LedgerTime),
+    /// See `record_idle_log`.
+    idle_position: Option<LogPosition>,
     /// The blocks after `written.height`.
     staged: VecDeque<Arc<BlockEntries>>,
 }
@@ -151,7 +154,12 @@ impl Index {
             unindexed_transaction_height: unindexed_height.0.into(),
             closed_time: watch::Sender::default(),
             database,
-            state: Mutex::new(IndexState { written, written_clocks, staged: VecDeque::new() }),
+            state: Mutex::new(IndexState {
+                written,
+                written_clocks,
+                idle_position: None,
+                staged: VecDeque::new(),
+            }),
             day_cache: Mutex::default(),
             writer: Mutex::new(Writer {
                 fills: FillWriter::open(fill_directory.clone())?,
