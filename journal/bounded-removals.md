@@ -26,6 +26,9 @@ Only the last was built.
 - *A bounded sweep must drop its remainder.* That is still true. But it takes 32,768 orders in one block, each of which cost a unit of
   allowance to place, and it affects only long sweeps in that block. Without the bound, the same orders stall every market.
 
+The first version counted fills against the same 32,768 (`328826b`). That cut short the benchmark's own sweep of 40,000 fills, so fills
+have a budget of their own, of 262,144.
+
 The ack's `order_count` needs each list's length, so a list's head now holds it, and every removal looks the head up.
 
 Admission's window for large removals, its set of large accounts, and the inspection of their `cancel_all`s are gone.

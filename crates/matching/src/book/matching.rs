@@ -6,7 +6,7 @@ use bexley_types::{
     ActionError, Fill, OrderEffect, SelfTradeMode, TimeInForce, client_protocol::OrderStatus,
 };
 
-use super::{BookListener, Order, OrderBooks, OrderSlot, levels::Level};
+use super::{BookListener, Order, OrderBooks, OrderSlot, Sweep, levels::Level};
 
 /// Counts the levels and orders that one check visits.
 struct Scan {
@@ -133,30 +133,33 @@ impl OrderBooks {
         effect: &mut OrderEffect,
         listener: &mut impl BookListener,
     ) -> bool {
-        let (mut swept_count, mut is_cancelled) = (0, false);
+        let (mut sweep, mut is_cancelled) = (Sweep::default(), false);
         while taker.remaining_lots > 0
             && !is_cancelled
             && let Some(slot) = self.levels.find_maker_slot(&taker.terms)
         {
-            if swept_count == listener.get_sweep_limit() {
+            let limit = listener.get_sweep_limit();
+            if sweep.fill_count == limit.fill_count || sweep.removal_count == limit.removal_count {
                 is_cancelled = true;
                 break;
             }
-            swept_count += 1;
             let maker = self.get_order(slot);
             if let Some(status) = self.find_closing_status(maker, listener) {
                 self.close_order(slot, status, listener);
+                sweep.removal_count += 1;
             } else if maker.account != taker.account {
                 effect.filled_lots += self.fill_order(slot, taker, listener);
-                effect.fill_count += 1;
+                sweep.fill_count += 1;
             } else {
                 if taker.terms.self_trade_mode != SelfTradeMode::CancelTaker {
                     self.close_order(slot, OrderStatus::Cancelled, listener);
+                    sweep.removal_count += 1;
                 }
                 is_cancelled = taker.terms.self_trade_mode != SelfTradeMode::CancelMaker;
             }
         }
-        listener.record_sweep(swept_count);
+        effect.fill_count = sweep.fill_count as u32;
+        listener.record_sweep(sweep);
         is_cancelled
     }
 

@@ -21,7 +21,7 @@ use bexley_types::{
 };
 use closures::{Closure, ClosureKey};
 use levels::PriceLevels;
-pub use order::{BookListener, Order};
+pub use order::{BookListener, Order, Sweep};
 pub(crate) use prefetch::OrderHint;
 use slots::OrderSlots;
 pub(crate) use slots::{SlotCursor, SlotEntry};

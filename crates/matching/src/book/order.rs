@@ -69,6 +69,17 @@ impl Order {
     }
 }
 
+/// The resting orders that actions filled, and those that they removed without a fill.
+#[derive(Clone, Copy, Default)]
+pub struct Sweep {
+    pub fill_count: usize,
+    pub removal_count: usize,
+}
+
+impl Sweep {
+    pub const UNLIMITED: Self = Self { fill_count: usize::MAX, removal_count: usize::MAX };
+}
+
 /// Receives every change to the books, in order.
 pub trait BookListener {
     /// Returns the closing status of a resting order that must no longer match.
@@ -84,14 +95,13 @@ pub trait BookListener {
     /// A check visited `visit_count` levels and orders, and rejected the order.
     fn record_failed_scan(&mut self, _account: AccountId, _visit_count: usize) {}
 
-    /// Returns how many resting orders the next action may fill or remove. It is at least
-    /// `get_scan_limit`, so an order that passed its check is never cut short.
-    fn get_sweep_limit(&self) -> usize {
-        usize::MAX
+    /// Returns what the next action may sweep. Both counts are at least `get_scan_limit`, so an order
+    /// that passed its check is never cut short.
+    fn get_sweep_limit(&self) -> Sweep {
+        Sweep::UNLIMITED
     }
 
-    /// An action filled or removed `order_count` resting orders.
-    fn record_sweep(&mut self, _order_count: usize) {}
+    fn record_sweep(&mut self, _sweep: Sweep) {}
 
     fn record_fill(&mut self, market: MarketId, fill: Fill);
 

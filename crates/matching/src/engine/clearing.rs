@@ -17,7 +17,7 @@ use super::{
     usage::PayloadUsage,
 };
 use crate::{
-    book::{BookListener, Order},
+    book::{BookListener, Order, Sweep},
     collections::RetentionLog,
 };
 
@@ -138,15 +138,16 @@ impl BookListener for Clearing {
 
     fn get_scan_limit(&self, account: AccountId) -> usize {
         let limit = self.scan_budget.get_scan_limit(self.ledger.get_rules_version(), account);
-        limit.min(self.get_sweep_limit())
+        let Sweep { fill_count, removal_count } = self.get_sweep_limit();
+        limit.min(fill_count).min(removal_count)
     }
 
-    fn get_sweep_limit(&self) -> usize {
+    fn get_sweep_limit(&self) -> Sweep {
         self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version())
     }
 
-    fn record_sweep(&mut self, order_count: usize) {
-        self.sweep_budget.record_sweep(order_count);
+    fn record_sweep(&mut self, sweep: Sweep) {
+        self.sweep_budget.record_sweep(sweep);
     }
 
     fn record_failed_scan(&mut self, account: AccountId, visit_count: usize) {

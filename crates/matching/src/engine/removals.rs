@@ -5,28 +5,35 @@
 use bexley_types::{AccountId, ActionError, MarketId, RulesVersion, client_protocol::OrderStatus};
 
 use super::MatchingEngine;
-use crate::book::BookListener;
+use crate::book::{BookListener, Sweep};
 
-/// Any action may fill or remove this many orders, whatever the block's other actions did.
+/// Any action may fill this many orders and remove as many, whatever the block's other actions did.
 const FREE_REMOVAL_COUNT: usize = 64;
-/// What a block's actions may fill or remove in addition. It costs about as much as a full block.
-const MAX_SWEPT_ORDERS_PER_BLOCK: usize = 32_768;
+/// What a block's actions may sweep in addition. The removals cost about as much as a full block.
+/// Fills are what a trader asks and pays for, so only a sweep that takes about half a second ends.
+const MAX_BLOCK_SWEEP: Sweep = Sweep { fill_count: 262_144, removal_count: 32_768 };
 const MAX_DEFERRED_REMOVALS_PER_BLOCK: usize = 512;
 
-/// The orders that the current block's actions swept beyond `FREE_REMOVAL_COUNT` each.
+/// What the current block's actions swept beyond `FREE_REMOVAL_COUNT` each.
 #[derive(Clone, Default)]
-pub struct SweepBudget(usize);
+pub struct SweepBudget(Sweep);
 
 impl SweepBudget {
-    pub fn get_sweep_limit(&self, rules_version: RulesVersion) -> usize {
+    pub fn get_sweep_limit(&self, rules_version: RulesVersion) -> Sweep {
         if rules_version < RulesVersion::V2 {
-            return usize::MAX;
+            return Sweep::UNLIMITED;
         }
-        FREE_REMOVAL_COUNT + MAX_SWEPT_ORDERS_PER_BLOCK.saturating_sub(self.0)
+        let compute_limit =
+            |max_count: usize, count| FREE_REMOVAL_COUNT + max_count.saturating_sub(count);
+        Sweep {
+            fill_count: compute_limit(MAX_BLOCK_SWEEP.fill_count, self.0.fill_count),
+            removal_count: compute_limit(MAX_BLOCK_SWEEP.removal_count, self.0.removal_count),
+        }
     }
 
-    pub fn record_sweep(&mut self, order_count: usize) {
-        self.0 += order_count.saturating_sub(FREE_REMOVAL_COUNT);
+    pub fn record_sweep(&mut self, sweep: Sweep) {
+        self.0.fill_count += sweep.fill_count.saturating_sub(FREE_REMOVAL_COUNT);
+        self.0.removal_count += sweep.removal_count.saturating_sub(FREE_REMOVAL_COUNT);
     }
 }
 
@@ -74,14 +81,14 @@ impl MatchingEngine {
     ) -> Result<(), ActionError> {
         let (mut result, mut removed_count) = (check(self), 0);
         while result.is_err()
-            && removed_count < self.clearing.get_sweep_limit()
+            && removed_count < self.clearing.get_sweep_limit().removal_count
             && [market, None].into_iter().any(|market| {
                 self.books.remove_closed_orders((account, market), 1, &mut self.clearing) > 0
             })
         {
             (result, removed_count) = (check(self), removed_count + 1);
         }
-        self.clearing.record_sweep(removed_count);
+        self.clearing.record_sweep(Sweep { fill_count: 0, removal_count: removed_count });
         result
     }
 }

@@ -13,14 +13,14 @@ const CANCEL_ALL: Action = Action::CancelAll { market: None };
 const ORDER_COUNT: u64 = 40_000;
 
 /// `ALICE` has as many asks as she may, and they reserve all her base asset.
-fn create_full_account(rules_version: RulesVersion) -> Exchange {
+fn create_full_account(rules_version: RulesVersion, order_count: u64) -> Exchange {
     let mut exchange = Exchange::with_config(|config| {
         config.rules_version = rules_version;
-        config.parameters.max_open_orders_per_account = ORDER_COUNT as u32;
+        config.parameters.max_open_orders_per_account = order_count as u32;
         config.market.base_atoms_per_lot = 1_000;
-        config.locked = Amount(ORDER_COUNT * 1_000);
+        config.locked = Amount(order_count * 1_000);
     });
-    let results = exchange.submit_actions(ALICE, (0..ORDER_COUNT).map(|id| create_ask(id, 1, 1)));
+    let results = exchange.submit_actions(ALICE, (0..order_count).map(|id| create_ask(id, 1, 1)));
     assert!(results.iter().all(Result::is_ok));
     exchange
 }
@@ -33,7 +33,7 @@ fn count_removals(exchange: &Exchange) -> usize {
 #[test]
 fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
     for (rules_version, expected_count) in [(RulesVersion::V1, 40_000), (RulesVersion::V2, 2_048)] {
-        let mut exchange = create_full_account(rules_version);
+        let mut exchange = create_full_account(rules_version, ORDER_COUNT);
         let result = exchange.submit_action(ALICE, CANCEL_ALL);
         assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 40_000 }));
         assert_eq!(count_removals(&exchange), expected_count);
@@ -41,6 +41,7 @@ fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
         assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Cancelled));
         assert!(!exchange.engine.is_effective_cancel(ALICE, &CANCEL_ALL));
         assert!(!exchange.engine.is_effective_cancel(ALICE, &create_cancel(0)));
+        exchange.restart_engine();
         while exchange.engine.get_next_due_time().is_some() {
             exchange.execute_block(0, Vec::new());
             assert!((1..=512).contains(&count_removals(&exchange)));
@@ -53,7 +54,7 @@ fn a_large_cancel_all_takes_effect_at_once_and_leaves_over_several_blocks() {
 
 #[test]
 fn new_orders_reuse_the_ids_funds_and_count_of_cancelled_ones() {
-    let mut exchange = create_full_account(RulesVersion::V2);
+    let mut exchange = create_full_account(RulesVersion::V2, ORDER_COUNT);
     let unlock = Action::Unlock { asset: BASE, amount: Amount(5_000_000) };
     let asks = [create_ask(0, 2, 1), create_ask(ORDER_COUNT, 2, 9_000)].map(Action::Place);
     let results = exchange.submit_actions(ALICE, [CANCEL_ALL, asks[0], asks[1], unlock]);
@@ -64,7 +65,7 @@ fn new_orders_reuse_the_ids_funds_and_count_of_cancelled_ones() {
 
 #[test]
 fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
-    let mut exchange = create_full_account(RulesVersion::V2);
+    let mut exchange = create_full_account(RulesVersion::V2, ORDER_COUNT);
     let trigger_at = Some(exchange.get_log_time().add_us(BLOCK_INTERVAL_US + 1));
     exchange.submit_action(ALICE, Action::ScheduleCancelAll { trigger_at }).unwrap();
     assert_eq!(exchange.enter_order(ALICE, create_ask(ORDER_COUNT, 1, 1)).resting_lots, 1);
@@ -74,25 +75,29 @@ fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
 
 #[test]
 fn a_sweep_beyond_the_blocks_budget_loses_its_remainder() {
-    for is_cancelled in [false, true] {
-        let mut exchange = create_full_account(RulesVersion::V2);
+    let [v1, v2] = [RulesVersion::V1, RulesVersion::V2];
+    for (rules_version, order_count, is_cancelled, expected_counts) in [
+        (v1, 263_000, false, [263_000, 0]),
+        (v2, 263_000, false, [262_208, 64]),
+        (v2, ORDER_COUNT, true, [0, 0]),
+    ] {
+        let mut exchange = create_full_account(rules_version, order_count);
         if is_cancelled {
             exchange.submit_action(ALICE, CANCEL_ALL).unwrap();
         }
         let fok = set_time_in_force(TimeInForce::Fok, create_bid(3, 1, 65));
-        let results =
-            exchange.submit_actions(BOB, [create_bid(1, 1, 40_000), create_bid(2, 1, 65), fok]);
-        for (result, fill_count) in results.iter().zip([32_832, 64]) {
+        let results = exchange
+            .submit_actions(BOB, [create_bid(1, 1, order_count), create_bid(2, 1, 65), fok]);
+        for (result, expected_count) in results.iter().zip(expected_counts) {
             let Ok(ActionEffect::Order(effect)) = result else { panic!("{result:?}") };
-            let expected_count = if is_cancelled { 0 } else { fill_count };
-            assert_eq!((effect.fill_count, effect.resting_lots), (expected_count, 0));
+            assert_eq!(effect.fill_count, expected_count);
         }
-        assert_eq!(results[2], Err(ActionError::ScanLimitExceeded));
-        assert_eq!(exchange.get_order_status(BOB, 1), Some(OrderStatus::Cancelled));
-        assert_eq!(exchange.list_levels(Side::Buy), []);
+        if rules_version == v2 {
+            assert_eq!(results[2], Err(ActionError::ScanLimitExceeded));
+            assert_eq!(exchange.get_order_status(BOB, 1), Some(OrderStatus::Cancelled));
+            assert_eq!(exchange.list_levels(Side::Buy), []);
+        }
     }
-    let mut exchange = create_full_account(RulesVersion::V1);
-    assert_eq!(exchange.enter_order(BOB, create_bid(1, 1, 40_000)).fill_count, 40_000);
 }
 
 fn create_random_action(rng: &mut ChaCha8Rng, log_time: Timestamp) -> Action {
