@@ -116,6 +116,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [simulator-design](simulator-design.md) | The deterministic simulator |
 | [fault-test-design](fault-test-design.md) | The black-box fault test |
 | [fuzzing](fuzzing.md) | Fuzz targets, and what they found |
+| [withdrawal-resolution](withdrawal-resolution.md) | Paying or refunding a withdrawal once, and statements |
 | [defaults-and-formats](defaults-and-formats.md) | Safe defaults, and fixtures of released formats |
 | [examples-and-deployment](examples-and-deployment.md) | Running the documented commands in tests |
 | [cluster-tooling](cluster-tooling.md) | 1,000 node processes on one machine |

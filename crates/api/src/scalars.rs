@@ -25,6 +25,25 @@ impl FromStr for Uint64 {
     }
 }
 
+/// A signed integer in decimal.
+#[derive(Clone, Copy, Debug, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[schema(value_type = String, pattern = "^-?[0-9]{1,39}$")]
+pub struct Int128(pub i128);
+
+impl fmt::Display for Int128 {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for Int128 {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
 super::json_types! {
     /// Microseconds on the ledger clock, which starts at 0 in the genesis block and pauses while
     /// the chain is halted. It is not a Unix time.
@@ -87,5 +106,7 @@ mirror_enums! {
     SelfTradeMode(types::SelfTradeMode) { CancelMaker, CancelTaker, CancelBoth }
     OrderStatus(types::client_protocol::OrderStatus) { Resting, Filled, Cancelled, Expired, Rejected }
     MarketStatus(types::MarketStatus) { Open, CancelOnly, Halted }
+    WithdrawalStatus(types::WithdrawalStatus) { Pending, Paid, Refunded, MismatchedRefund, Untracked }
+    ChangeKind(types::ChangeKind) { Deposit, Withdrawal, Refund, Transfer, Fill, Fee, Rebate }
     EpochStatus(types::EpochStatus) { Active, Sealed, Draining, Closed }
 }

@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, ChainParameters, ExecutedTransaction, FeeRates, Fill, GovernanceOperation,
-    IssuerCommand, IssuerOperation, LedgerTime, Market, MarketId, OwnerOperation, Receipt,
-    ReceiptBody, ReceiptOutcome, SettlementBlock, SettlementContent, Side, Transaction,
-    TransactionEffect,
+    IssuerCommand, IssuerOperation, LedgerTime, Market, OwnerOperation, Receipt, ReceiptBody,
+    ReceiptOutcome, SettlementBlock, SettlementContent, Side, Transaction, TransactionEffect,
     client_protocol::{AccountSelector, AccountView},
 };
 
@@ -65,25 +64,6 @@ impl Account {
     }
 }
 
-/// Why an account's total of available and locked funds changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    Deposit { deposit_sequence: u64 },
-    Withdrawal,
-    Transfer,
-    Fill { market: MarketId, fill_sequence: u64 },
-    Fee { market: MarketId, fill_sequence: u64 },
-    Rebate { market: MarketId, fill_sequence: u64 },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BalanceChange {
-    pub cause: Cause,
-    pub asset: AssetId,
-    pub atoms: i128,
-    pub counterparty: Option<AccountId>,
-}
-
 pub struct Bookkeeper {
     parameters: ChainParameters,
     clock: LedgerTime,
@@ -92,8 +72,6 @@ pub struct Bookkeeper {
     accounts: Vec<Account>,
     /// The genesis supply, plus deposits, minus withdrawals.
     supplies: BTreeMap<AssetId, i128>,
-    /// The account whose changes are recorded, and those that are not taken yet.
-    observed: Option<(AccountId, Vec<BalanceChange>)>,
 }
 
 fn read_accounts(ledger: &Ledger) -> impl Iterator<Item = Account> {
@@ -115,45 +93,7 @@ impl Bookkeeper {
             markets: genesis_ledger.get_markets().to_vec(),
             accounts: read_accounts(genesis_ledger).collect(),
             supplies: read_supplies(genesis_ledger),
-            observed: None,
         }
-    }
-
-    pub fn observe_account(&mut self, account: AccountId) {
-        self.observed = Some((account, Vec::new()));
-    }
-
-    /// Returns the observed account's changes since the last call.
-    pub fn take_changes(&mut self) -> Vec<BalanceChange> {
-        self.observed.as_mut().map(|(_, changes)| std::mem::take(changes)).unwrap_or_default()
-    }
-
-    pub fn has_account(&self, account: AccountId) -> bool {
-        (account.0 as usize) < self.accounts.len()
-    }
-
-    fn record_change(&mut self, account: AccountId, change: BalanceChange) {
-        if let Some((_, changes)) = self.observed.as_mut().filter(|it| it.0 == account) {
-            changes.extend((change.atoms != 0).then_some(change));
-        }
-    }
-
-    /// Like `move_funds`, for a payment that changes both totals.
-    fn pay_funds(
-        &mut self,
-        cause: Cause,
-        (payer, source): (AccountId, Funds),
-        (payee, target): (AccountId, Funds),
-        atoms: i128,
-    ) -> Result<(), Violation> {
-        let (Funds::Available(asset) | Funds::Locked(asset)) = source;
-        for (account, other, atoms) in [(payer, payee, -atoms), (payee, payer, atoms)] {
-            self.record_change(
-                account,
-                BalanceChange { cause, asset, atoms, counterparty: Some(other) },
-            );
-        }
-        self.move_funds((payer, source), (payee, target), atoms)
     }
 
     /// `ledger` has executed the same blocks.
@@ -211,12 +151,10 @@ impl Bookkeeper {
 
     fn change_supply(
         &mut self,
-        cause: Cause,
         id: AccountId,
         asset: AssetId,
         change: i128,
     ) -> Result<(), Violation> {
-        self.record_change(id, BalanceChange { cause, asset, atoms: change, counterparty: None });
         *self.supplies.entry(asset).or_default() += change;
         self.add_funds(id, Funds::Available(asset), change)
     }
@@ -249,19 +187,18 @@ impl Bookkeeper {
 
     fn apply_issuer_command(
         &mut self,
-        IssuerCommand { asset, deposit_sequence, operation, .. }: IssuerCommand,
+        IssuerCommand { asset, operation, .. }: IssuerCommand,
         effect: TransactionEffect,
     ) -> Result<(), Violation> {
-        let cause = Cause::Deposit { deposit_sequence };
         match (operation, effect) {
             (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account }) => {
                 if account.0 as usize == self.accounts.len() {
                     self.accounts.push(Account::default());
                 }
-                self.change_supply(cause, account, asset, amount.0.into())
+                self.change_supply(account, asset, amount.0.into())
             }
             (IssuerOperation::Refund { account, amount, .. }, _) => {
-                self.change_supply(cause, account, asset, amount.0.into())
+                self.change_supply(account, asset, amount.0.into())
             }
             _ => Ok(()),
         }
@@ -275,11 +212,11 @@ impl Bookkeeper {
         let min_deadline = self.clock.add_us(self.parameters.receipt_ttl_us);
         match *operation {
             OwnerOperation::Withdraw { asset, amount, .. } => {
-                self.change_supply(Cause::Withdrawal, id, asset, -i128::from(amount.0))
+                self.change_supply(id, asset, -i128::from(amount.0))
             }
             OwnerOperation::Transfer { recipient, asset, amount } => {
                 let funds = Funds::Available(asset);
-                self.pay_funds(Cause::Transfer, (id, funds), (recipient, funds), amount.0.into())
+                self.move_funds((id, funds), (recipient, funds), amount.0.into())
             }
             OwnerOperation::Lock { asset, amount, lock_deadline } => {
                 let account = self.get_account(id)?;
@@ -327,18 +264,18 @@ impl Bookkeeper {
                         format!("market {} is not listed", receipt.market),
                     )
                 })?;
-                receipt.iter_fills().try_for_each(|fill| {
-                    self.settle_fill((receipt.market, &market), fee_rates, fill, deadline)
-                })
+                receipt
+                    .iter_fills()
+                    .try_for_each(|(_, fill)| self.settle_fill(&market, fee_rates, fill, deadline))
             }
         }
     }
 
     fn settle_fill(
         &mut self,
-        (market_id, market): (MarketId, &Market),
+        market: &Market,
         rates: FeeRates,
-        (fill_sequence, fill): (u64, &Fill),
+        fill: &Fill,
         deadline: LedgerTime,
     ) -> Result<(), Violation> {
         self.require_lock(fill.maker_account, deadline)?;
@@ -357,21 +294,13 @@ impl Bookkeeper {
             (buyer, seller, market.quote_asset, quote_atoms),
         ];
         for ((payer, payer_rate_ppm), (payee, fee_rate_ppm), asset, atoms) in legs {
-            let cause = Cause::Fill { market: market_id, fill_sequence };
-            self.pay_funds(
-                cause,
-                (payer, Funds::Locked(asset)),
-                (payee, Funds::Locked(asset)),
-                atoms,
-            )?;
+            self.move_funds((payer, Funds::Locked(asset)), (payee, Funds::Locked(asset)), atoms)?;
             let fee = (atoms * fee_rate_ppm.max(0) + 999_999) / 1_000_000;
             let fee_funds = (self.parameters.fee_account, Funds::Available(asset));
-            let cause = Cause::Fee { market: market_id, fill_sequence };
-            self.pay_funds(cause, (payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
+            self.move_funds((payee, Funds::Locked(asset)), fee_funds, fee.min(atoms))?;
             if payer_rate_ppm < 0 {
                 let rebate = (atoms * -payer_rate_ppm / 1_000_000).min(atoms);
-                let cause = Cause::Rebate { market: market_id, fill_sequence };
-                self.pay_funds(cause, fee_funds, (payer, Funds::Locked(asset)), rebate)?;
+                self.move_funds(fee_funds, (payer, Funds::Locked(asset)), rebate)?;
             }
         }
         Ok(())

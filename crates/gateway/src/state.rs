@@ -53,6 +53,10 @@ macro_rules! query_follower {
 }
 pub(crate) use query_follower;
 
+pub fn describe_unindexed_transactions(height: BlockHeight) -> ApiError {
+    ApiError::new(ErrorCode::Syncing, format!("transactions up to height {height} are not indexed"))
+}
+
 impl GatewayState {
     pub async fn query(&self, query: Query) -> ApiResult<Response> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -84,8 +88,13 @@ impl GatewayState {
 
     /// Asks the follower once for each of its heights.
     pub async fn get_ledger(&self) -> ApiResult<Arc<LedgerView>> {
+        self.get_ledger_from(BlockHeight(0)).await
+    }
+
+    /// Like `get_ledger`, but the view is of `min_height` at least.
+    pub async fn get_ledger_from(&self, min_height: BlockHeight) -> ApiResult<Arc<LedgerView>> {
         let (status, cached) = (self.backend.get_status(), self.ledger.lock().clone());
-        let min_height = status.settlement.height;
+        let min_height = min_height.max(status.settlement.height);
         if let Some(ledger) = cached.filter(|ledger| status.is_ready && ledger.height >= min_height)
         {
             return Ok(ledger);
@@ -192,6 +201,24 @@ impl GatewayState {
         Err(ApiError::new(ErrorCode::Syncing, message))
     }
 
+    /// Waits until the index has written the transactions of every block up to `min_height`, and of
+    /// those that are staged now.
+    pub async fn wait_for_transactions(&self, min_height: BlockHeight) -> ApiResult<()> {
+        self.check_index_synced()?;
+        if let height @ BlockHeight(1..) = self.index.get_unindexed_transaction_height() {
+            return Err(describe_unindexed_transactions(height));
+        }
+        let min_height = min_height.max(self.index.get_staged_height());
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while self.index.get_height() < min_height {
+            if Instant::now() >= deadline {
+                return Err(CallError::Behind { height: self.index.get_height() }.into());
+            }
+            sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Runs `read` off the reactor threads, unless the index is rebuilding.
     pub async fn read_index<T: Send + 'static>(
         self: &Arc<Self>,
@@ -217,7 +244,7 @@ impl GatewayState {
         })
     }
 
-    async fn run_blocking<T: Send + 'static>(
+    pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> ApiResult<T> {

@@ -8,6 +8,7 @@
 mod allowance;
 mod amount;
 mod archives;
+mod balance_change;
 mod batch_hash;
 mod block;
 mod byte_arrays;
@@ -46,6 +47,7 @@ mod versions;
 pub use allowance::*;
 pub use amount::*;
 pub use archives::*;
+pub use balance_change::*;
 pub use block::*;
 pub use byte_arrays::*;
 pub use certificate::*;

@@ -1,26 +1,27 @@
-//! Writes every change of one account's balances, from the audit's bookkeeping.
+//! Writes every change of one account's balances, and checks their sum against a replayed ledger.
 
 use std::{collections::BTreeMap, path::Path};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
+use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, BlockHeader, BlockHeight, client_protocol::AccountSelector,
+    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, ExecutedTransaction, FillId,
+    ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp, client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
 use super::{
-    table::{TableWriter, format_time},
+    table::{TableWriter, escape_formula, format_time},
     verified_chain::VerifiedChain,
 };
-use crate::{
-    bookkeeping::{BalanceChange, Bookkeeper, Cause},
-    chain::BlockChecker,
-    history::load_genesis_ledger,
-};
+use crate::history::load_genesis_ledger;
 
-const HEADER: &str =
-    "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,deposit_sequence";
+const HEADER: &str = "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,\
+                      deposit_sequence,payout_sequence,reference";
+
+/// Available plus locked atoms, without zero balances.
+type Totals = BTreeMap<AssetId, i128>;
 
 /// Selects the blocks whose timestamp is at least `from` and below `to`.
 #[derive(Clone, Copy, Default)]
@@ -39,48 +40,87 @@ pub struct StatementSummary {
 }
 
 struct Statement {
+    account: AccountId,
     table: TableWriter,
-    totals: BTreeMap<AssetId, i128>,
-    is_open: bool,
+    /// `None` before the period.
+    totals: Option<Totals>,
 }
 
 impl Statement {
-    /// Writes the balances after `header`, once.
-    fn write_opening_balances(&mut self, header: &BlockHeader) -> Result<()> {
-        if std::mem::replace(&mut self.is_open, true) {
+    fn read_totals(&self, ledger: &Ledger) -> Option<Totals> {
+        Some(ledger.get_account_view(AccountSelector::Id(self.account))?.iter_totals().collect())
+    }
+
+    /// Writes the balances of `ledger`, once.
+    fn write_opening_balances(&mut self, ledger: &Ledger) -> Result<()> {
+        if self.totals.is_some() {
             return Ok(());
         }
-        let time = format_time(header.timestamp)?;
-        for (asset, total) in self.totals.iter().filter(|(_, total)| **total != 0) {
-            let row = (header.height.0, "opening_balance", asset.0, total, total, &time, [""; 4]);
-            self.table.write_row(row)?;
+        let (height, time) = (ledger.get_height().0, format_time(ledger.get_timestamp())?);
+        let totals = self.read_totals(ledger).unwrap_or_default();
+        for (asset, total) in self.totals.insert(totals) {
+            self.table.write_row((
+                height,
+                "opening_balance",
+                asset.0,
+                *total,
+                *total,
+                &time,
+                [""; 6],
+            ))?;
         }
         Ok(())
     }
 
-    fn apply_change(&mut self, header: &BlockHeader, change: BalanceChange) -> Result<()> {
-        let BalanceChange { cause, asset, atoms, counterparty } = change;
-        let total = self.totals.entry(asset).or_default();
-        *total += atoms;
-        if !self.is_open {
-            return Ok(());
+    /// `ledger` has executed `block`.
+    fn write_changes(&mut self, ledger: &Ledger, block: &SettlementBlock) -> Result<()> {
+        let Some(totals) = &mut self.totals else { return Ok(()) };
+        let BlockHeader { height, timestamp, .. } = *block.block.get_header();
+        for change in list_changes(self.account, ledger, block) {
+            let total = totals.entry(change.asset).or_default();
+            *total += change.atoms;
+            let fill = change.fill_id.map(|id| (id.market.0, id.fill_sequence));
+            self.table.write_row((
+                (height.0, change.kind, change.asset.0, change.atoms, *total),
+                (format_time(timestamp)?, change.counterparty.map(|account| account.0)),
+                (fill.unzip(), change.deposit_sequence, change.payout_sequence),
+                escape_formula(&change.reference),
+            ))?;
         }
-        let (kind, fill, deposit_sequence) = match cause {
-            Cause::Deposit { deposit_sequence } => ("deposit", None, Some(deposit_sequence)),
-            Cause::Withdrawal => ("withdrawal", None, None),
-            Cause::Transfer => ("transfer", None, None),
-            Cause::Fill { market, fill_sequence } => {
-                ("fill", Some((market.0, fill_sequence)), None)
-            }
-            Cause::Fee { market, fill_sequence } => ("fee", Some((market.0, fill_sequence)), None),
-            Cause::Rebate { market, fill_sequence } => {
-                ("rebate", Some((market.0, fill_sequence)), None)
-            }
-        };
-        let references = (counterparty.map(|account| account.0), fill.unzip(), deposit_sequence);
-        let time = format_time(header.timestamp)?;
-        self.table.write_row((header.height.0, kind, asset.0, atoms, *total, time, references))
+        Ok(())
     }
+}
+
+fn list_changes(
+    account: AccountId,
+    ledger: &Ledger,
+    block: &SettlementBlock,
+) -> Vec<BalanceChange> {
+    let transactions = block.block.get_transactions().iter();
+    let mut changes: Vec<_> =
+        transactions.flat_map(ExecutedTransaction::list_balance_changes).collect();
+    let fee_account = ledger.get_parameters().fee_account;
+    for (batch, receipt, outcome) in block.iter_receipts() {
+        let (ReceiptBody::Fills { fee_rates, .. }, ReceiptOutcome::Settled) =
+            (&receipt.body, outcome)
+        else {
+            continue;
+        };
+        let (book_generation, market) = (batch.get_header().book_generation, receipt.market);
+        for (fill_sequence, fill) in receipt.iter_fills() {
+            if [fill.maker_account, fill.taker_account, fee_account].contains(&account) {
+                let fill_id = FillId { book_generation, market, fill_sequence };
+                let market = &ledger.get_markets()[usize::from(market.0)];
+                changes.extend(fill.iter_balance_changes(fill_id, market, *fee_rates, fee_account));
+            }
+        }
+    }
+    changes.retain(|change| change.account == account);
+    changes
+}
+
+fn is_reached(timestamp: Timestamp, time: jiff::Timestamp) -> bool {
+    i128::from(timestamp.0) >= time.as_microsecond().into()
 }
 
 pub fn export_statement(
@@ -90,50 +130,36 @@ pub fn export_statement(
     path: &Path,
 ) -> Result<StatementSummary> {
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--from is not before --to");
-    let ledger = load_genesis_ledger(cluster)?;
-    let view = ledger.get_account_view(AccountSelector::Id(account));
-    let totals = (view.iter().flat_map(|view| &view.balances))
-        .map(|row| (row.asset, i128::from(row.available.0) + i128::from(row.locked.0)))
-        .collect();
     let mut statement =
-        Statement { table: TableWriter::create(path, HEADER)?, totals, is_open: false };
-    let mut bookkeeper = Bookkeeper::new(&ledger);
-    bookkeeper.observe_account(account);
-    let mut parent = BlockHeader::from_genesis(&cluster.genesis);
-    let mut has_later_block = false;
+        Statement { account, table: TableWriter::create(path, HEADER)?, totals: None };
+    let (mut ledger, mut has_later_block) = (load_genesis_ledger(cluster)?, false);
     let mut chain = VerifiedChain::open(cluster, "Exporting the statement")?;
     while let Some(block) = chain.read_block()? {
-        let header = block.block.get_header();
-        let is_reached =
-            |time: jiff::Timestamp| i128::from(header.timestamp.0) >= time.as_microsecond().into();
-        has_later_block = to.is_some_and(is_reached);
+        let BlockHeader { height, timestamp, .. } = *block.block.get_header();
+        has_later_block = to.is_some_and(|to| is_reached(timestamp, to));
         if has_later_block {
             break;
-        } else if from.is_none_or(is_reached) {
-            statement.write_opening_balances(&parent)?;
+        } else if from.is_none_or(|from| is_reached(timestamp, from)) {
+            statement.write_opening_balances(&ledger)?;
         }
-        let content = header.as_settlement().context("a stored block is not a settlement block")?;
-        (bookkeeper.check_block(&block, content))
-            .map_err(|violation| anyhow!("block {} fails the audit: {violation}", header.height))?;
-        bookkeeper
-            .take_changes()
-            .into_iter()
-            .try_for_each(|it| statement.apply_change(header, it))?;
-        parent = header.clone();
+        (ledger.apply_finalized_block(&block))
+            .with_context(|| format!("block {height} is invalid"))?;
+        statement.write_changes(&ledger, &block)?;
     }
     chain.verify_finality()?;
-    let last_time = format_time(parent.timestamp)?;
+    let last_time = format_time(ledger.get_timestamp())?;
     ensure!(
         to.is_none() || has_later_block,
         "--to is after the newest block, which is of {last_time}"
     );
-    ensure!(bookkeeper.has_account(account), "account {account} does not exist at {last_time}");
-    statement.write_opening_balances(&parent)?;
+    let expected = (statement.read_totals(&ledger))
+        .with_context(|| format!("account {account} does not exist at {last_time}"))?;
+    statement.write_opening_balances(&ledger)?;
+    let mut totals = statement.totals.unwrap_or_default();
     let closing_balances =
-        statement.totals.iter().map(|(asset, total)| (asset.0, total.to_string())).collect();
-    Ok(StatementSummary {
-        row_count: statement.table.finish()?,
-        height: parent.height,
-        closing_balances,
-    })
+        totals.iter().map(|(asset, total)| (asset.0, total.to_string())).collect();
+    totals.retain(|_, total| *total != 0);
+    ensure!(totals == expected, "the rows sum to {totals:?}, but the ledger has {expected:?}");
+    let row_count = statement.table.finish()?;
+    Ok(StatementSummary { row_count, height: ledger.get_height(), closing_balances })
 }

@@ -32,6 +32,7 @@ pub struct ExtraWeight(pub u32);
 
 fn get_read_weight(route: &str) -> u32 {
     let reads_storage = route.ends_with("/proof")
+        || route.ends_with("/statement")
         || route.starts_with("/v1/receipts/")
         || route.starts_with("/v1/transactions/")
         || matches!(route, "/v1/blocks/{height}" | "/v1/genesis");

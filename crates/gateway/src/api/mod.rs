@@ -10,8 +10,10 @@ mod paging;
 mod receipts;
 mod rejections;
 mod relay;
+mod statements;
 mod stream;
 mod transactions;
+mod withdrawals;
 
 use std::sync::Arc;
 
@@ -79,6 +81,10 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(accounts::get_order))
         .routes(routes!(accounts::get_balance_proof))
         .routes(routes!(accounts::get_demo_key))
+        .routes(routes!(statements::get_statement))
+        .routes(routes!(withdrawals::list_withdrawals))
+        .routes(routes!(withdrawals::get_withdrawal))
+        .routes(routes!(withdrawals::get_withdrawal_proof))
         .routes(routes!(relay::submit_request))
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::get_transaction))

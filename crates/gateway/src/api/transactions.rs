@@ -4,9 +4,7 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use bexley_api::{
-    ApiError, ApiResult, ErrorCode, TransactionLookup, TransactionResult, Uint64, get_variant_name,
-};
+use bexley_api::{ApiResult, TransactionLookup, TransactionResult, Uint64, get_variant_name};
 use bexley_client::{ClientError, FinalTransaction};
 use bexley_types::{
     BlockHeight, Digest, SettlementBlock, Transaction, TransactionEffect, TransactionError,
@@ -19,7 +17,7 @@ use std::sync::Arc;
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
     listener::ClientConnection,
-    state::{SharedState, query_follower},
+    state::{SharedState, describe_unindexed_transactions, query_follower},
 };
 
 /// Returns the block that executed the transaction, and its outcome.
@@ -32,8 +30,7 @@ async fn find_execution(
     let Some(location) = state.read_index(move |index| index.find_transaction(digest)).await?
     else {
         if unindexed_height.0 > 0 {
-            let message = format!("transactions up to height {unindexed_height} are not indexed");
-            return Err(ApiError::new(ErrorCode::Syncing, message));
+            return Err(describe_unindexed_transactions(unindexed_height));
         }
         return Ok(None);
     };

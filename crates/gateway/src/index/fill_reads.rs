@@ -148,7 +148,7 @@ impl Index {
     }
 
     /// Yields the runs in `heights` that `state` has written and retains.
-    fn scan_runs(
+    pub(super) fn scan_runs(
         &self,
         state: &IndexState,
         owner: RunOwner,
@@ -164,7 +164,7 @@ impl Index {
         })
     }
 
-    fn create_reader<'a>(&'a self, state: &'a IndexState) -> FillReader<'a> {
+    pub(super) fn create_reader<'a>(&'a self, state: &'a IndexState) -> FillReader<'a> {
         FillReader::new(&self.fill_directory, &state.written.segments)
     }
 }

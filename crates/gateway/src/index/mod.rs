@@ -9,10 +9,12 @@ mod candles;
 mod closing;
 mod fill_log;
 mod fill_reads;
+mod funds;
 mod json;
 mod pruning;
 mod reads;
 mod records;
+mod statements;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -38,10 +40,12 @@ use fjall::{
     Database, Keyspace, KeyspaceCreateOptions,
     config::{FilterPolicy, PartitioningPolicy},
 };
+pub use funds::NumberedWithdrawal;
 use parking_lot::Mutex;
 pub use reads::{Page, PageRange};
 pub use records::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use statements::{Balances, StatementReader};
 use tokio::sync::watch;
 pub use transactions::{TransactionRecord, list_transactions};
 
@@ -64,6 +68,8 @@ pub enum IndexError {
     Checksum { height: BlockHeight, offset: u64 },
     #[error("the checkpoint at height {height} has an invalid height or segment list")]
     InvalidCheckpoint { height: BlockHeight },
+    #[error("withdrawal {sequence} has no record")]
+    MissingWithdrawal { sequence: u64 },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -113,6 +119,8 @@ pub struct Index {
     candles: Keyspace,
     /// Digest, failure flag and height to `TransactionLocation`.
     transactions: Keyspace,
+    /// See `funds::Table`.
+    funds: Keyspace,
     metadata: Keyspace,
     unindexed_transaction_height: AtomicU64,
     closed_time: watch::Sender<Timestamp>,
@@ -143,13 +151,14 @@ impl Index {
         let written_clocks = last_block.unwrap_or_default().get_clocks();
         let unindexed_height = transactions::load_unindexed_height(&metadata, written.height)?;
         let fill_directory = directory.join("fills");
-        Ok(Self {
+        let index = Self {
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
             fill_heights: open_keyspace(FILL_HEIGHTS_KEYSPACE)?,
             receipts: open_keyspace(RECEIPTS_KEYSPACE)?,
             blocks,
             candles: open_keyspace("candles")?,
             transactions: open_keyspace("transactions")?,
+            funds: open_keyspace("funds")?,
             metadata,
             unindexed_transaction_height: unindexed_height.0.into(),
             closed_time: watch::Sender::default(),
@@ -168,7 +177,11 @@ impl Index {
                 first_height,
             }),
             fill_directory,
-        })
+        };
+        if unindexed_height.0 == 0 {
+            index.number_withdrawals(&index.writer.lock())?;
+        }
+        Ok(index)
     }
 
     /// Returns the height of the last written block.

@@ -3,11 +3,14 @@
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bexley_client::has_consumed_sequence;
-use bexley_types::{BlockHeight, Digest, SettlementBlock};
+use bexley_types::{BlockHeader, BlockHeight, Digest, SettlementBlock};
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
-use super::{Index, IndexError, read_value, reads::find_first_value, writes::encode_value};
+use super::{
+    Index, IndexError, funds::FundsEntries, read_value, reads::find_first_value,
+    writes::encode_value,
+};
 
 const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height";
 
@@ -20,19 +23,24 @@ pub struct TransactionLocation {
     pub index: u32,
 }
 
-pub type TransactionRecord = (Digest, TransactionLocation);
+pub struct TransactionRecord {
+    pub(super) digest: Digest,
+    pub(super) location: TransactionLocation,
+    pub(super) funds: FundsEntries,
+}
 
 /// Omits the outcomes that say nothing about another copy of the same transaction.
 pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
-    let height = block.block.get_header().height;
+    let BlockHeader { height, timestamp, .. } = *block.block.get_header();
     (block.block.get_transactions().iter().zip(0..))
         .filter(|(executed, _)| has_consumed_sequence(executed))
         .map(|(executed, index)| {
             let has_failed = executed.outcome.is_err();
-            (
-                executed.transaction.compute_digest(),
-                TransactionLocation { has_failed, height, index },
-            )
+            TransactionRecord {
+                digest: executed.transaction.compute_digest(),
+                location: TransactionLocation { has_failed, height, index },
+                funds: FundsEntries::new(executed, timestamp),
+            }
         })
         .collect()
 }
@@ -59,7 +67,7 @@ impl Index {
     ) -> Result<Option<TransactionLocation>, IndexError> {
         let state = self.get_state();
         let records = state.staged.iter().flat_map(|entries| &entries.transactions);
-        let staged = records.filter(|record| record.0 == digest).map(|record| record.1);
+        let staged = records.filter(|record| record.digest == digest).map(|record| record.location);
         let keys = create_transaction_key(digest, false, BlockHeight(0))
             ..=create_transaction_key(digest, true, BlockHeight(u64::MAX));
         Ok(staged.chain(find_first_value(&self.transactions, keys)?).min())
@@ -80,6 +88,11 @@ impl Index {
         self.insert_transactions(&mut batch, records);
         batch.insert(&self.metadata, UNINDEXED_HEIGHT_KEY, encode_value(&unindexed_height));
         batch.commit()?;
+        // No block is written between the numbering and the new height.
+        let writer = self.writer.lock();
+        if unindexed_height.0 == 0 {
+            self.number_withdrawals(&writer)?;
+        }
         self.unindexed_transaction_height.store(unindexed_height.0, Release);
         Ok(())
     }
@@ -89,7 +102,8 @@ impl Index {
         batch: &mut OwnedWriteBatch,
         records: &[TransactionRecord],
     ) {
-        for (digest, location) in records {
+        for record @ TransactionRecord { digest, location, .. } in records {
+            self.insert_funds(batch, record);
             let key = create_transaction_key(*digest, location.has_failed, location.height);
             batch.insert(&self.transactions, key, encode_value(location));
         }

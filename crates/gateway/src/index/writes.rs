@@ -43,6 +43,11 @@ impl Index {
             batch.commit()?;
         }
         let entries = &state.staged[0];
+        if entries.transactions.iter().any(|record| record.funds.has_withdrawal())
+            && self.get_unindexed_transaction_height().0 == 0
+        {
+            self.number_withdrawals(&writer)?;
+        }
         let mut state = self.state.lock();
         (state.written, state.written_clocks) = (Arc::new(checkpoint), entries.block.get_clocks());
         state.staged.pop_front();

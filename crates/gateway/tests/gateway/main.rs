@@ -4,6 +4,7 @@ mod cluster;
 mod encoding;
 mod feeds;
 mod freshness;
+mod funds;
 mod harness;
 mod history;
 mod index;

@@ -52,7 +52,8 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
          markets/0/units?price=1&quantity=1 markets/0/book markets/0/candles?interval_s=60 \
          markets/0/price-bands markets/0/ticker markets/0/trades fills/0-0-1 fills/0-0-1/proof receipts/0/0 \
          accounts/{BUYER} accounts/{SELLER}/orders accounts/{BUYER}/orders/1 owners/{owner_key} \
-         accounts/{BUYER}/fills accounts/{BUYER}/markets/0/fills"
+         accounts/{BUYER}/fills accounts/{BUYER}/markets/0/fills accounts/{BUYER}/statement \
+         withdrawals"
     );
     let mut untested: BTreeSet<_> = DOCUMENT["paths"].as_object().unwrap().keys().collect();
     for path in paths.split_whitespace().map(|path| format!("/v1/{path}")) {
@@ -68,6 +69,8 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
         "/v1/stream",
         "/v1/transactions",
         "/v1/transactions/{digest}",
+        "/v1/withdrawals/{sequence}",
+        "/v1/withdrawals/{sequence}/proof",
     ];
     assert_eq!(Vec::from_iter(untested), expected);
     assert_eq!(gateway.send_call("/openapi.json", None), (200, DOCUMENT.clone()));

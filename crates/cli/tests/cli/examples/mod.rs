@@ -77,6 +77,11 @@ fn runs_the_governance_and_proof_examples() {
 }
 
 #[test]
+fn runs_the_issuer_examples() {
+    run_script(&Workspace::new(), include_str!("issuers.bash"));
+}
+
+#[test]
 fn runs_the_operations_examples() {
     run_script(&Workspace::new(), include_str!("operations.bash"));
 }

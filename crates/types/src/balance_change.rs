@@ -1,0 +1,156 @@
+//! The rows of a statement: each change of an account's total of available and locked funds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, AssetId, ExecutedTransaction, FeeRates, Fill, FillFees, FillId,
+    IssuerCommand, IssuerOperation, Market, OwnerOperation, Side, Transaction, TransactionEffect,
+    client_protocol::AccountView,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Deposit,
+    Withdrawal,
+    /// Of a withdrawal.
+    Refund,
+    Transfer,
+    Fill,
+    Fee,
+    Rebate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BalanceChange {
+    pub account: AccountId,
+    pub kind: ChangeKind,
+    pub asset: AssetId,
+    pub atoms: i128,
+    pub counterparty: Option<AccountId>,
+    pub fill_id: Option<FillId>,
+    pub deposit_sequence: Option<u64>,
+    pub payout_sequence: Option<u64>,
+    /// The issuer's reference, or a withdrawal's destination.
+    pub reference: String,
+}
+
+impl BalanceChange {
+    fn new(account: AccountId, kind: ChangeKind, asset: AssetId, atoms: i128) -> Self {
+        Self {
+            account,
+            kind,
+            asset,
+            atoms,
+            counterparty: None,
+            fill_id: None,
+            deposit_sequence: None,
+            payout_sequence: None,
+            reference: String::new(),
+        }
+    }
+
+    fn for_payment(
+        kind: ChangeKind,
+        (payer, payee): (AccountId, AccountId),
+        asset: AssetId,
+        amount: Amount,
+    ) -> [Self; 2] {
+        [(payer, payee, -1), (payee, payer, 1)].map(|(account, other, sign)| Self {
+            counterparty: Some(other),
+            ..Self::new(account, kind, asset, sign * i128::from(amount.0))
+        })
+    }
+
+    fn for_issuer_command(command: IssuerCommand, effect: TransactionEffect) -> Option<Self> {
+        let (account, kind, amount, payout_sequence) = match (command.operation, effect) {
+            (IssuerOperation::Deposit { amount, .. }, TransactionEffect::Deposited { account }) => {
+                (account, ChangeKind::Deposit, amount, None)
+            }
+            (IssuerOperation::Refund { payout_sequence, account, amount }, _) => {
+                (account, ChangeKind::Refund, amount, Some(payout_sequence))
+            }
+            _ => return None,
+        };
+        Some(Self {
+            deposit_sequence: Some(command.deposit_sequence),
+            payout_sequence,
+            reference: command.reference,
+            ..Self::new(account, kind, command.asset, amount.0.into())
+        })
+    }
+}
+
+impl AccountView {
+    /// Yields each asset's available plus locked atoms, unless they are 0.
+    pub fn iter_totals(&self) -> impl Iterator<Item = (AssetId, i128)> {
+        (self.balances.iter())
+            .map(|row| (row.asset, i128::from(row.available.0) + i128::from(row.locked.0)))
+            .filter(|(_, atoms)| *atoms != 0)
+    }
+}
+
+impl ExecutedTransaction {
+    /// Omits changes of 0 atoms.
+    pub fn list_balance_changes(&self) -> Vec<BalanceChange> {
+        let Ok(effect) = self.outcome else { return Vec::new() };
+        let mut changes = Vec::new();
+        if let Some(command) = self.transaction.to_issuer_command() {
+            changes.extend(BalanceChange::for_issuer_command(command, effect));
+        } else if let Some(withdrawal) = self.to_withdrawal() {
+            let (kind, atoms) = (ChangeKind::Withdrawal, -i128::from(withdrawal.amount.0));
+            changes.push(BalanceChange {
+                payout_sequence: withdrawal.payout_sequence,
+                reference: withdrawal.destination,
+                ..BalanceChange::new(withdrawal.account, kind, withdrawal.asset, atoms)
+            });
+        } else if let Transaction::Owner { command, .. } = &self.transaction
+            && let OwnerOperation::Transfer { recipient, asset, amount } = command.operation
+        {
+            let parties = (command.account, recipient);
+            changes.extend(BalanceChange::for_payment(
+                ChangeKind::Transfer,
+                parties,
+                asset,
+                amount,
+            ));
+        }
+        changes.retain(|change| change.atoms != 0);
+        changes
+    }
+}
+
+impl Fill {
+    /// Yields the nonzero changes of a fill that has settled: those of the base asset, and then
+    /// those of the quote asset.
+    pub fn iter_balance_changes(
+        &self,
+        fill_id: FillId,
+        market: &Market,
+        fee_rates: FeeRates,
+        fee_account: AccountId,
+    ) -> impl Iterator<Item = BalanceChange> + use<> {
+        let (base, quote) = (market.compute_base_amount(self.quantity_lots))
+            .zip(market.compute_quote_amount(self.price_ticks, self.quantity_lots))
+            .expect("the amounts of a settled fill do not overflow");
+        let (base, quote) = ((market.base_asset, base), (market.quote_asset, quote));
+        let is_taker_buying = self.taker_side == Side::Buy;
+        let (to_taker, to_maker) = if is_taker_buying { (base, quote) } else { (quote, base) };
+        let FillFees { maker_fee, taker_fee, maker_rebate } =
+            fee_rates.compute_fees(to_maker.1, to_taker.1);
+        let (maker, taker) = (self.maker_account, self.taker_account);
+        let mut payments = [
+            (ChangeKind::Fill, (maker, taker), to_taker.0, to_taker.1),
+            (ChangeKind::Fee, (taker, fee_account), to_taker.0, taker_fee),
+            (ChangeKind::Rebate, (fee_account, maker), to_taker.0, maker_rebate),
+            (ChangeKind::Fill, (taker, maker), to_maker.0, to_maker.1),
+            (ChangeKind::Fee, (maker, fee_account), to_maker.0, maker_fee),
+        ];
+        payments.sort_by_key(|(_, _, asset, _)| *asset != base.0);
+        (payments.into_iter().filter(|(.., amount)| *amount != Amount::ZERO))
+            .flat_map(|(kind, parties, asset, amount)| {
+                BalanceChange::for_payment(kind, parties, asset, amount)
+            })
+            .map(move |change| BalanceChange { fill_id: Some(fill_id), ..change })
+    }
+}
