@@ -1,5 +1,6 @@
-//! The whole engine. Only `execute_block` is timed; it includes the embedded ledger's settlement
-//! of every fill, and excludes signature checks, which precede the log.
+//! The whole engine, as a matcher runs it: it speculates each block, and its ledger starts as a clone
+//! of another. The time includes that ledger's settlement of every fill, and excludes signature checks,
+//! which precede the log.
 
 use std::{
     sync::Arc,
@@ -15,11 +16,13 @@ use bexley_workload::{
     GenerateArguments,
     trace::{TraceRow, compute_trace_funding},
 };
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::Replay;
 
-const LOG_BLOCK_INTERVAL_US: u64 = 2 * MILLISECOND_US;
-const SETTLEMENT_INTERVAL_US: u64 = 20 * MILLISECOND_US;
+const LOG_BLOCK_INTERVAL_US: u64 = 10 * MILLISECOND_US;
+const SETTLEMENT_INTERVAL_US: u64 = 30 * MILLISECOND_US;
+const BATCH_REQUEST_COUNT: usize = 200;
 
 fn create_owner_key(account: AccountId) -> Ed25519PublicKey {
     Ed25519PublicKey(std::array::from_fn(|index| (account.0 + 1).to_le_bytes()[index % 4]))
@@ -43,79 +46,102 @@ pub fn create_genesis(trace: &GenerateArguments) -> Result<TestGenesis> {
     Ok(TestGenesis::from_builder(crypto, config, builder))
 }
 
-struct Driver {
+/// An order log block with its payloads.
+pub type LogBlock = (Block, Vec<LogPayload>);
+
+struct LogBuilder {
     chain: TestChain,
     engine: MatchingEngine,
     header: BlockHeader,
     next_request_id: u64,
     unsubmitted_batches: Vec<ReceiptBatch>,
-    block_durations: Vec<Duration>,
-    fills: Vec<(MarketId, Fill)>,
 }
 
-pub fn replay_trace(
-    rows: &[TraceRow],
-    genesis: &TestGenesis,
-    takes_snapshot: bool,
-) -> Result<Replay> {
-    let mut driver = Driver::new(genesis);
+fn create_anchor(genesis: &TestGenesis) -> BlockHeader {
+    BlockHeader::create_order_log_anchor(&BlockHeader::from_genesis(&genesis.header), Epoch(0))
+}
+
+/// Executes `rows` once, because the log embeds the settlement blocks of its own fills.
+pub fn build_log(rows: &[TraceRow], genesis: &TestGenesis) -> Result<Vec<LogBlock>> {
+    let header = create_anchor(genesis);
+    let mut builder = LogBuilder {
+        chain: TestChain::from_genesis(genesis.clone()),
+        engine: MatchingEngine::new(genesis.create_ledger(), &header),
+        header,
+        next_request_id: 0,
+        unsubmitted_batches: Vec::new(),
+    };
     let get_block_index = |row: &TraceRow| row.time_us / LOG_BLOCK_INTERVAL_US;
-    let blocks: Vec<_> =
-        rows.chunk_by(|left, right| get_block_index(left) == get_block_index(right)).collect();
-    for (index, block_rows) in blocks.iter().enumerate() {
-        driver.execute_block(genesis.header.timestamp.add_us(block_rows[0].time_us), block_rows)?;
-        if takes_snapshot && index == blocks.len() / 2 {
-            let chunks = driver.engine.capture_snapshot();
+    let mut log = (rows.chunk_by(|left, right| get_block_index(left) == get_block_index(right)))
+        .map(|rows| builder.build_block(genesis.header.timestamp.add_us(rows[0].time_us), rows))
+        .collect::<Result<Vec<_>>>()?;
+    log.push(builder.build_block(builder.header.timestamp.add_us(SETTLEMENT_INTERVAL_US), &[])?);
+    Ok(log)
+}
+
+/// Unlike wall time, it excludes the time for which other work has the core.
+fn get_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a clock is not negative")
+}
+
+pub fn replay_log(log: &[LogBlock], genesis: &TestGenesis, takes_snapshot: bool) -> Result<Replay> {
+    let followed_ledger = genesis.create_ledger();
+    let mut engine = MatchingEngine::new(followed_ledger.clone(), &create_anchor(genesis));
+    let (mut durations, mut settlement_time) = (Vec::new(), Duration::ZERO);
+    let (mut fills, mut digest) = (Vec::new(), Digest::ZERO);
+    for (index, (block, payloads)) in log.iter().enumerate() {
+        let started_at = get_thread_time();
+        let result = engine.speculate_block_requests(block, payloads);
+        engine.confirm_speculation();
+        let matched_at = get_thread_time();
+        engine.apply_block_settlement(payloads)?;
+        let finished_at = get_thread_time();
+        durations.push(finished_at - started_at);
+        settlement_time += finished_at - matched_at;
+
+        digest = hash_value(HashDomain::StateDigest, &(digest, &result.results));
+        for bytes in result.closed_batches.iter().flat_map(|batch| batch.get_body().iter()) {
+            let receipt = Receipt::decode(bytes)?;
+            fills.extend(receipt.iter_fills().map(|(_, fill)| (receipt.market, *fill)));
+        }
+        if takes_snapshot && index == log.len() / 2 {
+            let chunks = engine.capture_snapshot();
             std::thread::spawn(|| chunks.count());
         }
     }
-    driver.execute_block(driver.header.timestamp.add_us(SETTLEMENT_INTERVAL_US), &[])?;
     if takes_snapshot {
-        measure_snapshot(&driver.engine, genesis)?;
+        measure_snapshot(&engine, genesis)?;
     }
-    let durations = &mut driver.block_durations;
+    let add_chunk = |digest, chunk| hash_value(HashDomain::StateDigest, &(digest, chunk));
+    let digest = engine.capture_snapshot().fold(digest, add_chunk);
     durations.sort_unstable();
-    let [p50, p99, p999, max] =
-        [500, 990, 999, 1_000].map(|rank| durations[(durations.len() - 1) * rank / 1_000]);
-    println!("execute_block: p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}, max {max:.2?}");
-    Ok(Replay { elapsed: durations.iter().sum(), fills: driver.fills })
+    let [p50, p99, max] = [50, 99, 100].map(|rank| durations[(durations.len() - 1) * rank / 100]);
+    let elapsed = durations.iter().sum();
+    println!(
+        "block p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}; total {elapsed:.0?}, of which \
+         settlement {settlement_time:.0?}; results and state {digest}"
+    );
+    Ok(Replay { elapsed, fills })
 }
 
-impl Driver {
-    fn new(genesis: &TestGenesis) -> Self {
-        let chain = TestChain::from_genesis(genesis.clone());
-        let header = BlockHeader::create_order_log_anchor(&chain.header, Epoch(0));
-        let engine = MatchingEngine::new(genesis.create_ledger(), &header);
-        let (next_request_id, unsubmitted_batches, block_durations, fills) = Default::default();
-        Self { chain, engine, header, next_request_id, unsubmitted_batches, block_durations, fills }
-    }
-
-    fn execute_block(&mut self, timestamp: Timestamp, rows: &[TraceRow]) -> Result<()> {
+impl LogBuilder {
+    fn build_block(&mut self, timestamp: Timestamp, rows: &[TraceRow]) -> Result<LogBlock> {
         (self.header.height, self.header.timestamp) = (self.header.height.next(), timestamp);
         let mut payloads = Vec::new();
         let elapsed_us = timestamp.get_us_since(self.chain.header.timestamp);
         if elapsed_us >= SETTLEMENT_INTERVAL_US {
             let batches = std::mem::take(&mut self.unsubmitted_batches);
-            payloads.push(LogPayload::Settlement(Arc::new(self.chain.commit_block(
-                elapsed_us,
-                &[],
-                &batches,
-            )?)));
+            let settlement = self.chain.commit_block(elapsed_us, &[], &batches)?;
+            payloads.push(LogPayload::Settlement(Arc::new(settlement)));
         }
-        let requests = rows.iter().map(|row| self.create_request(row)).collect();
-        payloads.push(LogPayload::Requests(RequestBatch::new(0, requests)));
+        for batch_rows in rows.chunks(BATCH_REQUEST_COUNT) {
+            let requests = batch_rows.iter().map(|row| self.create_request(row)).collect();
+            payloads.push(LogPayload::Requests(RequestBatch::new(0, requests)));
+        }
         let block = Block::new(self.header.clone(), Vec::new());
-
-        let started_at = Instant::now();
         let closed_batches = self.engine.execute_block(&block, &payloads)?.closed_batches;
-        self.block_durations.push(started_at.elapsed());
-
-        for bytes in closed_batches.iter().flat_map(|batch| batch.get_body().iter()) {
-            let receipt = Receipt::decode(bytes)?;
-            self.fills.extend(receipt.iter_fills().map(|(_, fill)| (receipt.market, *fill)));
-        }
         self.unsubmitted_batches.extend(closed_batches);
-        Ok(())
+        Ok((block, payloads))
     }
 
     fn create_request(&mut self, row: &TraceRow) -> SignedRequest {

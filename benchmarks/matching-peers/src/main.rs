@@ -55,11 +55,12 @@ fn main() -> Result<()> {
         std::iter::from_fn(|| reader.read_row().transpose()).collect::<Result<_>>()?;
     let rows = bare_books::remove_self_trades(rows, &trace);
     let genesis = engine::create_genesis(&trace)?;
+    let log = engine::build_log(&rows, &genesis)?;
     drop(std::hint::black_box(vec![vec![1u8; 4 << 20]; prefault_mib / 4]));
     for _ in 0..repeats {
         let mut replays = vec![
             ("bare books", bare_books::replay_trace(&rows, &trace)),
-            ("engine", engine::replay_trace(&rows, &genesis, snapshot)?),
+            ("engine", engine::replay_log(&log, &genesis, snapshot)?),
         ];
         if !skip_peer {
             replays.push(("orderbook-rs", peer::replay_trace(&rows, trace.markets)));
