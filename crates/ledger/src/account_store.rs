@@ -234,6 +234,7 @@ impl AccountStore {
         self.locks.release_previous_segment(account.0 as usize);
     }
 
+    #[inline]
     pub fn prefetch_credentials(&self, account: AccountId) {
         self.credentials.prefetch_element(account.0 as usize);
     }

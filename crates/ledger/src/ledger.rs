@@ -307,13 +307,21 @@ impl Ledger {
     }
 
     /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
+    #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
         self.accounts.prefetch_credentials(account);
         self.accounts.prefetch_lock(account);
     }
 
+    /// Goes between the other two stages. It has an effect only while a clone shares the accounts.
+    #[inline]
+    pub fn prefetch_overlay_lock(&self, account: AccountId) {
+        self.accounts.prefetch_overlay_lock(account);
+    }
+
     /// Starts loading what `get_locked` reads for the assets of `market`. Call it some time after
     /// `prefetch_account`.
+    #[inline]
     pub fn prefetch_locked_amounts(&self, account: AccountId, market: MarketId) {
         if let Some(market) = self.get_markets().get(usize::from(market.0)) {
             self.accounts.prefetch_locked_amounts(account, [market.base_asset, market.quote_asset]);

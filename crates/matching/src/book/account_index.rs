@@ -51,8 +51,13 @@ impl AccountIndex {
         self.summaries.get(account.0).map_or(0, |summary| summary.order_count)
     }
 
-    pub fn prefetch_list(&self, account: AccountId, market: MarketId) {
+    pub fn prefetch_summary(&self, account: AccountId) {
         self.summaries.prefetch_element(account.0);
+    }
+
+    #[inline]
+    pub fn prefetch_list(&self, account: AccountId, market: MarketId) {
+        self.prefetch_summary(account);
         self.heads.prefetch_slot(self.heads.hash_key((account, market)));
     }
 

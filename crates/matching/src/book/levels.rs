@@ -3,7 +3,7 @@
 //! A book is never crossed, so a market and a price identify a level. A hash table finds it; the
 //! sorted tree is read only when a level is created or removed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 use bexley_types::{MarketId, NewOrder, Side, client_protocol::PriceLevelView};
 
@@ -95,6 +95,23 @@ impl PriceLevels {
         let (sort_key, index) = self.get_side(taker.market, taker.side.get_opposite()).best?;
         // The two sides' sort keys are complements.
         (sort_key <= !compute_sort_key(taker)).then(|| self.levels[index].first_slot)
+    }
+
+    /// Returns the order that `taker` would match after `maker`, which is in `slot`.
+    pub fn find_next_maker_slot(
+        &self,
+        slot: OrderSlot,
+        maker: &NewOrder,
+        taker: &NewOrder,
+    ) -> Option<OrderSlot> {
+        let next = self.links[slot].next;
+        if next != NO_SLOT {
+            return Some(next);
+        }
+        let keys = (Bound::Excluded(compute_sort_key(maker)), Bound::Unbounded);
+        let side = self.get_side(maker.market, maker.side);
+        let (sort_key, index) = side.level_indexes.range(keys).next()?;
+        (*sort_key <= !compute_sort_key(taker)).then(|| self.levels[*index].first_slot)
     }
 
     pub fn prefetch_index(&self, key: LevelKey) {

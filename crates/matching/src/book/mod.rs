@@ -22,7 +22,7 @@ use bexley_types::{
 use closures::{Closure, ClosureKey};
 use levels::PriceLevels;
 pub use order::{BookListener, Order, Sweep};
-pub(crate) use prefetch::OrderHint;
+pub(crate) use prefetch::{MakerSearch, OrderHint};
 use slots::OrderSlots;
 pub(crate) use slots::{SlotCursor, SlotEntry};
 use undo::BookChange;

@@ -30,6 +30,7 @@ use bexley_types::{
 pub use clearing::BookEvent;
 use clearing::Clearing;
 use funds::{BalanceKey, collect_receipt_debits};
+use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
 use speculation::Savepoint;
@@ -153,13 +154,13 @@ impl MatchingEngine {
         self.expiry_budget = expiry::MAX_EXPIRIES_PER_BLOCK;
         let requests: Vec<_> =
             payloads.iter().flat_map(LogPayload::get_requests).map(|s| &s.request).collect();
-        let mut end_index = 0;
+        let (mut end_index, mut prefetcher) = (0, Prefetcher::default());
         for payload in payloads {
             self.close_due_orders();
             let start_index = end_index;
             end_index += payload.get_requests().len();
             self.clearing.usage = PayloadUsage::new(&requests[start_index..end_index]);
-            results.push(self.execute_requests(&requests, start_index..end_index));
+            results.push(self.execute_requests(&requests, start_index..end_index, &mut prefetcher));
             usage.push(std::mem::take(&mut self.clearing.usage));
         }
         self.close_due_orders();

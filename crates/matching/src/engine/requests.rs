@@ -11,7 +11,7 @@ use bexley_types::{
     RequestAck, RequestError, RequestResult, RulesVersion, Timestamp,
 };
 
-use super::{MatchingEngine, order_limits::RequestKey};
+use super::{MatchingEngine, order_limits::RequestKey, prefetch::Prefetcher};
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
@@ -79,9 +79,10 @@ impl MatchingEngine {
         &mut self,
         requests: &[&Request],
         indexes: Range<usize>,
+        prefetcher: &mut Prefetcher,
     ) -> Vec<RequestResult> {
         let execute_at_index = |index| {
-            self.advance_prefetch_pipeline(requests, index);
+            self.prefetch_requests(requests, index, prefetcher);
             self.execute_request(requests[index])
         };
         indexes.map(execute_at_index).collect()

@@ -6,7 +6,7 @@ use std::{io, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_ledger::{LedgerRestorer, SnapshotError};
-use bexley_types::{AccountId, Action, GenesisHeader, Receipt, ReceiptBatch};
+use bexley_types::{AccountId, GenesisHeader, Receipt, ReceiptBatch};
 use borsh::BorshDeserialize;
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     timers::AccountTimers,
 };
 use crate::{
-    book::{OrderHint, OrderSlot, SlotEntry},
+    book::{OrderSlot, SlotEntry},
     collections::Record,
 };
 
@@ -158,10 +158,7 @@ impl MatchingEngine {
     fn index_orders(&mut self, slots: &[OrderSlot]) -> io::Result<()> {
         slots.iter().for_each(|slot| self.books.prefetch_slot(*slot));
         for order in slots.iter().map(|slot| self.books.get_order(*slot)) {
-            let action = Action::Place(order.terms);
-            OrderHint::from_action(order.account, &action)
-                .inspect(|hint| self.prefetch_indexes(*hint, &action));
-            self.clearing.timers.prefetch_account(order.account);
+            self.prefetch_indexing(order.account, order.terms);
         }
         for slot in slots {
             let order = *self.books.get_order(*slot);
