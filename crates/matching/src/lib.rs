@@ -7,6 +7,7 @@
 
 pub mod book;
 mod collections;
+mod encoding;
 mod engine;
 
 pub use engine::{

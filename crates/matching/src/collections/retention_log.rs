@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{ShardedTable, UndoLog};
+use crate::encoding::append_encoding;
 
 const RECORDS_PER_SEGMENT: usize = 2_048;
 /// Bounds the deallocation in one block, and exceeds what a block appends at 400,000 records/s.
@@ -115,8 +116,7 @@ impl RetentionLog {
         retain_until: Timestamp,
         value: &impl Serialize,
     ) {
-        let values = &mut self.segments.open.values;
-        *values = postcard::to_extend(value, std::mem::take(values)).expect("a Vec is unbounded");
+        append_encoding(&mut self.segments.open.values, value);
         self.append_record(key, retain_until);
     }
 

@@ -13,6 +13,8 @@ use bexley_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::append_encoding;
+
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
@@ -190,7 +192,7 @@ impl Batcher {
         let (mut body, mut bytes) = (BatchBody::default(), Vec::new());
         for receipt in self.open_receipts.drain(..) {
             bytes.clear();
-            bytes = postcard::to_extend(&receipt, bytes).expect("a Vec is unbounded");
+            append_encoding(&mut bytes, &receipt);
             assert!(body.try_append(&bytes), "open_byte_count bounds the batch body");
             if let Some(market) = cursor.markets.get_mut(usize::from(receipt.market.0)) {
                 market.open_receipt_index = None;
