@@ -99,7 +99,7 @@ pub fn replay_log(log: &[LogBlock], genesis: &TestGenesis, takes_snapshot: bool)
         durations.push(finished_at - started_at);
         settlement_time += finished_at - matched_at;
 
-        digest = hash_value(HashDomain::StateDigest, &(digest, &result.results));
+        digest = hash_value(HashDomain::StateDigest, &(digest, result.list_results()));
         for bytes in result.closed_batches.iter().flat_map(|batch| batch.get_body().iter()) {
             let receipt = Receipt::decode(bytes)?;
             fills.extend(receipt.iter_fills().map(|(_, fill)| (receipt.market, *fill)));

@@ -56,6 +56,7 @@ impl Driver {
         let elapsed = started_at.elapsed();
         assert!(
             result.results[0]
+                .to_vec()
                 .iter()
                 .all(|ack| ack.as_ref().is_ok_and(|ack| ack.results[0].is_ok()))
         );

@@ -11,6 +11,6 @@ mod encoding;
 mod engine;
 
 pub use engine::{
-    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, PayloadUsage,
-    RestoreError,
+    AdmissionRule, BookEvent, EngineRestorer, LogBlockResult, MatchingEngine, PayloadResults,
+    PayloadUsage, RestoreError,
 };

@@ -102,7 +102,7 @@ fn measure_shape(arguments: GenerateArguments) -> Shape {
         fill_count: result.fill_count as f64,
         ..Shape::default()
     };
-    for (row, result) in rows.iter().zip(&result.results[0]) {
+    for (row, result) in rows.iter().zip(result.results[0].to_vec()) {
         match result.as_ref().unwrap().results[0] {
             Ok(ActionEffect::Order(effect)) => {
                 shape.max_order_fill_count = shape.max_order_fill_count.max(effect.fill_count)

@@ -21,7 +21,8 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
     let (mut first_timestamp, mut time_us, mut inexact_count) = (None, 0, 0u64);
     for block in blocks {
         let block = block?;
-        let (header, results) = (block.block.get_header(), replay.execute_block(&block)?.results);
+        let (header, results) =
+            (block.block.get_header(), replay.execute_block(&block)?.list_results());
         let market_count = replay.get_engine().get_ledger().get_markets().len() as u16;
         for (account, action) in list_executed_actions(header.height, &block.payloads, &results) {
             let origin = *first_timestamp.get_or_insert(header.timestamp);

@@ -133,7 +133,7 @@ impl ClusterState {
             (header.height.next(), header.timestamp.add_us(elapsed_us));
         header.payload_digests = vec![payload.get_digest()];
         let block = Block::new(header.clone(), Vec::new());
-        let mut result = self.engine.execute_block(&block, &[payload]).unwrap();
+        let result = self.engine.execute_block(&block, &[payload]).unwrap();
         let (position, book_events) = (self.engine.get_position(), result.events.into());
         let height = position.log_height;
         self.publish_event(Event::OrderLogExecuted { height, position, book_events });
@@ -142,7 +142,7 @@ impl ClusterState {
             self.unsettled_batches.push(batch.clone());
             self.publish_event(Event::BatchCertified(CertifiedBatch { batch, certificate }));
         }
-        result.results.remove(0)
+        result.results[0].to_vec()
     }
 
     fn publish_event(&self, event: Event) {

@@ -18,6 +18,8 @@ use crate::encoding::append_encoding;
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
+/// They hold at most 12 MiB.
+const MAX_SPARE_FILL_LIST_COUNT: usize = 512;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct MarketCursor {
@@ -48,6 +50,8 @@ pub struct Batcher {
     unresolved_receipt_count: u64,
     /// The batches that the current block has closed.
     pub newly_closed: Vec<ReceiptBatch>,
+    /// Empty lists for the fills of new receipts.
+    spare_fill_lists: Vec<Vec<Fill>>,
 }
 
 /// What executing requests can change: it only appends to `Batcher::unresolved`.
@@ -76,6 +80,7 @@ impl Batcher {
             unresolved: VecDeque::new(),
             unresolved_receipt_count: 0,
             newly_closed: Vec::new(),
+            spare_fill_lists: Vec::new(),
         }
     }
 
@@ -156,7 +161,8 @@ impl Batcher {
         let sequence = cursor.next_receipt_sequence;
         cursor.next_receipt_sequence += 1;
         cursor.open_receipt_index = Some(self.open_receipts.len() as u32);
-        let fills = vec![fill];
+        let mut fills = self.spare_fill_lists.pop().unwrap_or_default();
+        fills.push(fill);
         let body = ReceiptBody::Fills { first_fill_sequence: fill_sequence, fee_rates, fills };
         self.open_receipt(Receipt { market, sequence, body });
         fill_sequence
@@ -196,6 +202,12 @@ impl Batcher {
             assert!(body.try_append(&bytes), "open_byte_count bounds the batch body");
             if let Some(market) = cursor.markets.get_mut(usize::from(receipt.market.0)) {
                 market.open_receipt_index = None;
+            }
+            if let ReceiptBody::Fills { mut fills, .. } = receipt.body
+                && self.spare_fill_lists.len() < MAX_SPARE_FILL_LIST_COUNT
+            {
+                fills.clear();
+                self.spare_fill_lists.push(fills);
             }
         }
         let (batch_sequence, parent_digest) =

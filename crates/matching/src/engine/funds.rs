@@ -95,20 +95,23 @@ pub fn compute_fill_debits(market: &Market, fill: &Fill) -> Option<[(BalanceKey,
     ])
 }
 
-/// Appends the debits of `receipt`. Returns `None` on an unlisted market or an overflow.
-pub fn collect_receipt_debits(
+/// Returns `None` on a malformed receipt, an unlisted market or an overflow.
+pub fn list_receipt_debits<'a>(
     markets: &[Market],
-    receipt: &Receipt,
-    debits: &mut Vec<(BalanceKey, u64)>,
-) -> Option<()> {
-    match &receipt.body {
-        ReceiptBody::Unlock { account, asset, atoms } => debits.push(((*account, *asset), *atoms)),
-        ReceiptBody::Fills { fills, .. } => {
-            let market = markets.get(usize::from(receipt.market.0))?;
-            for fill in fills {
-                debits.extend(compute_fill_debits(market, fill)?);
+    encoded_receipts: impl Iterator<Item = &'a [u8]>,
+) -> Option<Vec<(BalanceKey, u64)>> {
+    let (mut debits, mut fills) = (Vec::new(), Vec::new());
+    for bytes in encoded_receipts {
+        let receipt = Receipt::decode_into(bytes, &mut fills)?;
+        match receipt.body {
+            ReceiptBody::Unlock { account, asset, atoms } => debits.push(((account, asset), atoms)),
+            ReceiptBody::Fills { .. } => {
+                let market = markets.get(usize::from(receipt.market.0))?;
+                for fill in fills.drain(..) {
+                    debits.extend(compute_fill_debits(market, &fill)?);
+                }
             }
         }
     }
-    Some(())
+    Some(debits)
 }

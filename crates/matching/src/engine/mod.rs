@@ -14,6 +14,7 @@ mod queries;
 mod removals;
 mod requests;
 mod restore;
+mod results;
 mod scan_budget;
 mod snapshot;
 mod speculation;
@@ -23,16 +24,16 @@ mod usage;
 use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
-    BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, Market,
-    MarketId, MarketStatus, Receipt, ReceiptBatch, RequestResult, SettlementBlock, Timestamp,
-    Transaction,
+    BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
+    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp, Transaction,
 };
 pub use clearing::BookEvent;
 use clearing::Clearing;
-use funds::{BalanceKey, collect_receipt_debits};
+use funds::list_receipt_debits;
 use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
+pub use results::PayloadResults;
 use speculation::Savepoint;
 pub use usage::PayloadUsage;
 
@@ -40,14 +41,21 @@ use crate::{book::OrderBooks, collections::RetentionLog};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogBlockResult {
-    /// One list per payload, empty for a settlement block.
-    pub results: Vec<Vec<RequestResult>>,
+    /// One per payload, empty for a settlement block.
+    pub results: Vec<PayloadResults>,
     /// One per payload.
     pub usage: Vec<PayloadUsage>,
     pub closed_batches: Vec<ReceiptBatch>,
     /// Empty unless [`MatchingEngine::set_event_recording`] enabled them.
     pub events: Vec<BookEvent>,
     pub fill_count: u64,
+}
+
+impl LogBlockResult {
+    /// Returns one list per payload.
+    pub fn list_results(&self) -> Vec<Vec<RequestResult>> {
+        self.results.iter().map(PayloadResults::to_vec).collect()
+    }
 }
 
 #[derive(Clone)]
@@ -191,7 +199,7 @@ impl MatchingEngine {
     fn finish_block(
         &mut self,
         closes_batch: bool,
-        results: Vec<Vec<RequestResult>>,
+        results: Vec<PayloadResults>,
         usage: Vec<PayloadUsage>,
     ) -> LogBlockResult {
         let log_time = self.clearing.get_log_time();
@@ -222,7 +230,8 @@ impl MatchingEngine {
         // Whatever a receipt's outcome, `locked` now reflects it.
         let next_sequence = clearing.ledger.get_finalized_replay_position().next_batch_sequence;
         while let Some(batch) = clearing.batcher.pop_resolved_batch(next_sequence) {
-            let debits = list_batch_debits(clearing.ledger.get_markets(), &batch);
+            let debits =
+                list_receipt_debits(clearing.ledger.get_markets(), batch.get_body().iter());
             clearing.funds.release_pending(&debits.expect("the engine's own batch is valid"));
         }
         let previous_receipt_deadline = clearing.template.deadline;
@@ -255,13 +264,4 @@ impl MatchingEngine {
             }
         }
     }
-}
-
-/// Returns `None` if a receipt is malformed.
-fn list_batch_debits(markets: &[Market], batch: &ReceiptBatch) -> Option<Vec<(BalanceKey, u64)>> {
-    let mut debits = Vec::new();
-    for bytes in batch.get_body().iter() {
-        collect_receipt_debits(markets, &Receipt::decode(bytes).ok()?, &mut debits)?;
-    }
-    Some(debits)
 }

@@ -8,10 +8,10 @@ use std::{cmp::Ordering, ops::Range};
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
     Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
-    RequestAck, RequestError, RequestResult, RulesVersion, Timestamp,
+    RequestAck, RequestError, RulesVersion, Timestamp,
 };
 
-use super::{MatchingEngine, order_limits::RequestKey, prefetch::Prefetcher};
+use super::{MatchingEngine, PayloadResults, order_limits::RequestKey, prefetch::Prefetcher};
 
 /// Lets a retry pass after its key is revoked. It guards no secret: the order log is public.
 type KeyPrefix = [u8; 4];
@@ -80,20 +80,30 @@ impl MatchingEngine {
         requests: &[&Request],
         indexes: Range<usize>,
         prefetcher: &mut Prefetcher,
-    ) -> Vec<RequestResult> {
-        let execute_at_index = |index| {
+    ) -> PayloadResults {
+        let mut results = PayloadResults::with_capacity(indexes.len());
+        for index in indexes {
             self.prefetch_requests(requests, index, prefetcher);
-            self.execute_request(requests[index])
-        };
-        indexes.map(execute_at_index).collect()
+            let request = requests[index];
+            match self.admit_request(request, self.clearing.get_log_time()) {
+                Ok(Admission::New { key_role, is_backlogged }) => {
+                    self.execute_request(request, key_role, is_backlogged, &mut results);
+                }
+                Ok(Admission::Retry(ack)) => _ = results.push_ack(ack.log_height, ack.results),
+                Err(error) => results.push_error(error),
+            }
+        }
+        results
     }
 
-    fn execute_request(&mut self, request: &Request) -> RequestResult {
-        let (key_role, is_backlogged) =
-            match self.admit_request(request, self.clearing.get_log_time())? {
-                Admission::Retry(ack) => return Ok(ack),
-                Admission::New { key_role, is_backlogged } => (key_role, is_backlogged),
-            };
+    fn execute_request(
+        &mut self,
+        request: &Request,
+        key_role: KeyRole,
+        is_backlogged: bool,
+        payload_results: &mut PayloadResults,
+    ) {
+        let log_height = self.log_height;
         self.close_all_due_orders(request.account);
         self.clearing.request_expires_at = request.expires_at;
         let key = RequestKey { role: key_role, public_key: &request.public_key };
@@ -104,18 +114,19 @@ impl MatchingEngine {
             }
             self.execute_action(request.account, key, action)
         };
-        let results: Vec<_> = request.actions.iter().map(execute_action).collect();
-        self.clearing.usage.record_request(request, &results);
+        let results =
+            payload_results.push_ack(log_height, request.actions.iter().map(execute_action));
+        self.clearing.usage.record_request(request, results);
         self.clearing.request_expires_at = Timestamp(0);
 
-        let ack = RequestAck { log_height: self.log_height, results };
+        // It has the encoding of a `RequestAck`.
+        let ack = (log_height, results);
         let retention_us = self.clearing.ledger.get_parameters().result_retention_us;
         self.retained_results.insert_value(
             (request.account, request.request_id),
             request.expires_at.add_us(retention_us),
-            &(get_key_prefix(request), &ack),
+            &(get_key_prefix(request), ack),
         );
-        Ok(ack)
     }
 
     fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {

@@ -12,8 +12,7 @@ use borsh::BorshDeserialize;
 use super::{
     MatchingEngine,
     actions::check_market_limits,
-    funds::collect_receipt_debits,
-    list_batch_debits,
+    funds::list_receipt_debits,
     snapshot::{ChunkKind, Summary},
     timers::AccountTimers,
 };
@@ -100,13 +99,11 @@ impl MatchingEngine {
         clearing.template.book_generation = summary.book_generation;
         clearing.batcher.cursor = summary.batch_cursor;
         clearing.batcher.add_listed_markets(&clearing.ledger);
-        let mut debits = Vec::new();
-        for bytes in &summary.open_receipts {
-            let receipt = Receipt::decode(bytes).map_err(create_error)?;
-            collect_receipt_debits(clearing.ledger.get_markets(), &receipt, &mut debits)
-                .ok_or_else(|| create_error("an open receipt is invalid"))?;
-            clearing.batcher.open_receipts.push(receipt);
-        }
+        let open_receipts = summary.open_receipts.iter().map(Vec::as_slice);
+        let debits = list_receipt_debits(clearing.ledger.get_markets(), open_receipts.clone())
+            .ok_or_else(|| create_error("an open receipt is invalid"))?;
+        clearing.batcher.open_receipts =
+            open_receipts.map(Receipt::decode).collect::<Result<_, _>>().map_err(create_error)?;
         debits.into_iter().for_each(|debit| clearing.funds.add_pending(debit));
         Ok(())
     }
@@ -179,8 +176,9 @@ impl MatchingEngine {
     }
 
     fn restore_batch(&mut self, batch: ReceiptBatch) -> io::Result<()> {
-        let debits = list_batch_debits(self.clearing.ledger.get_markets(), &batch)
-            .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
+        let debits =
+            list_receipt_debits(self.clearing.ledger.get_markets(), batch.get_body().iter())
+                .ok_or_else(|| create_error("an unresolved batch holds an invalid receipt"))?;
         debits.into_iter().for_each(|debit| self.clearing.funds.add_pending(debit));
         self.clearing.batcher.push_unresolved_batch(batch);
         Ok(())

@@ -79,7 +79,7 @@ impl Exchange {
     }
 
     pub fn submit_requests(&mut self, requests: Vec<Request>) -> Vec<RequestResult> {
-        self.execute_block(BLOCK_INTERVAL_US, vec![create_payload(requests)]).results.remove(0)
+        self.execute_block(BLOCK_INTERVAL_US, vec![create_payload(requests)]).results[0].to_vec()
     }
 
     pub fn submit_request(&mut self, request: &Request) -> RequestResult {

@@ -47,7 +47,7 @@ impl Comparison {
     fn compare_results(&mut self) -> Result<(), String> {
         let (block, payloads, result) = self.traffic.exchange.history.last().unwrap();
         self.reference.advance_time(block.get_header().timestamp);
-        let mut steps: Vec<_> = payloads.iter().zip(&result.results).collect();
+        let mut steps: Vec<_> = payloads.iter().zip(result.list_results()).collect();
         steps.sort_by_key(|(payload, _)| payload.is_settlement());
         for (payload, results) in steps {
             let requests = match payload {

@@ -47,14 +47,14 @@ fn result_and_order_are_retained_until_expiry_plus_retention() {
     advance_log_time(&mut exchange, log_time);
     assert_eq!(exchange.engine.check_request(&executed, log_time), Ok(()));
     let payload = create_payload(vec![executed.clone(), undelivered]);
-    let results = exchange.execute_block(0, vec![payload.clone()]).results;
+    let results = exchange.execute_block(0, vec![payload.clone()]).list_results();
     assert_eq!(results, [[result, Err(RequestError::Expired { log_time })]]);
     assert_eq!(
         [1, 2].map(|id| exchange.get_order_status(BOB, id)),
         [Some(OrderStatus::Filled), None]
     );
 
-    let results = exchange.execute_block(1, vec![payload]).results;
+    let results = exchange.execute_block(1, vec![payload]).list_results();
     assert_eq!(results[0][0], Err(RequestError::Expired { log_time: log_time.add_us(1) }));
     assert_eq!(exchange.get_order_status(BOB, 1), None);
     assert_eq!(exchange.list_levels(Side::Sell), [(100, 19)]);
@@ -125,7 +125,7 @@ fn invalid_request_gets_a_typed_error_and_is_not_recorded() {
     for (request, expected) in cases {
         assert_eq!(exchange.engine.check_request(&request, log_time), Err(expected));
         let result = exchange.execute_block(0, vec![create_payload(vec![request])]);
-        assert_eq!((result.results, result.events), (vec![vec![Err(expected)]], vec![]));
+        assert_eq!((result.list_results(), result.events), (vec![vec![Err(expected)]], vec![]));
     }
     assert_eq!(exchange.submit_request(&valid).unwrap().log_height, exchange.header.height);
 }

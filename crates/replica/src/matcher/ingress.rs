@@ -7,10 +7,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bexley_ledger::AllowanceMultipliers;
-use bexley_matching::PayloadUsage;
+use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
-    RequestBatch, RequestError, RequestResult, SignedRequest,
+    RequestBatch, RequestError, SignedRequest,
     client_protocol::{CallError, Response},
 };
 use rand::Rng;
@@ -368,7 +368,7 @@ impl Ingress {
         &mut self,
         context: &mut Context<'_>,
         digest: &Digest,
-        results: Vec<RequestResult>,
+        results: &PayloadResults,
     ) {
         let index = self.pending.iter().position(|pending| pending.batch.get_digest() == *digest);
         if let Some(pending) = index.and_then(|index| self.pending.remove(index)) {
@@ -377,6 +377,7 @@ impl Ingress {
             let pipeline_us = context.now.get_us_since(pending.released_at);
             self.admission.record_batch(context.now, pipeline_us, pending.work);
             self.finish_work(context, pending.work);
+            let results = results.to_vec();
             for (signed, result) in pending.batch.get_requests().iter().zip(&results) {
                 if result.is_err() {
                     self.batched.remove_request(&signed.request);

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bexley_ledger::{AllowanceMultipliers, ReplayPosition};
-use bexley_matching::{AdmissionRule, BookEvent, LogBlockResult, MatchingEngine, PayloadUsage};
+use bexley_matching::{
+    AdmissionRule, BookEvent, LogBlockResult, MatchingEngine, PayloadResults, PayloadUsage,
+};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, Digest, LogPayload, MonotonicTime, OrderLogBlock, Payload,
-    ReceiptBatch, Request, RequestResult, Timestamp, client_protocol::LogPosition,
+    ReceiptBatch, Request, Timestamp, client_protocol::LogPosition,
 };
 
 use super::admission::Inspection;
@@ -36,8 +38,8 @@ pub(crate) enum EngineOutcome {
     RequestsExecuted {
         block: Block,
         committed_at: MonotonicTime,
-        /// One list per payload.
-        results: Vec<Vec<RequestResult>>,
+        /// One per payload.
+        results: Vec<PayloadResults>,
         usage: Vec<PayloadUsage>,
         closed_batches: Vec<ReceiptBatch>,
         /// `None` if the block has a second command.

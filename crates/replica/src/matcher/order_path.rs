@@ -125,7 +125,7 @@ impl Matcher {
                     self.ingress.record_usage(context.now, block.get_header(), &usage);
                 }
                 OrderLogEvent::RequestsExecuted { digest, results } => {
-                    self.ingress.complete_batch(context, &digest, results);
+                    self.ingress.complete_batch(context, &digest, &results);
                 }
                 OrderLogEvent::BatchClosed(batch) => {
                     self.certifier.add_batch(context.now, &batch);

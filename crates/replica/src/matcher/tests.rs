@@ -226,7 +226,7 @@ fn answers_retries_without_the_log_once_they_flood_it() {
             .unwrap();
     }
     validate_with_engine(&mut fixture, &mut ingress, &engine, |_| true);
-    let expected = [result.results[0][0].clone(), Err(RequestError::Overloaded)];
+    let expected = [result.results[0].to_vec().remove(0), Err(RequestError::Overloaded)];
     assert_eq!(
         list_responses(&fixture),
         Vec::from_iter((0..).zip(expected.map(Response::Request)))

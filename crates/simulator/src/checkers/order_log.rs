@@ -70,7 +70,7 @@ impl OrderLogChecker {
         );
         for (payload, results) in finalized.payloads.iter().zip(result.results) {
             let LogPayload::Requests(batch) = payload else { continue };
-            for (signed, result) in batch.get_requests().iter().zip(results) {
+            for (signed, result) in batch.get_requests().iter().zip(results.to_vec()) {
                 self.check_request(genesis, signed, result, coverage)?;
             }
         }

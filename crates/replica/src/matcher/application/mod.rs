@@ -8,10 +8,10 @@ use std::{
 };
 
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
-use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadUsage};
+use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadResults, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, RequestResult, SettlementBlock, Tier, View,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, SettlementBlock, Tier, View,
 };
 
 use super::{
@@ -40,7 +40,7 @@ pub(super) enum OrderLogEvent {
     /// The final results of the request batch `digest`.
     RequestsExecuted {
         digest: Digest,
-        results: Vec<RequestResult>,
+        results: PayloadResults,
     },
     BatchClosed(ReceiptBatch),
     /// An installation or a replay has replaced the engine's receipt batches.
