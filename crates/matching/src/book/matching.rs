@@ -44,7 +44,7 @@ impl OrderBooks {
         if amended.terms.price_ticks == current.terms.price_ticks
             && amended.remaining_lots < current.remaining_lots
         {
-            self.reduce_order(slot, amended, listener);
+            self.reduce_order(slot, amended, 0, listener);
             return Ok(OrderEffect { resting_lots: amended.remaining_lots, ..Default::default() });
         }
         self.check_time_in_force(&amended, listener)?;
@@ -185,10 +185,10 @@ impl OrderBooks {
         };
         listener.record_fill(taker.terms.market, fill);
         if maker.remaining_lots == 0 {
-            self.remove_order(maker_slot, listener);
+            self.remove_filled_order(maker_slot, quantity_lots, listener);
             listener.record_status(&maker, OrderStatus::Filled);
         } else {
-            self.reduce_order(maker_slot, maker, listener);
+            self.reduce_order(maker_slot, maker, quantity_lots, listener);
         }
         quantity_lots
     }

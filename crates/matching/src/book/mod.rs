@@ -177,6 +177,16 @@ impl OrderBooks {
     }
 
     fn remove_order(&mut self, slot: OrderSlot, listener: &mut impl BookListener) -> Order {
+        self.remove_filled_order(slot, 0, listener)
+    }
+
+    /// `filled_lots` of the order have just filled, here and in `reduce_order`.
+    fn remove_filled_order(
+        &mut self,
+        slot: OrderSlot,
+        filled_lots: u64,
+        listener: &mut impl BookListener,
+    ) -> Order {
         let order = self.slots.remove_order(slot);
         self.undo_log.record_change(|| BookChange::Removed {
             slot,
@@ -186,17 +196,23 @@ impl OrderBooks {
         });
         let level = self.unindex_order(slot, &order);
         let removed = Order { remaining_lots: 0, ..order };
-        listener.record_resting_change(&removed, order.remaining_lots, level);
+        listener.record_resting_change(&removed, order.remaining_lots - filled_lots, level);
         order
     }
 
     /// Overwrites a resting order with one of fewer `remaining_lots`, and keeps its priority.
-    fn reduce_order(&mut self, slot: OrderSlot, order: Order, listener: &mut impl BookListener) {
+    fn reduce_order(
+        &mut self,
+        slot: OrderSlot,
+        order: Order,
+        filled_lots: u64,
+        listener: &mut impl BookListener,
+    ) {
         let previous = self.slots.replace_order(slot, order);
         self.undo_log.record_change(|| BookChange::Reduced { slot, previous });
         let previous_lots = previous.remaining_lots;
         let level = self.levels.subtract_lots(slot, previous_lots - order.remaining_lots);
-        listener.record_resting_change(&order, previous_lots, level);
+        listener.record_resting_change(&order, previous_lots - filled_lots, level);
         listener.record_status(&order, OrderStatus::Resting);
     }
 }

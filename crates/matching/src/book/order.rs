@@ -105,8 +105,8 @@ pub trait BookListener {
 
     fn record_fill(&mut self, market: MarketId, fill: Fill);
 
-    /// The quantity that `order` has in the book changed from `previous_lots` to its
-    /// `remaining_lots`. `level` is its price level afterwards.
+    /// The quantity that `order` has in the book changed to its `remaining_lots`. `previous_lots`
+    /// excludes the lots of a fill that caused this. `level` is its price level afterwards.
     fn record_resting_change(
         &mut self,
         _order: &Order,

@@ -223,10 +223,9 @@ impl MatchingEngine {
         if required.0 <= released_atoms {
             return Ok(());
         }
-        let claims = self.clearing.funds.get_claims((account, asset));
+        let claimed_atoms = self.clearing.funds.get_claimed_atoms((account, asset));
         let spendable = (self.clearing.ledger.get_locked(account, asset))
-            .saturating_sub(Amount(claims.reserved - released_atoms))
-            .saturating_sub(Amount(claims.pending));
+            .saturating_sub(Amount(claimed_atoms - released_atoms));
         if required > spendable {
             return Err(ActionError::InsufficientFunds { asset, required, spendable });
         }

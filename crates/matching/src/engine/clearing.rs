@@ -157,8 +157,10 @@ impl BookListener for Clearing {
 
     fn record_fill(&mut self, market: MarketId, fill: Fill) {
         let listing = *self.get_market(market);
-        let debits = compute_fill_debits(&listing, &fill).expect("admission checked both orders");
-        debits.into_iter().for_each(|debit| self.funds.add_pending(debit));
+        // The maker's debit equals the reservation of the filled lots, which it replaces.
+        let [taker_debit, _] =
+            compute_fill_debits(&listing, &fill).expect("admission checked both orders");
+        self.funds.add_pending(taker_debit);
         let fee_rates = self.ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, &fill);
         let fill_sequence = self.batcher.append_fill(&self.template, market, fee_rates, fill);
         self.seed_reference_price(market, fill.price_ticks);
@@ -171,12 +173,12 @@ impl BookListener for Clearing {
 
     fn record_resting_change(&mut self, order: &Order, previous_lots: u64, level: PriceLevelView) {
         let (market, side) = (order.terms.market, order.terms.side);
-        let released = self.compute_reservation(order, previous_lots);
-        let reserved = self.compute_reservation(order, order.remaining_lots);
-        let key = (order.account, get_paid_asset(self.get_market(market), side));
-        self.funds.update_claims(key, |claims| {
-            claims.reserved = (claims.reserved - released).saturating_add(reserved);
-        });
+        if previous_lots != order.remaining_lots {
+            let released = self.compute_reservation(order, previous_lots);
+            let reserved = self.compute_reservation(order, order.remaining_lots);
+            let key = (order.account, get_paid_asset(self.get_market(market), side));
+            self.funds.update_claim(key, |claimed| (claimed - released).saturating_add(reserved));
+        }
         let PriceLevelView { price_ticks, quantity_lots } = level;
         self.record_event(BookEvent::LevelChanged { market, side, price_ticks, quantity_lots });
     }

@@ -1,7 +1,8 @@
 //! The locked funds that open orders and unresolved receipts have claimed.
 //!
 //! For an eligible account, `reserved + pending <= locked` in each asset, so every receipt is
-//! funded whatever happens to any other. The table is derived from the orders and the receipts.
+//! funded whatever happens to any other. The table holds only that sum, which a maker's fill leaves
+//! unchanged. It is derived from the orders and the receipts.
 
 use bexley_types::{AccountId, Amount, AssetId, Fill, Market, Receipt, ReceiptBody, Side};
 
@@ -9,39 +10,44 @@ use crate::collections::{ShardedTable, UndoLog};
 
 pub type BalanceKey = (AccountId, AssetId);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Claims {
-    pub reserved: u64,
-    pub pending: u64,
+/// Packed to 16 bytes without padding before it in a table's slot.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct Claim {
+    key: BalanceKey,
+    atoms: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct Funds {
-    /// A resize drops the entries with no claim.
-    table: ShardedTable<(BalanceKey, Claims), 512>,
-    undo_log: UndoLog<(BalanceKey, Claims)>,
+    /// A resize drops the entries with no atoms.
+    table: ShardedTable<Claim, 512>,
+    undo_log: UndoLog<Claim>,
 }
 
 impl Funds {
-    pub fn prefetch_claims(&self, key: BalanceKey) {
+    #[inline]
+    pub fn prefetch_claim(&self, key: BalanceKey) {
         self.table.prefetch_slot(self.table.hash_key(key));
     }
 
-    pub fn get_claims(&self, key: BalanceKey) -> Claims {
-        let entry = self.table.find_value(self.table.hash_key(key), |entry| entry.0 == key);
-        entry.map(|entry| entry.1).unwrap_or_default()
+    /// Returns `reserved + pending`.
+    #[inline]
+    pub fn get_claimed_atoms(&self, key: BalanceKey) -> u64 {
+        let claim = self.table.find_value(self.table.hash_key(key), |claim| claim.key == key);
+        claim.map_or(0, |claim| claim.atoms)
     }
 
-    pub fn update_claims(&mut self, key: BalanceKey, update: impl FnOnce(&mut Claims)) {
+    #[inline]
+    pub fn update_claim(&mut self, key: BalanceKey, update: impl FnOnce(u64) -> u64) {
         let hash = self.table.hash_key(key);
-        if let Some((_, claims)) = self.table.find_value_mut(hash, |entry| entry.0 == key) {
-            self.undo_log.record_change(|| (key, *claims));
-            return update(claims);
+        if let Some(claim) = self.table.find_value_mut(hash, |claim| claim.key == key) {
+            self.undo_log.record_change(|| *claim);
+            claim.atoms = update(claim.atoms);
+            return;
         }
-        let mut claims = Claims::default();
-        self.undo_log.record_change(|| (key, claims));
-        update(&mut claims);
-        self.table.insert_value(hash, (key, claims), |entry| entry.1 != Claims::default());
+        self.undo_log.record_change(|| Claim { key, atoms: 0 });
+        self.table.insert_value(hash, Claim { key, atoms: update(0) }, |claim| claim.atoms != 0);
     }
 
     pub fn start_speculation(&mut self) {
@@ -49,20 +55,21 @@ impl Funds {
     }
 
     pub fn finish_speculation(&mut self, reverts: bool) {
-        for (key, previous) in self.undo_log.finish_recording(reverts) {
-            self.update_claims(key, |claims| *claims = previous);
+        for Claim { key, atoms } in self.undo_log.finish_recording(reverts) {
+            self.update_claim(key, |_| atoms);
         }
     }
 
+    #[inline]
     pub fn add_pending(&mut self, (key, atoms): (BalanceKey, u64)) {
-        self.update_claims(key, |claims| claims.pending = claims.pending.saturating_add(atoms));
+        self.update_claim(key, |claimed| claimed.saturating_add(atoms));
     }
 
     pub fn release_pending(&mut self, debits: &[(BalanceKey, u64)]) {
-        for group in debits.chunks(32) {
-            group.iter().for_each(|(key, _)| self.prefetch_claims(*key));
+        for group in debits.chunks(64) {
+            group.iter().for_each(|(key, _)| self.prefetch_claim(*key));
             for (key, atoms) in group {
-                self.update_claims(*key, |claims| claims.pending -= atoms);
+                self.update_claim(*key, |claimed| claimed - atoms);
             }
         }
     }

@@ -101,7 +101,7 @@ impl MatchingEngine {
         closing.iter().for_each(|hint| self.prefetch_record(*hint));
         resting.iter().for_each(|hint| books.prefetch_insertion_indexes(*hint));
         resting.iter().for_each(|hint| clearing.timers.prefetch_account(hint.key.0));
-        placed.iter().for_each(|(account, terms)| self.prefetch_claims(*account, terms));
+        placed.iter().for_each(|(account, terms)| self.prefetch_claim(*account, terms));
         placed.iter().for_each(|(account, _)| clearing.ledger.prefetch_overlay_lock(*account));
 
         slots.clear();
@@ -118,7 +118,10 @@ impl MatchingEngine {
         slots.iter().for_each(|slot| books.prefetch_neighbors(*slot));
         let orders = slots.iter().map(|slot| books.get_order(*slot));
         orders.clone().for_each(|order| books.prefetch_list(order.account, order.terms.market));
-        orders.clone().for_each(|order| self.prefetch_claims(order.account, &order.terms));
+        orders
+            .clone()
+            .take(named_count)
+            .for_each(|order| self.prefetch_claim(order.account, &order.terms));
         for maker in orders.skip(named_count) {
             books.prefetch_id(maker.get_key());
             clearing.closed_orders.prefetch_key((maker.account, maker.terms.client_order_id.0));
@@ -136,13 +139,13 @@ impl MatchingEngine {
             self.books.prefetch_insertion_indexes(hint);
         }
         self.clearing.timers.prefetch_account(account);
-        self.prefetch_claims(account, &terms);
+        self.prefetch_claim(account, &terms);
     }
 
     #[inline]
-    fn prefetch_claims(&self, account: AccountId, terms: &NewOrder) {
+    fn prefetch_claim(&self, account: AccountId, terms: &NewOrder) {
         if let Ok(market) = self.find_market(terms.market) {
-            self.clearing.funds.prefetch_claims((account, get_paid_asset(market, terms.side)));
+            self.clearing.funds.prefetch_claim((account, get_paid_asset(market, terms.side)));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Read-only views of the state after the last executed block.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
@@ -11,7 +11,7 @@ use bexley_types::{
     },
 };
 
-use super::MatchingEngine;
+use super::{MatchingEngine, funds::get_paid_asset};
 use crate::book::OrderSlot;
 
 impl MatchingEngine {
@@ -45,10 +45,18 @@ impl MatchingEngine {
 
     pub fn get_trading_account(&self, account: AccountId) -> Option<TradingAccountView> {
         let view = self.clearing.ledger.get_account_view(AccountSelector::Id(account))?;
+        let mut reservations = BTreeMap::<_, u64>::new();
+        for slot in self.books.iter_account_slots(account, None) {
+            let order = self.books.get_order(slot);
+            let asset =
+                get_paid_asset(self.clearing.get_market(order.terms.market), order.terms.side);
+            *reservations.entry(asset).or_default() +=
+                self.clearing.compute_reservation(order, order.remaining_lots);
+        }
         let create_funds_view = |&BalanceView { asset, locked, .. }| {
-            let claims = self.clearing.funds.get_claims((account, asset));
-            let (reserved, pending) = (Amount(claims.reserved), Amount(claims.pending));
-            TradingFundsView { asset, locked, reserved, pending }
+            let reserved = reservations.get(&asset).copied().unwrap_or(0);
+            let pending = self.clearing.funds.get_claimed_atoms((account, asset)) - reserved;
+            TradingFundsView { asset, locked, reserved: Amount(reserved), pending: Amount(pending) }
         };
         let orders =
             self.books.iter_account_slots(account, None).map(|slot| self.create_order_view(slot));
