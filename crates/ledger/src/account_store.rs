@@ -103,6 +103,10 @@ impl AccountStore {
         self.credentials.clone()
     }
 
+    pub fn unshare_locks(&mut self) {
+        self.locks.unshare_segments();
+    }
+
     pub fn get_credentials(&self, account: AccountId) -> Option<&Credentials> {
         self.credentials.get(account.0 as usize)
     }

@@ -306,6 +306,11 @@ impl Ledger {
         self.accounts.get_credentials(account)?.authorize_key(public_key, log_time)
     }
 
+    /// Copies the table that fills write, for a clone that executes blocks beside its original.
+    pub fn unshare_locks(&mut self) {
+        self.accounts.unshare_locks();
+    }
+
     /// Starts loading what `authorize_key` and `get_lock` read. It accepts any ID and never stalls.
     #[inline]
     pub fn prefetch_account(&self, account: AccountId) {

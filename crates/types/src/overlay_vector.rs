@@ -151,6 +151,11 @@ impl<T: Clone, const SEGMENT_LENGTH: usize> OverlayVector<T, SEGMENT_LENGTH> {
         element.expect("a segment is not empty")
     }
 
+    /// Copies every shared segment, so that no access goes through an overlay.
+    pub fn unshare_segments(&mut self) {
+        self.segments.iter_mut().for_each(|segment| _ = segment.merge_overlay());
+    }
+
     /// Ends the sharing of the segment before that of `index`. It must not be accessed again.
     pub fn release_previous_segment(&mut self, index: usize) {
         if let Some(segment_index) = (index / SEGMENT_LENGTH).checked_sub(1) {

@@ -76,7 +76,8 @@ pub struct MatchingEngine {
 impl MatchingEngine {
     /// Starts with empty books after the order log block `anchor`. The generation, the batch
     /// chain and the receipt sequences continue from `ledger`.
-    pub fn new(ledger: Ledger, anchor: &BlockHeader) -> Self {
+    pub fn new(mut ledger: Ledger, anchor: &BlockHeader) -> Self {
+        ledger.unshare_locks();
         Self::create_empty(ledger, anchor.height, anchor.timestamp)
     }
 
