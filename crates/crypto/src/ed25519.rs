@@ -19,7 +19,7 @@ use crate::{Ed25519Check, Ed25519Signer, SecretSeed};
 
 const NAMESPACE: &[u8] = b"";
 /// A failed batch is split into batches of the next size, and finally verified singly.
-const BATCH_SIZES: [usize; 2] = [1_024, 32];
+const BATCH_SIZES: [usize; 2] = [2_048, 32];
 
 /// The batch verifier. All give the same result for any input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,7 +171,7 @@ fn verify_with_commonware(checks: &[Ed25519Check], mut rng: ChaCha20Rng) -> bool
 }
 
 /// Hashes the whole batch (Fiat-Shamir), so a signer fixes every signature before it can compute
-/// any 128-bit coefficient.
+/// any coefficient, which has at least 127 bits.
 fn derive_coefficient_seed(checks: &[Ed25519Check]) -> [u8; 32] {
     // One contiguous buffer lets BLAKE3 hash its chunks in parallel lanes.
     let mut transcript = Vec::with_capacity(checks.len() * 256);

@@ -7,6 +7,7 @@
 
 mod avx2;
 mod ifma;
+mod scalar_sum;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use commonware_parallel::Sequential;
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 
+use self::scalar_sum::{ScalarSum, is_reduced};
 use crate::Ed25519Check;
 
 /// A scalar is below 2^253, and its signed digits need one more bit.
@@ -73,31 +75,49 @@ fn list_terms(checks: &[Ed25519Check], mut rng: ChaCha20Rng) -> Option<Vec<Term>
     checks.sort_by_cached_key(|(check, _)| {
         check.public_key.0.first_chunk().map(|prefix| u64::from_le_bytes(*prefix))
     });
-    let (mut terms, mut base_scalar) = (Vec::with_capacity(2 * checks.len() + 1), Scalar::ZERO);
+    let mut terms = Vec::with_capacity(2 * checks.len() + 1);
+    let mut base_sum = ScalarSum::default();
     for group in checks.chunk_by(|left, right| left.0.public_key == right.0.public_key) {
-        let mut key_scalar = Scalar::ZERO;
+        let mut key_sum = ScalarSum::default();
         for (Ed25519Check { signature, .. }, hash) in group {
-            let (r, s) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
-            let z = Scalar::from(u128::from(rng.next_u64()) << 64 | u128::from(rng.next_u64()));
-            key_scalar += z * Scalar::from_bytes_mod_order_wide(&hash.0);
-            base_scalar -= z * Scalar::from_canonical_bytes(s).into_option()?;
-            terms.push((r, z));
+            let (r, s) = (*signature.0.first_chunk()?, signature.0.last_chunk()?);
+            if !is_reduced(s) {
+                return None;
+            }
+            // With a 128th bit, half of the coefficients would carry into a further group of windows.
+            let z = u128::from(rng.next_u64() >> 1) << 64 | u128::from(rng.next_u64());
+            key_sum.add_product(z, &hash.0);
+            base_sum.add_product(z, s);
+            terms.push((r, Scalar::from(z)));
         }
-        terms.push((group[0].0.public_key.0, key_scalar));
+        terms.push((group[0].0.public_key.0, key_sum.to_scalar()));
     }
-    terms.push((ED25519_BASEPOINT_COMPRESSED.0, base_scalar));
+    terms.push((ED25519_BASEPOINT_COMPRESSED.0, -base_sum.to_scalar()));
     Some(terms)
 }
 
-/// Returns digits from `-2^(width - 1)` to `2^(width - 1) - 1`, the least significant first.
-fn recode_scalar(scalar: &Scalar, width: usize) -> [i8; MAX_DIGIT_COUNT] {
+/// `width` is from 4 to 8.
+fn recode_scalars(terms: &[Term], width: usize) -> Vec<[i8; MAX_DIGIT_COUNT]> {
+    let recode = [
+        recode_scalar::<4>,
+        recode_scalar::<5>,
+        recode_scalar::<6>,
+        recode_scalar::<7>,
+        recode_scalar::<8>,
+    ][width - 4];
+    terms.iter().map(|(_, scalar)| recode(scalar)).collect()
+}
+
+/// Returns digits from `-2^(WIDTH - 1)` to `2^(WIDTH - 1) - 1`, the least significant first.
+fn recode_scalar<const WIDTH: usize>(scalar: &Scalar) -> [i8; MAX_DIGIT_COUNT] {
     let (mut bytes, mut digits, mut carry) = ([0; 34], [0; MAX_DIGIT_COUNT], 0);
     bytes[..32].copy_from_slice(scalar.as_bytes());
-    for (digit, bit) in digits.iter_mut().zip((0..=SCALAR_BITS).step_by(width)) {
+    for (index, digit) in digits[..=SCALAR_BITS / WIDTH].iter_mut().enumerate() {
+        let bit = index * WIDTH;
         let word = i32::from(u16::from_le_bytes([bytes[bit / 8], bytes[bit / 8 + 1]]));
-        let value = (word >> (bit % 8) & ((1 << width) - 1)) + carry;
-        carry = (value + (1 << (width - 1))) >> width;
-        *digit = (value - (carry << width)) as i8;
+        let value = (word >> (bit % 8) & ((1 << WIDTH) - 1)) + carry;
+        carry = (value + (1 << (WIDTH - 1))) >> WIDTH;
+        *digit = (value - (carry << WIDTH)) as i8;
     }
     digits
 }

@@ -10,7 +10,7 @@ use rand_chacha::{
     rand_core::{Rng, SeedableRng},
 };
 
-use super::{InstructionSet, Term};
+use super::{InstructionSet, ScalarSum, Term, is_reduced};
 
 fn decompress_point(encoding: [u8; 32]) -> Option<EdwardsPoint> {
     CompressedEdwardsY(encoding).decompress()
@@ -67,7 +67,7 @@ fn sums_extreme_terms_at_each_window_width() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);
     let mut encodings = list_encodings(rng);
     encodings.retain(|encoding| decompress_point(*encoding).is_some());
-    for term_count in (1..40).chain([98, 99, 298, 299, 798, 799, 1_198, 1_199, 2_048]) {
+    for term_count in (1..40).chain([98, 99, 198, 199, 298, 299, 598, 599, 798, 799, 2_048]) {
         let draw_term = |index: usize| {
             let encoding = encodings[rng.next_u32() as usize % encodings.len()];
             let scalar = Scalar::from_bytes_mod_order(draw_extreme_bytes(rng));
@@ -80,5 +80,41 @@ fn sums_extreme_terms_at_each_window_width() {
         assert_verdict(&terms, true);
         terms[term_count].0 = (negated_sum + ED25519_BASEPOINT_POINT).compress().0;
         assert_verdict(&terms, false);
+    }
+}
+
+#[test]
+fn sums_extreme_products_like_the_library() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    for (product_count, is_maximal) in
+        (0..500).map(|index| (index % 5, false)).chain([(9_000, true)])
+    {
+        let (mut sum, mut expected) = (ScalarSum::default(), Scalar::ZERO);
+        for _ in 0..product_count {
+            let [coefficient, low, high] =
+                [(); 3].map(|()| if is_maximal { [0xff; 32] } else { draw_extreme_bytes(rng) });
+            let coefficient = u128::from_le_bytes(*coefficient.first_chunk().unwrap());
+            let wide: [u8; 64] = [low, high].concat().try_into().unwrap();
+            sum.add_product(coefficient, &wide);
+            sum.add_product(coefficient, &high);
+            let value =
+                Scalar::from_bytes_mod_order_wide(&wide) + Scalar::from_bytes_mod_order(high);
+            expected += Scalar::from(coefficient) * value;
+        }
+        assert_eq!(sum.to_scalar(), expected);
+    }
+}
+
+#[test]
+fn accepts_exactly_the_reduced_scalars() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    let largest = (-Scalar::ONE).to_bytes();
+    let mut order = largest;
+    order[0] += 1;
+    assert!(is_reduced(&largest) && !is_reduced(&order));
+    for top_byte in 0..=u8::MAX {
+        let mut bytes = draw_extreme_bytes(rng);
+        bytes[31] = top_byte;
+        assert_eq!(is_reduced(&bytes), Scalar::from_bytes_mod_order(bytes).to_bytes() == bytes);
     }
 }

@@ -9,7 +9,7 @@ use self::{
     field::LANE_COUNT,
     point::{Addends, PackedPoint, Points, decompress_addends},
 };
-use super::{SCALAR_BITS, Term, recode_scalar};
+use super::{SCALAR_BITS, Term, recode_scalars};
 
 #[target_feature(enable = "avx2")]
 pub fn has_small_order_sum(terms: &[Term]) -> bool {
@@ -25,7 +25,7 @@ pub fn has_small_order_sum(terms: &[Term]) -> bool {
         300..800 => 6,
         _ => 7,
     };
-    let digits: Vec<_> = terms.iter().map(|(_, scalar)| recode_scalar(scalar, width)).collect();
+    let digits = recode_scalars(terms, width);
     let mut lane_sums = Points::create_identity();
     let group_count = SCALAR_BITS.div_ceil(width * LANE_COUNT);
     for group_index in (0..group_count).rev() {

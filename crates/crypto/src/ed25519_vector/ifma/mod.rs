@@ -11,7 +11,7 @@ use self::{
     field::LANE_COUNT,
     point::{Addends, Points, decompress_addends},
 };
-use super::{SCALAR_BITS, Term, recode_scalar};
+use super::{SCALAR_BITS, Term, recode_scalars};
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn has_small_order_sum(terms: &[Term]) -> bool {
@@ -23,12 +23,11 @@ pub fn has_small_order_sum(terms: &[Term]) -> bool {
         addends.extend(decompressed);
     }
     let width = match terms.len() {
-        ..100 => 4,
-        100..300 => 5,
-        300..1_200 => 6,
+        ..200 => 4,
+        200..600 => 6,
         _ => 8,
     };
-    let digits: Vec<_> = terms.iter().map(|(_, scalar)| recode_scalar(scalar, width)).collect();
+    let digits = recode_scalars(terms, width);
     let mut lane_sums = Points::create_identity();
     let group_count = SCALAR_BITS.div_ceil(width * LANE_COUNT);
     for group_index in (0..group_count).rev() {
