@@ -56,6 +56,10 @@ pub enum ClientError {
         "a matcher acked log height {acked_height}, but the log is at {log_height}; the ack may be false, or the matchers behind"
     )]
     AckNotReached { acked_height: BlockHeight, log_height: BlockHeight },
+    #[error(
+        "the matcher's last order log block is {age:?} old: it is cut off, trading is halted, or this machine's clock is ahead"
+    )]
+    StaleOrderLog { age: Duration },
     #[error("timed out after {timeout:?} waiting for {condition}")]
     WaitTimeout { timeout: Duration, condition: String },
     #[error(transparent)]

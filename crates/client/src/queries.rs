@@ -1,12 +1,13 @@
-//! Reads. None returns a state older than one that was proven to this client before the call.
+//! Reads. None returns a state older than one that was proven to this client before the call, and
+//! none of the order log returns a stale one.
 
 use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId, Tier,
+    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId, SECOND_US, Tier,
     client_protocol::{
-        AccountSelector, AccountView, LedgerView, LogPosition, OrderBookView, OrderView, Query,
-        Response, TradingAccountView,
+        AccountSelector, AccountView, LedgerView, LogPosition, MAX_BLOCK_AGE_US, OrderBookView,
+        OrderView, Query, Response, TradingAccountView,
     },
     compute_quorum_size,
 };
@@ -17,13 +18,23 @@ use tokio::{
 
 use crate::{
     Client, ClientError, NodeConnection, NodeEndpoint, Verifier, directory::NodeGroup,
-    error::match_response, evidence::check_min_height, options::compute_failover_delay,
+    error::match_response, evidence::check_min_height, get_wall_time,
+    options::compute_failover_delay,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each lookup reads from every matcher.
+const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A view of the matching state, or `None` if its subject does not exist at the position.
 type LogRead<T> = Result<(LogPosition, Option<T>), ClientError>;
+
+/// A matcher that is cut off keeps answering, because it cannot tell that from a halted log.
+fn check_log_age(position: &LogPosition) -> Result<(), ClientError> {
+    let age_us = get_wall_time().get_us_since(position.log_time);
+    let age = Duration::from_secs(age_us / SECOND_US);
+    if age_us > MAX_BLOCK_AGE_US { Err(ClientError::StaleOrderLog { age }) } else { Ok(()) }
+}
 
 impl Client {
     pub async fn get_ledger(&self) -> Result<Arc<LedgerView>, ClientError> {
@@ -83,6 +94,27 @@ impl Client {
         Ok((LogPosition { log_time, ..position }, answers[0].1.as_deref().copied()))
     }
 
+    /// Like [`Self::get_order`], but returns `None` only once the log's time has reached that of the
+    /// call. So it is definite for each request that had expired by then, within its retention.
+    pub async fn find_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+    ) -> Result<Option<OrderView>, ClientError> {
+        let called_at = get_wall_time();
+        let poll = async {
+            loop {
+                let (position, order) = self.get_order(account, client_order_id).await?;
+                if order.is_some() || position.log_time >= called_at {
+                    return Ok(order);
+                }
+                sleep(ORDER_POLL_INTERVAL).await;
+            }
+        };
+        let condition = "the order log, which is halted or cut off, to reach this machine's time";
+        self.run_with_timeout(condition.into(), poll).await?
+    }
+
     pub async fn get_order_book(
         &self,
         market: MarketId,
@@ -109,6 +141,7 @@ impl Client {
                 let response = directory.query_node(&node, create_query(min_height)).await?;
                 let (position, view) = parse(response)?;
                 check_min_height(position.log_height, min_height)?;
+                check_log_age(&position)?;
                 tokio::try_join!(
                     directory.confirm_height(&node, Tier::OrderLog, position.log_height),
                     directory.confirm_height(&node, Tier::Settlement, position.settlement_height),

@@ -187,10 +187,11 @@ impl Trader {
         }
     }
 
+    /// See [`Client::find_order`].
     pub async fn get_order(
         &self,
         client_order_id: ClientOrderId,
     ) -> Result<Option<OrderView>, ClientError> {
-        Ok(self.client.get_order(self.account, client_order_id).await?.1)
+        self.client.find_order(self.account, client_order_id).await
     }
 }

@@ -157,7 +157,7 @@ impl OrderCommand {
             OrderAction::Show { client_order_id } => {
                 let account = self.options.find_account_id(client).await?;
                 let order =
-                    (client.get_order(account, client_order_id).await?.1).with_context(|| {
+                    client.find_order(account, client_order_id).await?.with_context(|| {
                         format!(
                             "account {account} has no resting or recent order {client_order_id}"
                         )

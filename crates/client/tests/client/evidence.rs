@@ -12,7 +12,7 @@ use bexley_types::{
     client_protocol::AccountSelector,
 };
 
-use crate::mock::*;
+use crate::{ledger::create_short_timeout_options, mock::*};
 
 const ACCOUNT: AccountSelector = AccountSelector::Id(AccountId(1));
 
@@ -184,4 +184,30 @@ async fn never_reports_a_relayed_request_as_rejected_for_a_reason_that_can_pass(
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
     cluster.set_fault([0], Fault::AbandonsRequests);
     assert_eq!(client.submit_request(create_request(0, 0)).await, Err(SubmitError::Timeout));
+}
+
+#[tokio::test]
+async fn reads_no_book_from_a_matcher_that_is_cut_off() {
+    let cluster = MockCluster::start().await;
+    let (client, started_at) = (cluster.connect().await, get_wall_time());
+    for current_node in MATCHERS {
+        cluster.set_fault(MATCHERS, Fault::LagsBySeconds(600));
+        cluster.set_fault([current_node], Fault::None);
+        let (position, _) = client.get_order_book(MarketId(0), 1).await.unwrap();
+        assert!(position.log_time >= started_at);
+    }
+    cluster.set_fault(MATCHERS, Fault::LagsBySeconds(600));
+    let client = cluster.connect_with(create_short_timeout_options()).await;
+    let error = client.get_order_book(MarketId(0), 1).await.unwrap_err();
+    assert!(error.to_string().contains("last order log block is 600s old"), "{error}");
+}
+
+#[tokio::test]
+async fn reports_an_order_as_missing_only_once_the_log_has_reached_the_call() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::LagsBySeconds(1));
+    let called_at = get_wall_time();
+    assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+    assert!(get_wall_time() >= called_at.add_us(SECOND_US));
 }

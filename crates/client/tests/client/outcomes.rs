@@ -149,7 +149,7 @@ async fn takes_no_signed_value_and_no_absence_from_one_node() {
         assert_eq!(issuer.next_deposit_sequence, 0);
         assert_eq!(client.get_ledger().await.unwrap().ledger_clock, ledger.ledger_clock);
         let (position, _) = client.get_order(AccountId(1), ClientOrderId(0)).await.unwrap();
-        assert_eq!(position.log_time, ledger.timestamp);
+        assert!(position.log_time <= get_wall_time());
         cluster.set_fault(liars, Fault::HidesAccounts);
         assert_eq!(client.get_account(ACCOUNT).await, Ok(Some(account.clone())));
     }

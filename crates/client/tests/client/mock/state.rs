@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
+use bexley_client::get_wall_time;
 use bexley_ledger::fixtures::{TestChain, create_fill};
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, BatchExtract, Block, BlockExtract, BlockHeader,
     BlockHeight, CertifiedExtract, FeeRates, FinalHeader, FinalityProof, MarketId, MemberIndex,
     OrderEffect, ProvenReceipt, QuorumSignature, Receipt, ReceiptBatch, ReceiptBody, Request,
-    RequestAck, RequestError, SettlementBlock, SignerBitmap, Tier, Transaction, TransactionOutcome,
-    Vote, VoteCertificate,
+    RequestAck, RequestError, SECOND_US, SettlementBlock, SignerBitmap, Tier, Timestamp,
+    Transaction, TransactionOutcome, Vote, VoteCertificate,
     client_protocol::{
         CallError, ChainStatus, LogPosition, NodeStatus, Query, Response, Subscription,
     },
@@ -42,6 +43,8 @@ pub enum Fault {
     CrashesAfterTransaction,
     /// Answers reads at height 0, ignoring their minimum height.
     Stale,
+    /// Its last order log block is this many seconds old.
+    LagsBySeconds(u64),
     PrunedBelow(u64),
     OmitsReceiptsAt(u64),
     ForgesBlocks,
@@ -156,9 +159,10 @@ impl ClusterState {
 
     fn get_position(&self, node: usize) -> LogPosition {
         let is_current = u64::from(self.faults[node] != Fault::Stale);
+        let lag_s = if let Fault::LagsBySeconds(lag_s) = self.faults[node] { lag_s } else { 0 };
         LogPosition {
             log_height: BlockHeight(ACK_LOG_HEIGHT.0 * is_current),
-            log_time: self.chain.header.timestamp,
+            log_time: Timestamp(get_wall_time().0 - lag_s * SECOND_US),
             settlement_height: BlockHeight(self.chain.header.height.0 * is_current),
             book_generation: self.chain.ledger.get_book_generation(),
         }
@@ -248,6 +252,9 @@ impl ClusterState {
             }
             Query::GetOrder { .. } => {
                 Response::Order { position: self.get_position(node), order: None }
+            }
+            Query::GetOrderBook { .. } => {
+                Response::OrderBook { position: self.get_position(node), book: None }
             }
             _ => Response::Error(CallError::Unsupported),
         })
