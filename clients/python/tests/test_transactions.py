@@ -1,9 +1,11 @@
 """Transaction outcomes with a gateway that lies or loses replies."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
+from cluster_support import ACCOUNT_SEED, wait_until
 
 import bexley
 from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError
@@ -111,3 +113,36 @@ def test_unsafe_arguments_are_not_sent(client, trader):
     deadline = client.get_ledger_time() + bexley.DAY_US
     trader.execute_operation(bexley.Lock(0, 1, deadline))
     assert client.get_account(trader.account).lock_deadline_us == deadline
+
+
+def test_concurrent_equal_operations_each_pay(client, trader):
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(trader.execute_operation, [WITHDRAWAL] * 3))
+    assert get_available(client, trader) == 700
+
+
+def test_false_ledger_clock_cannot_lengthen_a_lock(cluster, client, monkeypatch):
+    status = client.get_status()
+    false_clock = status.ledger_clock_us + 3650 * bexley.DAY_US
+    monkeypatch.setattr(client, "get_status", lambda: replace(status, ledger_clock_us=false_clock))
+    assert client.get_ledger_time() <= bexley.UnixTime.now() - cluster.genesis.timestamp
+
+
+def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
+    market = 9
+    trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
+    call = client._call
+
+    def lose_ack(path, borsh=None):
+        answer = call(path, borsh)
+        if borsh:
+            raise GatewayError("outcome_unknown", "the ack was lost", retry_after_s=60)
+        return answer
+
+    monkeypatch.setattr(client, "_call", lose_ack)
+    with pytest.raises(bexley.RequestOutcomeUnknownError) as failure:
+        trader.place_order(
+            market, bexley.Side.BUY, price_ticks=1, quantity_lots=7, time_in_force=bexley.Ioc()
+        )
+    [order_id] = failure.value.client_order_ids
+    assert wait_until(lambda: client.get_order(market, order_id).order).quantity_lots == 7

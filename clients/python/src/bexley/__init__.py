@@ -24,6 +24,7 @@ from .errors import (
     CodecError,
     GatewayError,
     ProofError,
+    RequestOutcomeUnknownError,
     TransactionOutcomeUnknownError,
 )
 from .genesis import GenesisHeader
@@ -75,6 +76,7 @@ __all__ = [
     "PlacedOrder",
     "PostOnly",
     "ProofError",
+    "RequestOutcomeUnknownError",
     "RevokeTradingKey",
     "ScheduleCancelAll",
     "SelfTradeMode",

@@ -135,6 +135,10 @@ class Request:
     expires_at: UnixTime64
     actions: list[Action]
 
+    def list_client_order_ids(self) -> list[int]:
+        order_actions = (Place, Amend, AmendTotal, Cancel)
+        return [it.client_order_id for it in self.actions if isinstance(it, order_actions)]
+
 
 @dataclass(frozen=True)
 class SignedRequest:

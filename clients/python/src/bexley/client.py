@@ -17,6 +17,7 @@ from .errors import (
     BexleyError,
     GatewayError,
     ProofError,
+    RequestOutcomeUnknownError,
     TransactionOutcomeUnknownError,
     UnknownValidatorEpochError,
 )
@@ -70,7 +71,9 @@ class Client:
 
     def get_ledger_time(self) -> LedgerTime:
         """Returns the ledger clock, from which a lock deadline is computed."""
-        return self.get_status().ledger_clock_us
+        claimed_time = self.get_status().ledger_clock_us
+        # It is at most the time since genesis, so a false gateway cannot lock funds for years.
+        return min(claimed_time, LedgerTime(max(UnixTime.now() - self._genesis.timestamp, 0)))
 
     def list_assets(self) -> list[views.Asset]:
         return decode_json(list[views.Asset], self.get_json("/assets"))
@@ -138,7 +141,8 @@ class Client:
                 is_expired = retry_at > signed.request.expires_at
                 if is_expired or error.code not in TEMPORARY_ERROR_CODES:
                     if may_have_executed:
-                        raise GatewayError("outcome_unknown", str(error)) from error
+                        order_ids = signed.request.list_client_order_ids()
+                        raise RequestOutcomeUnknownError(order_ids, error) from error
                     raise
                 time.sleep(max(RETRY_INTERVAL_S, error.retry_after_s))
             else:

@@ -41,6 +41,15 @@ class TransactionOutcomeUnknownError(GatewayError):
         self.digest = digest
 
 
+class RequestOutcomeUnknownError(GatewayError):
+    """A request got no ack, and may have executed. Look its `client_order_ids` up."""
+
+    def __init__(self, client_order_ids: list[int], cause: GatewayError) -> None:
+        message = f"the request for client_order_ids {client_order_ids} may have executed: {cause}"
+        super().__init__("outcome_unknown", message)
+        self.client_order_ids = client_order_ids
+
+
 class ActionError(BexleyError):
     """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import threading
 from dataclasses import dataclass, replace
 
 from . import views
@@ -45,6 +46,7 @@ class Trader:
         self._client, self._key = client, key
         self._book_generation = client.get_status().book_generation
         self._pending_commands: dict[OwnerOperation, SignedOwnerCommand] = {}
+        self._operation_lock = threading.Lock()
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
         """Signs 1 to 256 actions, with a random `request_id` and an expiry by the local clock."""
@@ -117,6 +119,13 @@ class Trader:
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
         """
+        # Two threads that read the same nonce would make one payment, and both report it.
+        with self._operation_lock:
+            return self._execute_locked_operation(operation, nonce)
+
+    def _execute_locked_operation(
+        self, operation: OwnerOperation, nonce: int | None
+    ) -> VerifiedTransaction:
         # A caller computes a new lock deadline for each attempt.
         key = operation
         if isinstance(key, Lock):
