@@ -114,6 +114,9 @@ pub async fn list_candles(
     };
     let open_index = find_open_index(&state, interval_us).await?;
     let mut indexes = select_indexes(open_index);
+    if indexes.is_empty() {
+        return Ok(Json(json!([])));
+    }
     let mut candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
     if indexes.contains(&open_index)
         && state.gateway.get_status().await?.server_time_us.0 / interval_us > open_index

@@ -23,7 +23,8 @@ fn bad_calls_get_stable_codes() {
           markets/0/trades?limit=1001 markets/0/trades?after=1 markets/0/trades?after=0-1-1 \
           markets/0/trades?after=start&before=0-0-1 markets/0/candles markets/0/candles?interval_s=0 \
           markets/0/candles?interval_s=17 fills/0-0 owners/zz blocks/-1 blocks/18446744073709551616 stream \
-          accounts/1/proof?height=2005",
+          accounts/1/proof?height=2005 markets/0/candles?interval_s=1&start_time_us=1800000000 \
+          markets/0/candles?interval_s=1&end_time_us=1800000000000",
         ),
         (400, "unknown_cursor", "markets/0/trades?after=0-0-1 accounts/1/fills?before=0-0-1"),
         (
