@@ -1,6 +1,9 @@
 //! `workload`, `bench`, `audit` and `export`.
 
-use std::{fs, thread};
+use std::{
+    collections::{HashSet, VecDeque},
+    fs, thread,
+};
 
 use bexley_client::get_wall_time;
 use bexley_types::SECOND_US;
@@ -37,17 +40,16 @@ fn may_overtake(row: &str, earlier_row: &str) -> bool {
 
 /// Fails unless `executed_rows` are exactly `sent_rows`, in an order that `docs/sdk.md` permits.
 fn check_execution_order(executed_rows: &[String], sent_rows: &[String]) -> Result<(), String> {
-    let mut pending_rows = sent_rows.to_vec();
+    let mut pending_rows = VecDeque::from_iter(sent_rows);
     for row in executed_rows {
-        let index = pending_rows.iter().position(|pending_row| pending_row == row);
+        let index = pending_rows.iter().position(|pending_row| *pending_row == row);
         let index = index.ok_or(format!("{row} executed more often than it was sent"))?;
-        if let Some(earlier) = pending_rows[..index].iter().find(|other| !may_overtake(row, other))
-        {
+        if let Some(earlier) = pending_rows.range(..index).find(|other| !may_overtake(row, other)) {
             return Err(format!("{row} executed before {earlier}"));
         }
         pending_rows.remove(index);
     }
-    pending_rows.first().map_or(Ok(()), |row| Err(format!("{row} did not execute")))
+    pending_rows.front().map_or(Ok(()), |row| Err(format!("{row} did not execute")))
 }
 
 #[test]
@@ -182,13 +184,11 @@ fn executes_a_burst_in_trace_order_across_a_failover() {
     test.call("export actions --output actions.csv");
     let (executed, submitted) =
         (read_actions(&test, "actions.csv"), read_actions(&test, "trace.csv"));
-    // A slow machine may refuse some, and a cancel may then pass other orders.
-    let is_place = |row: &&String| row.contains(",place,");
-    let mut places = submitted.iter().filter(is_place);
-    assert!(
-        executed.iter().filter(is_place).all(|row| places.any(|place| place == row)),
-        "{bench}"
-    );
+    // A slow machine may refuse some rows. All rows differ.
+    let executed_set: HashSet<_> = executed.iter().collect();
+    let accepted: Vec<_> =
+        submitted.iter().filter(|row| executed_set.contains(row)).cloned().collect();
+    assert_eq!(check_execution_order(&executed, &accepted), Ok(()), "{bench}");
     assert_eq!(executed[0], submitted[0]);
     assert_eq!(test.call("market book --market 0")["bids"], json!([]), "{bench}");
 }
