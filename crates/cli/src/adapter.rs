@@ -35,6 +35,10 @@ pub struct AdapterCommand {
 }
 
 impl AdapterCommand {
+    /// One account's calls share a lock and are sent in sequence, so more threads only wake each
+    /// other (journal/interface-latency.md).
+    pub const THREAD_COUNT: usize = 2;
+
     pub async fn run_command(self, output: Output) -> Result<()> {
         init_logging(&LogSettings::default());
         let options = AdapterOptions {

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use bexley_cluster::{ClusterCommand, capacity::raise_descriptor_limit, node::NodeCommand};
 use bexley_node::NodeOptions;
-use bexley_terminal::block_on;
 use bexley_terminal::output::Output;
+use bexley_terminal::{block_on, block_on_threads};
 use clap::{Parser, Subcommand};
 
 use crate::{
@@ -90,7 +90,9 @@ impl Arguments {
             Command::Ledger(command) => block_on(command.run_command(output)),
             Command::Transaction(command) => block_on(command.run_command(output)),
             Command::Proof(command) => block_on(command.run_command(output)),
-            Command::Adapter(command) => block_on(command.run_command(output)),
+            Command::Adapter(command) => {
+                block_on_threads(AdapterCommand::THREAD_COUNT, command.run_command(output))
+            }
             Command::Node(command) => {
                 command.run_command(NodeOptions::new(bexley_replica::create_replica))
             }
