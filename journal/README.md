@@ -13,6 +13,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [lock-model](lock-model.md) | Why funds are locked per account and refunded lazily, and how accounts are laid out |
 | [price-bands](price-bands.md) | How a trading key is kept from giving funds away, without freezing a crash |
 | [maker-rebates](maker-rebates.md) | Who pays a rebate, and how fee tiers fit in a receipt |
+| [command-expiry](command-expiry.md) | Why an owner's command expires, and how a client learns that it has |
 | [ledger-clock](ledger-clock.md) | Why deadlines use a clock that pauses with the validators |
 | [replay-record](replay-record.md) | How 10 billion receipts are kept from settling twice |
 | [bad-receipt-isolation](bad-receipt-isolation.md) | How one forged batch is kept from delaying the others |

@@ -70,7 +70,7 @@ pub fn list_transactions(genesis: &TestGenesis) -> Vec<Transaction> {
         SetMarketStatus { market, status: MarketStatus::Halted },
     ];
     let commands = owner_operations.into_iter().zip(0..).map(|(operation, nonce)| {
-        genesis.sign_command(OwnerCommand { account: AccountId(1), nonce, operation })
+        genesis.sign_command(OwnerCommand::new(AccountId(1), nonce, operation))
     });
     let proposals = (governance_operations.into_iter().zip(0..))
         .map(|(operation, nonce)| genesis.sign_proposal(GovernanceProposal::new(nonce, operation)));

@@ -11,6 +11,7 @@ import bexley
 from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError
 from bexley.codec import decode_borsh, encode_borsh
 from bexley.proofs import TransactionProof
+from bexley.transactions import compute_transaction_digest
 
 WITHDRAWAL = bexley.Withdraw(0, 100, "bank")
 
@@ -103,6 +104,7 @@ def test_unsafe_arguments_are_not_sent(client, trader):
     client.intercept = lambda *_: pytest.fail("the transaction was sent")
     for operation, message in [
         (bexley.Withdraw(0, 1, " "), "destination is empty"),
+        (bexley.Withdraw(0, 1, "\u200b"), "invisible"),
         (bexley.Lock(0, 1, time.time_ns() // 1000), "does not count from 1970"),
         (bexley.SetLockDeadline(time.time_ns() // 1000), "does not count from 1970"),
         (bexley.TradingKey(bytes(32), int(time.time()) + 60), "in the past"),
@@ -146,3 +148,35 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
         )
     [order_id] = failure.value.client_order_ids
     assert wait_until(lambda: client.get_order(market, order_id).order).quantity_lots == 7
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_repetition_after_the_expiry_pays_once(client, trader, monkeypatch, is_relayed):
+    def lose_answer(path, body, call):
+        if is_relayed and body:
+            call(path, body)
+        raise GatewayError("internal", "the answer was lost")
+
+    client.intercept = lose_answer
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
+        trader.execute_operation(WITHDRAWAL)
+    client.intercept = None
+    if is_relayed:
+        wait_until(lambda: client.find_transaction(failure.value.digest))
+    monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda _: True)
+    assert (trader.execute_operation(WITHDRAWAL).digest == failure.value.digest) == is_relayed
+    assert get_available(client, trader) == 900
+
+
+def test_expired_command_does_not_execute(client, trader, monkeypatch):
+    monkeypatch.setattr(bexley.trader, "_COMMAND_LIFETIME_US", -bexley.DAY_US)
+    with pytest.raises(GatewayError, match="expires_at has passed"):
+        trader.execute_operation(WITHDRAWAL)
+    assert client.get_account(trader.account).next_nonce == 0
+
+
+def test_old_nonce_from_the_gateway_does_not_replay_an_earlier_payment(client, trader, monkeypatch):
+    account = client.get_account(trader.account)
+    earlier = trader.execute_operation(WITHDRAWAL)
+    monkeypatch.setattr(client, "get_account", lambda _: account)
+    assert compute_transaction_digest(trader.sign_operation(WITHDRAWAL)) != earlier.digest

@@ -47,6 +47,11 @@ json_types! {
         pub match_to_final_p99_ms: Option<f64>,
     }
 
+    pub struct Rules {
+        /// From version 2 on, an owner's command can have an expiry.
+        pub rules_version: u16,
+    }
+
     pub struct BlockSummary {
         pub height: Uint64,
         pub digest: String,

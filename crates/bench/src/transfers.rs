@@ -199,7 +199,7 @@ impl TransferSender {
         };
         let operation =
             OwnerOperation::Transfer { recipient, asset: QUOTE_ASSET, amount: Amount(1) };
-        let command = OwnerCommand { account, nonce, operation };
+        let command = OwnerCommand::new(account, nonce, operation);
         let transaction = sign_owner_command(&*self.signer, client.get_chain_id(), command);
         client.submit_transaction(transaction).await?;
         self.next_nonce = Some(nonce + 1);

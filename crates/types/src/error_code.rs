@@ -64,8 +64,8 @@ wire_types! {
         RulesDowngrade,
         #[error("this node's software lacks that rules version; upgrade every node first")]
         UnsupportedRules,
-        #[error("the proposal's expires_at has passed")]
-        ProposalExpired,
+        #[error("the transaction's expires_at has passed")]
+        TransactionExpired,
         #[error("destination is empty, so the issuer could not pay the withdrawal")]
         EmptyDestination,
         #[error("amount is 0")]
@@ -86,7 +86,7 @@ wire_types! {
         InvalidAssetTerms,
         #[error("the asset's supply would exceed its max_supply")]
         MaxSupplyExceeded,
-        #[error("destination has a control character")]
+        #[error("destination has a control character or an invisible one")]
         UnprintableDestination,
         #[error("multiplier exceeds {MAX_ALLOWANCE_MULTIPLIER}")]
         MultiplierTooHigh,

@@ -10,11 +10,10 @@ use crate::{
     Ed25519Signature, Epoch, EpochStatus, ErrorCode, FeeRates, FeeTier, GovernanceKeys,
     MAX_DECIMALS_WITHOUT_TERMS, Market, MarketId, MarketLimits, MarketStatus, MatcherSet,
     RulesActivation, RulesVersion, SigningDomain, SigningMessage, Tier, Timestamp, ValidatorChange,
-    archives::check_archives, wire_types,
+    archives::check_archives,
+    expiry::{deserialize_expiring, serialize_expiring},
+    wire_types,
 };
-
-/// Precedes `expires_at` in the position of the operation's variant index, which never reaches it.
-const EXPIRY_TAG: u8 = 0xff;
 
 /// Without `expires_at`, its encoding is that of rules version 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,22 +159,14 @@ impl GovernanceOperation {
 impl BorshSerialize for GovernanceProposal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&self.nonce, writer)?;
-        if let Some(expires_at) = self.expires_at {
-            BorshSerialize::serialize(&(EXPIRY_TAG, expires_at), writer)?;
-        }
-        BorshSerialize::serialize(&self.operation, writer)
+        serialize_expiring(self.expires_at, &self.operation, writer)
     }
 }
 
 impl BorshDeserialize for GovernanceProposal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (nonce, mut tag) = <(u64, u8)>::deserialize_reader(reader)?;
-        let mut expires_at = None;
-        if tag == EXPIRY_TAG {
-            expires_at = Some(Timestamp::deserialize_reader(reader)?);
-            tag = u8::deserialize_reader(reader)?;
-        }
-        let operation = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
+        let nonce = u64::deserialize_reader(reader)?;
+        let (expires_at, operation) = deserialize_expiring(reader)?;
         Ok(Self { nonce, expires_at, operation })
     }
 }

@@ -18,6 +18,7 @@ mod committee;
 mod encoding;
 mod epoch;
 mod error_code;
+mod expiry;
 mod fees;
 mod finalized_block;
 mod genesis;

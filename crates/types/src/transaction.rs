@@ -1,10 +1,17 @@
 //! Ledger transactions. Each executes at most once, by a counter in the ledger.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
 use crate::{
     AccountId, AggregateCertificate, Amount, Approval, AssetId, ChainId, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochSeal, ErrorCode, GovernanceProposal, HandoverProof, HashDomain,
     IssuerCommand, LedgerTime, MarketId, ReadinessReport, RulesVersion, SECOND_US, SigningDomain,
-    SigningMessage, TradingKey, hash_value, wire_types,
+    SigningMessage, Timestamp, TradingKey,
+    expiry::{deserialize_expiring, serialize_expiring},
+    hash_value, wire_types,
 };
 
 pub const MAX_WITHDRAWAL_DESTINATION_BYTES: usize = 128;
@@ -13,6 +20,17 @@ pub const MAX_LOCK_DURATION_YEARS: u64 = 20;
 pub const MAX_LOCK_DURATION_US: u64 = MAX_LOCK_DURATION_YEARS * 365 * 86_400 * SECOND_US;
 
 pub type TransactionOutcome = Result<TransactionEffect, TransactionError>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerCommand {
+    pub account: AccountId,
+    /// Must equal the account's `next_nonce`.
+    pub nonce: u64,
+    /// The latest timestamp of a block that can execute it. `None` never expires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
+    pub operation: OwnerOperation,
+}
 
 wire_types! {
     /// Each variant carries its signers' keys, so a signature check needs no account state.
@@ -35,13 +53,6 @@ wire_types! {
         pub deposit_sequence: u64,
         pub owner_key: Ed25519PublicKey,
         pub amount: Amount,
-    }
-
-    pub struct OwnerCommand {
-        pub account: AccountId,
-        /// Must equal the account's `next_nonce`.
-        pub nonce: u64,
-        pub operation: OwnerOperation,
     }
 
     pub enum OwnerOperation {
@@ -118,6 +129,7 @@ impl Transaction {
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {
             Self::Governance { proposal, .. } => proposal.get_required_rules_version(),
+            Self::Owner { command, .. } if command.expires_at.is_some() => RulesVersion::V2,
             Self::Owner {
                 command: OwnerCommand { operation: OwnerOperation::SetOwnerKey { .. }, .. },
                 ..
@@ -146,7 +158,27 @@ impl Deposit {
     }
 }
 
+impl BorshSerialize for OwnerCommand {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.account, self.nonce), writer)?;
+        serialize_expiring(self.expires_at, &self.operation, writer)
+    }
+}
+
+impl BorshDeserialize for OwnerCommand {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (account, nonce) = BorshDeserialize::deserialize_reader(reader)?;
+        let (expires_at, operation) = deserialize_expiring(reader)?;
+        Ok(Self { account, nonce, expires_at, operation })
+    }
+}
+
 impl OwnerCommand {
+    /// Returns a command that never expires.
+    pub fn new(account: AccountId, nonce: u64, operation: OwnerOperation) -> Self {
+        Self { account, nonce, expires_at: None, operation }
+    }
+
     pub fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
         SigningMessage::new(SigningDomain::OwnerTransaction, chain_id, self)
     }
@@ -173,7 +205,7 @@ impl OwnerOperation {
             Self::Withdraw { destination, .. } if destination.trim().is_empty() => {
                 Err(ErrorCode::EmptyDestination)
             }
-            Self::Withdraw { destination, .. } if destination.contains(char::is_control) => {
+            Self::Withdraw { destination, .. } if destination.contains(is_unprintable) => {
                 Err(ErrorCode::UnprintableDestination)
             }
             Self::Withdraw { amount: Amount(0), .. } | Self::Transfer { amount: Amount(0), .. } => {
@@ -188,6 +220,18 @@ impl OwnerOperation {
             _ => Ok(()),
         }
     }
+}
+
+/// Beside the controls, it covers the characters that have no glyph or reorder the text, such as
+/// a byte order mark. The ranges are listed because a rule must not follow the Unicode version.
+fn is_unprintable(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            u32::from(character),
+            0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f
+                | 0x200b..=0x200f | 0x2028..=0x202e | 0x2060..=0x206f | 0x2800 | 0x3164
+                | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfffb | 0xe0000..=0xe0fff
+        )
 }
 
 pub fn hash_transactions(transactions: &[ExecutedTransaction]) -> Digest {

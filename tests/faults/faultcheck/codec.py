@@ -16,6 +16,8 @@ INTEGER_WIDTHS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16, "Amount": 8
 Struct = dict[str, Any]
 Decoder = Callable[[bytes, int], tuple[Any, int]]
 
+EXPIRY_MARKER_OFFSETS = {"GovernanceProposal": 8, "OwnerCommand": 12}
+
 
 class Variant(NamedTuple):
     """One value of an enum."""
@@ -68,8 +70,8 @@ def get_codec(type_name: str) -> Codec:
     if match := re.fullmatch(r"Result<(\w+), (\w+)>", type_name):
         return create_enum_codec(f"0 Err({match[2]}) 1 Ok({match[1]})")
     definition = load_definitions()[type_name]
-    if type_name == "GovernanceProposal":
-        return create_proposal_codec(definition)
+    if type_name in EXPIRY_MARKER_OFFSETS:
+        return create_expiring_codec(definition, EXPIRY_MARKER_OFFSETS[type_name])
     if definition.startswith("struct "):
         return create_struct_codec(definition)
     if definition.startswith("enum "):
@@ -138,14 +140,14 @@ def create_struct_codec(body: str) -> Codec:
     return Codec(lambda value: b"".join(codec.encode(value[key]) for key, codec in fields), decode)
 
 
-def create_proposal_codec(body: str) -> Codec:
-    """`expires_at` is present only after the byte ff, which follows the 8 bytes of `nonce`."""
+def create_expiring_codec(body: str, marker_offset: int) -> Codec:
+    """`expires_at` is present only after the byte ff, which follows `nonce`."""
     field = "expires_at: Timestamp"
     plain = create_struct_codec(body.replace(field, ""))
     expiring = create_struct_codec(body.replace(field, f"marker: u8 {field}"))
     return Codec(
         lambda value: (expiring if "marker" in value else plain).encode(value),
-        lambda data, at: (expiring if data[at + 8] == 0xFF else plain).decode(data, at),
+        lambda data, at: (expiring if data[at + marker_offset] == 0xFF else plain).decode(data, at),
     )
 
 

@@ -31,6 +31,7 @@ def _define_union(variants: list[Any]) -> Any:
     return Union[*variants]
 
 
+_TRANSACTION_EXPIRED_CODE = 24
 _ASSET = [str, U8, Bytes32]
 _FEE_RATES = [U32, U32]
 _MARKET = [U16, U16, U64, U64, U64, U64, *_FEE_RATES, U8]
@@ -132,6 +133,8 @@ class ExecutedTransaction:
         reason, transaction = self.outcome.get_reason(), self.transaction
         if reason == "unknown_account" and isinstance(transaction, SignedOwnerCommand):
             return bool(self.outcome.error.field_0 != transaction.command.account)
+        if reason == "rejected":
+            return bool(self.outcome.error.field_0 != _TRANSACTION_EXPIRED_CODE)
         if reason == "unknown_asset":
             return not isinstance(transaction, SignedDeposit)
         return reason not in ("unauthorized", "sequence_used", "sequence_ahead")

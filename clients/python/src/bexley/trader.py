@@ -22,10 +22,19 @@ from .errors import ActionError, GatewayError
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
 from .times import LedgerTime, UnixTime
-from .transactions import Lock, OwnerCommand, OwnerOperation, SignedOwnerCommand
+from .transactions import (
+    ExpiringOperation,
+    Lock,
+    OwnerCommand,
+    OwnerOperation,
+    SignedOwnerCommand,
+    compute_transaction_digest,
+)
 from .verifier import VerifiedTransaction
 
 _REQUEST_LIFETIME_US = 10_000_000
+_COMMAND_LIFETIME_US = 3_600_000_000
+_FIRST_RULES_VERSION_WITH_EXPIRY = 2
 
 
 @dataclass(frozen=True)
@@ -45,7 +54,7 @@ class Trader:
         self.account = account
         self._client, self._key = client, key
         self._book_generation = client.get_status().book_generation
-        self._pending_commands: dict[OwnerOperation, SignedOwnerCommand] = {}
+        self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
         self._operation_lock = threading.Lock()
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
@@ -119,7 +128,7 @@ class Trader:
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
         """
-        # Two threads that read the same nonce would make one payment, and both report it.
+        # Two threads that read the same nonce could not both pay.
         with self._operation_lock:
             return self._execute_locked_operation(operation, nonce)
 
@@ -131,9 +140,10 @@ class Trader:
         if isinstance(key, Lock):
             key = replace(key, lock_deadline=LedgerTime(0))
         if nonce is not None or key not in self._pending_commands:
-            self._pending_commands[key] = self.sign_operation(operation, nonce)
+            self._pending_commands[key] = [self.sign_operation(operation, nonce)]
+        command = self._select_command(operation, self._pending_commands[key])
         try:
-            verified = self._client.submit_transaction(self._pending_commands[key])
+            verified = self._client.submit_transaction(command)
         except GatewayError as error:
             if error.code == "transaction_failed":
                 del self._pending_commands[key]
@@ -141,16 +151,42 @@ class Trader:
         del self._pending_commands[key]
         return verified
 
+    def _select_command(
+        self, operation: OwnerOperation, attempts: list[SignedOwnerCommand]
+    ) -> SignedOwnerCommand:
+        """Replaces an expired attempt. All have one nonce, so at most one of them executes."""
+        newest = attempts[-1].command
+        if newest.has_expired() or len(attempts) > 1:
+            for signed in attempts:
+                if self._client.find_transaction(compute_transaction_digest(signed)):
+                    return signed
+        if newest.has_expired():
+            attempts.append(self._sign_command(newest.nonce, self._add_expiry(operation)))
+        return attempts[-1]
+
     def sign_operation(
         self, operation: OwnerOperation, nonce: int | None = None
     ) -> SignedOwnerCommand:
-        """Sends nothing, so a caller can store the result before `Client.submit_transaction`."""
-        if nonce is None:
-            account = self._client.get_account(self.account)
-            if account.owner_key != self._key.public_key:
-                message = f"the key is not the owner key of account {self.account}"
-                raise GatewayError("transaction_failed", message, "unauthorized")
-            nonce = account.next_nonce
+        """Sends nothing, so a caller can store the result before `Client.submit_transaction`.
+
+        It expires after an hour. With `nonce` it never does, so each call signs equal bytes.
+        """
+        if nonce is not None:
+            return self._sign_command(nonce, operation)
+        account = self._client.get_account(self.account)
+        if account.owner_key != self._key.public_key:
+            message = f"the key is not the owner key of account {self.account}"
+            raise GatewayError("transaction_failed", message, "unauthorized")
+        return self._sign_command(account.next_nonce, self._add_expiry(operation))
+
+    def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
+        if self._client.get_json("/rules")["rules_version"] < _FIRST_RULES_VERSION_WITH_EXPIRY:
+            return operation
+        return ExpiringOperation(UnixTime.now() + _COMMAND_LIFETIME_US, operation)
+
+    def _sign_command(
+        self, nonce: int, operation: OwnerOperation | ExpiringOperation
+    ) -> SignedOwnerCommand:
         command = OwnerCommand(self.account, nonce, operation)
         signature = self._key.sign_value(
             SigningDomain.OWNER_COMMAND, self._client.chain_id, command

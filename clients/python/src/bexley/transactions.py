@@ -1,5 +1,6 @@
 """The ledger transactions of owners and issuers. Amounts are atoms."""
 
+import unicodedata
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -97,10 +98,23 @@ OwnerOperation = (
 
 
 @dataclass(frozen=True)
+class ExpiringOperation:
+    """No block after `expires_at` executes it. It needs rules version 2."""
+
+    VARIANT_INDEX: ClassVar[int] = 0xFF
+    expires_at: UnixTime64
+    operation: OwnerOperation
+
+
+@dataclass(frozen=True)
 class OwnerCommand:
     account: U32
     nonce: U64
-    operation: OwnerOperation
+    operation: OwnerOperation | ExpiringOperation
+
+    def has_expired(self) -> bool:
+        operation = self.operation
+        return isinstance(operation, ExpiringOperation) and operation.expires_at < UnixTime.now()
 
 
 @dataclass(frozen=True)
@@ -134,14 +148,20 @@ def compute_transaction_digest(transaction: Transaction) -> bytes:
     return hash_bytes(HashDomain.TRANSACTION, encode_borsh(transaction, Transaction))
 
 
-def check_operation(operation: OwnerOperation, genesis: GenesisHeader) -> None:
+def check_operation(operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader) -> None:
     """Raises the error `transaction_failed` for an operation that must not be sent."""
     now = UnixTime.now()
     # The ledger clock is at most the time since genesis.
     max_deadline = max(now - genesis.timestamp, 0) + _MAX_LOCK_DURATION_US
     match operation:
+        case ExpiringOperation(_, inner_operation):
+            return check_operation(inner_operation, genesis)
         case Withdraw(_, _, destination) if not destination.strip():
             message = "destination is empty, so the issuer could not pay the withdrawal"
+        case Withdraw(_, _, destination) if any(
+            unicodedata.category(character) in ("Cc", "Cf") for character in destination
+        ):
+            message = "destination has a control character or an invisible one"
         case Withdraw(_, _, destination) if len(destination.encode()) > _MAX_DESTINATION_BYTES:
             message = f"destination exceeds {_MAX_DESTINATION_BYTES} bytes"
         case Withdraw(amount=0) | Transfer(amount=0):

@@ -123,7 +123,7 @@ impl Journal {
     }
 
     /// Returns whether `token` is the first to claim the transaction `digest`. Two identical payments
-    /// that read the same nonce sign the same bytes, which are only one of them.
+    /// without an expiry that read the same nonce sign the same bytes, which are only one of them.
     pub fn claim_digest(&self, digest: Digest, token: u64) -> Result<bool> {
         let path = self.path.with_file_name(format!("{digest}.claim"));
         let token = PathBuf::from(token.to_string());

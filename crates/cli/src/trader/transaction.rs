@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, ClientError, FinalTransaction, TransactionRecord};
 use bexley_terminal::output::Output;
-use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect};
+use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect, TransactionError};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -70,8 +70,8 @@ impl TransactionCommand {
         let client = self.chain.connect_client().await?;
         let record = client.find_transaction(digest, from_height).await?.with_context(|| {
             format!(
-                "no searched block holds transaction {digest}; it can still execute, until its \
-                 nonce or deposit_sequence is used"
+                "no searched block holds transaction {digest}; it can still execute, until it \
+                 expires or its nonce or deposit_sequence is used"
             )
         })?;
         let TransactionRecord { height, transaction, outcome } = record;
@@ -133,8 +133,12 @@ pub async fn submit_once(
                 journal.write_stage(stage).ok();
                 return Ok(TransactionReport { transaction, digest });
             }
-            // It was another command's payment, so this one needs the next nonce.
-            Ok(_) => journal.write_stage(TransactionStage::Unsigned)?,
+            // Another command's payment has used the nonce, so this one needs the next.
+            Ok(_)
+            | Err(ClientError::TransactionFailed {
+                error: TransactionError::SequenceUsed { .. },
+                ..
+            }) => journal.write_stage(TransactionStage::Unsigned)?,
             Err(error) => {
                 journal.write_stage(TransactionStage::Unsigned)?;
                 return Err(error.into());
@@ -142,7 +146,7 @@ pub async fn submit_once(
         }
         ensure!(
             foreign_digest.replace(digest) != Some(digest),
-            "the nonce or deposit_sequence was already used by transaction {digest}"
+            "the nonce or deposit_sequence was already used by another command"
         );
     }
 }

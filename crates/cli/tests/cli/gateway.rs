@@ -56,11 +56,7 @@ fn relays_signed_bytes_and_serves_proofs() {
 
     let operation =
         OwnerOperation::Transfer { recipient: AccountId(0), asset: AssetId(0), amount: Amount(1) };
-    let transfer = sign_owner_command(
-        &*signer,
-        &chain_id,
-        OwnerCommand { account: BUYER, nonce: 0, operation },
-    );
+    let transfer = sign_owner_command(&*signer, &chain_id, OwnerCommand::new(BUYER, 0, operation));
     let result = call_gateway(&test, "transactions", Some(encode_value(&transfer)));
     let path = format!("accounts/1?min_height={}", result["height"].as_str().unwrap());
     assert_eq!(wait_for_json(&test, &path, |_| true)["balances"][0]["available"], "999999999");

@@ -3,10 +3,13 @@
 
 use std::ops::Range;
 
-use bexley_types::{Block, BlockHeight, Digest, Transaction, TransactionOutcome};
+use bexley_types::{
+    Block, BlockHeight, Digest, ErrorCode, Transaction, TransactionError, TransactionOutcome,
+    client_protocol::AccountSelector,
+};
 
 use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, get_wall_time};
 
 /// The backward search doubles its window from this many blocks.
 const FIRST_WINDOW_LENGTH: u64 = 64;
@@ -21,7 +24,7 @@ pub struct TransactionRecord {
 
 impl Client {
     /// Searches the blocks from `from_height` to the newest, or without it backward from the
-    /// newest. After `None` the transaction can still execute, until its sequence is used.
+    /// newest. After `None` the transaction can still execute, until it expires or its sequence is used.
     pub async fn find_transaction(
         &self,
         digest: Digest,
@@ -75,6 +78,35 @@ impl Client {
             self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block)).await
         };
         tokio::time::timeout(self.directory.options.operation_timeout, search).await.ok()?
+    }
+
+    /// Returns a failure if a verified block is past an owner's command's `expires_at`, and f + 1
+    /// validators at or after that block report that its nonce is unused.
+    pub(super) async fn confirm_expiry(
+        &self,
+        transaction: &Transaction,
+        refusals: &[TransactionError],
+    ) -> Option<FinalOutcome> {
+        let Transaction::Owner { command, .. } = transaction else { return None };
+        let error = TransactionError::from(ErrorCode::TransactionExpired);
+        let expires_at = command
+            .expires_at
+            .filter(|time| *time < get_wall_time() || refusals.contains(&error))?;
+        let confirm = async {
+            let height = self.get_ledger().await.ok()?.height;
+            let mut blocks = self.stream_blocks(height);
+            let header = loop {
+                let header = blocks.recv().await.block.get_header().clone();
+                if header.timestamp > expires_at {
+                    break header;
+                }
+            };
+            self.directory.settlement_height.raise_to(header.height);
+            let selector = AccountSelector::Id(command.account);
+            let next_nonce = self.get_account_credentials(selector).await.ok()??.next_nonce;
+            (next_nonce <= command.nonce).then_some((header.height, Err(error)))
+        };
+        tokio::time::timeout(self.directory.options.operation_timeout, confirm).await.ok()?
     }
 
     async fn search_forward<T>(

@@ -100,6 +100,10 @@ impl Client {
             }
             _ => None,
         };
+        let found = match found {
+            Some(found) => Some(found),
+            None => self.confirm_expiry(&transaction, &refusals).await,
+        };
         match found {
             Some((height, Ok(effect))) => Ok(FinalTransaction { height, effect }),
             Some((height, Err(error))) => {

@@ -25,7 +25,7 @@ pub fn has_consumed_sequence(executed: &ExecutedTransaction) -> bool {
             *account != command.account
         }
         (Unauthorized | SequenceUsed { .. } | SequenceAhead { .. }, _)
-        | (Rejected { code: ErrorCode::ProposalExpired }, _)
+        | (Rejected { code: ErrorCode::TransactionExpired }, _)
         | (UnknownAsset { .. }, Transaction::Deposit { .. } | Transaction::Issuer { .. })
         | (_, Transaction::Seal { .. }) => false,
         _ => true,

@@ -5,13 +5,15 @@ use std::time::Duration;
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     Amount, AssetId, BlockHeight, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerCommand,
-    OwnerOperation, TradingKey, Transaction, TransactionError, client_protocol::AccountSelector,
-    create_owner_key_message,
+    OwnerOperation, RulesVersion, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
+    client_protocol::AccountSelector, create_owner_key_message,
 };
 
 use crate::{
     AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
 };
+
+const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
 
 /// The commands that may have executed, each with the first height that can hold it.
 #[derive(Default)]
@@ -29,12 +31,31 @@ fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
 impl Trader {
     pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
 
-    /// Signs `operation` with `nonce`, or with the account's next. It sends nothing, so a caller
-    /// can store the result first.
+    /// Signs `operation` with the account's next nonce and an expiry. With `nonce`, it has no expiry,
+    /// so that every process signs the same bytes. It sends nothing, so a caller can store the result.
     pub async fn sign_operation(
         &self,
         operation: OwnerOperation,
         nonce: Option<u64>,
+    ) -> Result<Transaction, ClientError> {
+        let expires_at = self.compute_expiry().filter(|_| nonce.is_none());
+        self.sign_command(operation, nonce, expires_at).await
+    }
+
+    /// Its random part keeps two payments apart that have an equal operation and nonce.
+    fn compute_expiry(&self) -> Option<Timestamp> {
+        let ledger = self.client.directory.get_cached_ledger();
+        let lifetime_us = COMMAND_LIFETIME_US + rand::random_range(0..SECOND_US);
+        // A chain whose time is ahead must not block withdrawals.
+        let expires_at = get_wall_time().max(ledger.timestamp).add_us(lifetime_us);
+        (ledger.rules_version >= RulesVersion::V2).then_some(expires_at)
+    }
+
+    async fn sign_command(
+        &self,
+        operation: OwnerOperation,
+        nonce: Option<u64>,
+        expires_at: Option<Timestamp>,
     ) -> Result<Transaction, ClientError> {
         let (account, client) = (self.account, &self.client);
         let refuse = |error| ClientError::TransactionFailed { height: None, error };
@@ -51,7 +72,7 @@ impl Trader {
             return Err(refuse(TransactionError::Unauthorized));
         }
         let nonce = nonce.unwrap_or(credentials.next_nonce);
-        let command = OwnerCommand { account, nonce, operation };
+        let command = OwnerCommand { account, nonce, expires_at, operation };
         Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
     }
 
@@ -67,9 +88,8 @@ impl Trader {
             create_owner_key_message(client.get_chain_id(), account, credentials.next_nonce);
         let (owner_key, signature) = (new_owner.get_public_key(), new_owner.sign_message(&message));
         let operation = OwnerOperation::SetOwnerKey { owner_key, signature };
-        client
-            .submit_transaction(self.sign_operation(operation, Some(credentials.next_nonce)).await?)
-            .await
+        let (nonce, expires_at) = (Some(credentials.next_nonce), self.compute_expiry());
+        client.submit_transaction(self.sign_command(operation, nonce, expires_at).await?).await
     }
 
     /// One node suffices if it reports the credentials that this trader expects.
@@ -90,6 +110,15 @@ impl Trader {
         &self,
         operation: OwnerOperation,
     ) -> Result<FinalTransaction, ClientError> {
+        self.execute_pending(operation, false).await
+    }
+
+    /// With `awaits_matchers`, the operation stays pending until the matchers have seen it.
+    async fn execute_pending(
+        &self,
+        operation: OwnerOperation,
+        awaits_matchers: bool,
+    ) -> Result<FinalTransaction, ClientError> {
         let (key, PendingCommands(pending)) =
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
         if !pending.iter().any(|entry| entry.0 == key) {
@@ -104,20 +133,26 @@ impl Trader {
             *self.expected_credentials.lock() =
                 Some(AccountCredentials { account, owner_key, next_nonce });
         }
+        if let Ok(transaction) = &result
+            && awaits_matchers
+        {
+            self.client.wait_for_settlement_height(transaction.height).await?;
+        }
         if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
             pending.retain(|entry| entry.0 != key);
         }
         result
     }
 
-    /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final.
+    /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final,
+    /// and repeating the call only waits again.
     pub async fn lock_funds(
         &self,
         asset: AssetId,
         amount: Amount,
         lock_deadline: LedgerTime,
     ) -> Result<FinalTransaction, ClientError> {
-        self.enable_trading(OwnerOperation::Lock { asset, amount, lock_deadline }).await
+        self.execute_pending(OwnerOperation::Lock { asset, amount, lock_deadline }, true).await
     }
 
     /// Adds a key for [`Self::DEFAULT_KEY_LIFETIME`], and waits until it can trade. Adding it again
@@ -138,15 +173,6 @@ impl Trader {
         let expires_at =
             Some(get_wall_time().add_us(Self::DEFAULT_KEY_LIFETIME.as_micros() as u64));
         let key = TradingKey { public_key, expires_at, limits };
-        self.enable_trading(OwnerOperation::AddTradingKey(key)).await
-    }
-
-    async fn enable_trading(
-        &self,
-        operation: OwnerOperation,
-    ) -> Result<FinalTransaction, ClientError> {
-        let transaction = self.execute_operation(operation).await?;
-        self.client.wait_for_settlement_height(transaction.height).await?;
-        Ok(transaction)
+        self.execute_pending(OwnerOperation::AddTradingKey(key), true).await
     }
 }

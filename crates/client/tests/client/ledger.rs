@@ -119,7 +119,7 @@ async fn lock_waits_for_a_quorum_of_matchers() {
     assert!(matches!(result, Err(ClientError::WaitTimeout { .. })), "{result:?}");
     cluster.set_fault([1], Fault::None);
     let transaction = trader.lock_funds(AssetId(0), Amount(5), LedgerTime(0)).await.unwrap();
-    assert_eq!(transaction.height, BlockHeight(2));
+    assert_eq!(transaction.height, BlockHeight(1), "the repetition locks nothing more");
 }
 
 #[tokio::test]

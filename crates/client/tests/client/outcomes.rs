@@ -121,6 +121,8 @@ async fn sends_no_operation_with_an_unsafe_argument() {
     let lock_deadline = LedgerTime(get_wall_time().0);
     for (operation, code) in [
         (create_withdrawal(" "), ErrorCode::EmptyDestination),
+        (create_withdrawal("\u{200b}"), ErrorCode::UnprintableDestination),
+        (create_withdrawal("\u{feff}bank"), ErrorCode::UnprintableDestination),
         (OwnerOperation::SetLockDeadline { lock_deadline }, ErrorCode::LockDeadlineTooLate),
     ] {
         let expected = ClientError::TransactionFailed { height: None, error: code.into() };
@@ -176,4 +178,41 @@ async fn adds_a_trading_key_that_expires() {
     let account = cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
     let lifetime_us = account.trading_keys[0].expires_at.unwrap().get_us_since(get_wall_time());
     assert_eq!(lifetime_us.div_ceil(86_400 * bexley_types::SECOND_US), 90);
+}
+
+#[tokio::test]
+async fn reports_an_expired_command_as_failed_only_if_it_never_executed() {
+    for has_executed in [false, true] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.connect_with(create_short_timeout_options()).await;
+        let signed = create_trader(&cluster, client.clone());
+        let signed = signed.sign_operation(create_withdrawal("bank"), None).await.unwrap();
+        let Transaction::Owner { command, .. } = &signed else { unreachable!() };
+        cluster.update(|state| {
+            if has_executed {
+                state.commit_transaction(signed.clone()).unwrap();
+            }
+            let expires_at = command.expires_at.unwrap();
+            let elapsed_us = expires_at.next().get_us_since(state.chain.header.timestamp);
+            state.blocks.push(state.chain.commit_block(elapsed_us, &[], &[]).unwrap().into());
+        });
+        cluster.set_fault(VALIDATORS, Fault::ClaimsExpiry);
+        let error = client.submit_transaction(signed).await.unwrap_err();
+        let expiry = ClientError::TransactionFailed {
+            height: Some(BlockHeight(1)),
+            error: ErrorCode::TransactionExpired.into(),
+        };
+        let is_unknown = matches!(error, ClientError::TransactionOutcomeUnknown { .. });
+        assert_eq!((error == expiry, is_unknown), (!has_executed, has_executed), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn signs_equal_bytes_only_for_a_given_nonce() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let sign = async |nonce| trader.sign_operation(create_withdrawal("bank"), nonce).await.unwrap();
+    assert_eq!(sign(Some(0)).await, sign(Some(0)).await);
+    let transactions = [sign(None).await, sign(None).await, sign(None).await];
+    assert!(transactions.iter().any(|transaction| *transaction != transactions[0]));
 }

@@ -55,6 +55,7 @@ struct ApiDocument;
 fn create_api() -> OpenApiRouter<SharedState> {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(chain::get_status))
+        .routes(routes!(chain::get_rules))
         .routes(routes!(chain::get_genesis))
         .routes(routes!(chain::list_validators))
         .routes(routes!(chain::list_validator_handovers))

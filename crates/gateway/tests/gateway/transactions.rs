@@ -8,7 +8,7 @@ use crate::harness::*;
 fn create_transfer(gateway: &TestGateway, nonce: u64, atoms: u64) -> Transaction {
     let (recipient, asset, amount) = (AccountId(BUYER), AssetId(0), Amount(atoms));
     let operation = OwnerOperation::Transfer { recipient, asset, amount };
-    let command = OwnerCommand { account: AccountId(SELLER), nonce, operation };
+    let command = OwnerCommand::new(AccountId(SELLER), nonce, operation);
     gateway.cluster.lock().chain.genesis.sign_command(command)
 }
 

@@ -10,7 +10,7 @@ use bexley_types::{
     AccountId, Amount, Approval, AssetId, Ed25519PublicKey, ErrorCode, GovernanceKeys,
     GovernanceOperation, IssuerAuthorization, IssuerOperation, LedgerTime,
     MAX_TRADING_KEYS_PER_ACCOUNT, MAX_WITHDRAWAL_DESTINATION_BYTES, OwnerOperation, RulesVersion,
-    TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
+    Timestamp, TradingKey, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 use crate::{
@@ -43,17 +43,13 @@ impl Ledger {
                 let credentials = (self.accounts.get_credentials(command.account))
                     .ok_or(TransactionError::UnknownAccount { account: command.account })?;
                 require_authorization(credentials.owner_key == *owner_key)?;
-                check_sequence(command.nonce, credentials.next_nonce)
+                check_sequence(command.nonce, credentials.next_nonce)?;
+                self.check_expiry(command.expires_at)
             }
             Transaction::Governance { proposal, approvals } => {
                 self.check_approvals(approvals)?;
                 check_sequence(proposal.nonce, self.globals.next_governance_nonce)?;
-                match proposal.expires_at {
-                    Some(expires_at) if expires_at < self.globals.timestamp => {
-                        Err(ErrorCode::ProposalExpired.into())
-                    }
-                    _ => Ok(()),
-                }
+                self.check_expiry(proposal.expires_at)
             }
             Transaction::Readiness { report, .. } => {
                 Ok(self.globals.extended.validators.check_report(report)?)
@@ -87,6 +83,11 @@ impl Ledger {
             return Err(ErrorCode::UnsupportedRules.into());
         }
         Ok(check_arguments(&self.globals, transaction)?)
+    }
+
+    fn check_expiry(&self, expires_at: Option<Timestamp>) -> Result<(), TransactionError> {
+        let is_valid = expires_at.is_none_or(|expires_at| self.globals.timestamp <= expires_at);
+        is_valid.then_some(()).ok_or(ErrorCode::TransactionExpired.into())
     }
 
     fn check_required_rules(&self, transaction: &Transaction) -> Result<(), TransactionError> {

@@ -6,9 +6,10 @@ use bexley_ledger::{
 };
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, ErrorCode,
-    GovernanceOperation::*, GovernanceProposal, LedgerTime, MAX_LOCK_DURATION_US,
+    GovernanceOperation::*, GovernanceProposal, LedgerTime, MAX_LOCK_DURATION_US, OwnerCommand,
     OwnerOperation::*, RulesActivation, RulesVersion, SECOND_US, Transaction, TransactionEffect,
-    TransactionError, TransactionOutcome, decode_value, encode_value,
+    TransactionError, TransactionOutcome, client_protocol::AccountSelector, decode_value,
+    encode_value,
 };
 
 use crate::support::*;
@@ -182,6 +183,24 @@ fn refuses_an_expired_proposal_without_using_its_nonce() {
     assert!(chain.commit_transaction(transaction).is_ok());
     chain.advance_clock(1);
     let outcome = chain.commit_transaction(create_transaction(&chain, 1));
-    assert_eq!(outcome, Err(ErrorCode::ProposalExpired.into()));
+    assert_eq!(outcome, Err(ErrorCode::TransactionExpired.into()));
     assert_eq!(chain.ledger.get_view().next_governance_nonce, 1);
+}
+
+#[test]
+fn refuses_an_expired_command_without_using_its_nonce() {
+    let mut chain = create_chain();
+    let expires_at = Some(chain.header.timestamp.add_us(5));
+    let [first, second] = [0, 1].map(|nonce| {
+        let operation = create_withdrawal(QUOTE, 1);
+        chain.genesis.sign_command(OwnerCommand { account: BUYER, nonce, expires_at, operation })
+    });
+    assert_eq!(decode_value(&encode_value(&first)), Ok(first.clone()));
+    assert_eq!(first.get_required_rules_version(), RulesVersion::V2);
+    chain.advance_clock(5);
+    assert!(chain.commit_transaction(first).is_ok());
+    chain.advance_clock(1);
+    assert_eq!(chain.commit_transaction(second), Err(ErrorCode::TransactionExpired.into()));
+    let view = chain.ledger.get_account_view(AccountSelector::Id(BUYER));
+    assert_eq!(view.unwrap().next_nonce, 1);
 }

@@ -90,11 +90,7 @@ fn transfer_executes_once_and_in_nonce_order() {
     let mut chain = create_chain();
     let operation = Transfer { recipient: SELLER, asset: QUOTE, amount: Amount(5) };
     let [first, second] = [0, 1].map(|nonce| {
-        chain.genesis.sign_command(OwnerCommand {
-            account: BUYER,
-            nonce,
-            operation: operation.clone(),
-        })
+        chain.genesis.sign_command(OwnerCommand::new(BUYER, nonce, operation.clone()))
     });
     assert_eq!(chain.commit_transaction(second.clone()), Err(SequenceAhead { expected: 0 }));
     let block = chain.commit_block(0, &[first.clone(), first, second], &[]).unwrap();
@@ -116,7 +112,7 @@ fn trading_key_can_neither_move_funds_nor_deposit() {
         run_command(&mut chain, BUYER, AddTradingKey(TradingKey::new(public_key, None))),
         APPLIED
     );
-    let command = OwnerCommand { account: BUYER, nonce: 1, operation: create_withdrawal(QUOTE, 1) };
+    let command = OwnerCommand::new(BUYER, 1, create_withdrawal(QUOTE, 1));
     let signature = signer.sign_message(&command.create_signing_message(&chain_id));
     assert_eq!(
         chain.commit_transaction(Transaction::Owner { command, owner_key: public_key, signature }),

@@ -52,11 +52,7 @@ impl Pools {
 
     fn sign_command(&self, account: u32, nonce: u64) -> Transaction {
         let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
-        self.fixture.genesis.sign_command(OwnerCommand {
-            account: AccountId(account),
-            nonce,
-            operation,
-        })
+        self.fixture.genesis.sign_command(OwnerCommand::new(AccountId(account), nonce, operation))
     }
 
     fn add_command(&mut self, account: u32, nonce: u64) -> Result<(), Response> {
@@ -306,7 +302,7 @@ fn limits_the_size_and_the_number_of_transactions_with_one_nonce() {
         let (asset, amount) = (bexley_types::AssetId(0), bexley_types::Amount(1));
         let destination = "x".repeat(destination_length);
         let operation = OwnerOperation::Withdraw { asset, amount, destination };
-        let command = OwnerCommand { account: AccountId(1), nonce: 0, operation };
+        let command = OwnerCommand::new(AccountId(1), 0, operation);
         let transaction = pools.fixture.genesis.sign_command(command);
         let state = (&pools.ledger, &mut pools.verifier);
         pools.transactions.add_transaction(START, state, &create_submission(transaction, None))

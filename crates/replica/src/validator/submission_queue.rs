@@ -67,7 +67,7 @@ mod tests {
         let (fixture, mut queue) = (Fixture::new(), SubmissionQueue::default());
         let [busy, quiet] = [1, 2].map(AccountId).map(|account| {
             let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
-            fixture.genesis.sign_command(OwnerCommand { account, nonce: 0, operation })
+            fixture.genesis.sign_command(OwnerCommand::new(account, 0, operation))
         });
         let submitter = Submitter::Peer(Ed25519PublicKey([1; 32]));
         for (transaction, message_length) in [(&busy, 1_024); 16].into_iter().chain([(&quiet, 1)]) {

@@ -80,7 +80,7 @@ impl FaultCommand {
         let operation =
             OwnerOperation::Withdraw { asset: AssetId(0), amount: Amount::ZERO, destination };
         Query::SubmitTransaction(Box::new(Transaction::Owner {
-            command: OwnerCommand { account: AccountId(0), nonce: 0, operation },
+            command: OwnerCommand::new(AccountId(0), 0, operation),
             owner_key: Ed25519PublicKey::ZERO,
             signature: Ed25519Signature::ZERO,
         }))

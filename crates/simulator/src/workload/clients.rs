@@ -235,7 +235,7 @@ impl Simulation {
         };
         let next_nonce = self.checkers.balances.accounts[account.0 as usize].next_nonce;
         let nonce = next_nonce + u64::from(self.random.draw_bool(10));
-        self.genesis.sign_command(OwnerCommand { account, nonce, operation })
+        self.genesis.sign_command(OwnerCommand::new(account, nonce, operation))
     }
 
     /// Only asset 0 opens accounts, so that its sequence orders them as `create_owner` expects.

@@ -44,7 +44,7 @@ impl Simulation {
         if !is_transaction_final {
             let operation =
                 OwnerOperation::Transfer { recipient: BUYER, asset: AssetId(0), amount: Amount(1) };
-            let command = OwnerCommand { account: SELLER, nonce: 0, operation };
+            let command = OwnerCommand::new(SELLER, 0, operation);
             self.send_query(Query::SubmitTransaction(Box::new(self.genesis.sign_command(command))));
         }
         let mut fills =

@@ -79,7 +79,7 @@ fn list_signed_messages() -> Vec<(&'static str, SigningMessage)> {
         ("possession", create_possession_message(&CHAIN_ID, tier, epoch, &PUBLIC_KEY, &bls_key)),
     ];
     messages.extend(list_owner_operations().map(|(name, operation)| {
-        let command = OwnerCommand { account: AccountId(1), nonce: 2, operation };
+        let command = OwnerCommand::new(AccountId(1), 2, operation);
         (name, command.create_signing_message(&CHAIN_ID))
     }));
     messages.extend(list_governance_operations().map(|(name, operation)| {

@@ -1,7 +1,7 @@
 //! The false answers of Byzantine mock nodes.
 
 use bexley_types::{
-    Ed25519PublicKey, LedgerTime, Timestamp, TransactionError,
+    Ed25519PublicKey, ErrorCode, LedgerTime, Timestamp, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -28,6 +28,9 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         ) => {
             *height = height.filter(|_| fault == Fault::InventsFailure);
             *outcome = Err(TransactionError::SupplyOverflow);
+        }
+        (Fault::ClaimsExpiry, Response::Transaction { outcome, .. }) => {
+            *outcome = Err(ErrorCode::TransactionExpired.into());
         }
         (Fault::HidesAccounts, Response::Account { account, .. }) => *account = None,
         (Fault::ForgesViews, response) => forge_view(response),

@@ -67,6 +67,8 @@ pub enum Fault {
     InventsRefusal,
     /// Executes a transaction, and reports a failure in its block.
     InventsFailure,
+    /// Refuses every transaction as expired.
+    ClaimsExpiry,
     /// Reports a false owner key, nonce, ledger clock, deposit sequence and log time.
     ForgesViews,
     HidesAccounts,

@@ -49,7 +49,7 @@ impl Accounts {
         sign_owner_command(
             &*signer,
             self.0.client.get_chain_id(),
-            OwnerCommand { account, nonce, operation },
+            OwnerCommand::new(account, nonce, operation),
         )
     }
 }
