@@ -17,7 +17,7 @@ use serde_json::json;
 use super::{
     issuer::DepositOptions,
     journal::RepeatOptions,
-    text::{format_account, format_trading_account, format_transaction},
+    text::{describe_staleness, format_account, format_trading_account, format_transaction},
     transaction::{TransactionReport, submit_once},
     unlock::unlock_once,
 };
@@ -244,19 +244,22 @@ impl OwnerAction {
 
 async fn show_account(options: &AccountOptions, client: &Client, output: Output) -> Result<()> {
     let (account, ledger) = (options.read_account(client).await?, client.get_ledger().await?);
+    let staleness = describe_staleness(&ledger);
     let query =
         tokio::time::timeout(TRADING_VIEW_TIMEOUT, client.get_trading_account(account.account));
     let trading = query.await.ok().and_then(|result| result.ok()?.1);
     let remaining_us = account.lock_deadline.get_us_since(ledger.ledger_clock);
     let report = json!({
         "account": account,
+        "is_stale": staleness.is_some(),
         "lock_deadline_ledger_us": account.lock_deadline,
         "ledger_clock_us": ledger.ledger_clock,
         "estimated_lock_expiry": ledger.timestamp.add_us(remaining_us),
         "trading": trading,
     });
     let text = format!(
-        "{}\nLocks return in {} s of ledger time\n{}",
+        "{}{}\nLocks return in {} s of ledger time\n{}",
+        staleness.unwrap_or_default(),
         format_account(&account),
         remaining_us / SECOND_US,
         trading

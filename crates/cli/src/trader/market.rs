@@ -5,8 +5,9 @@ use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
 use bexley_types::{BookGeneration, FillId, MarketId, client_protocol::OrderBookView};
 use clap::{Args, Subcommand, value_parser};
+use serde_json::json;
 
-use super::text::{format_book, format_fill, format_ledger, format_name};
+use super::text::{describe_staleness, format_book, format_fill, format_ledger, format_name};
 use crate::chain::ChainOptions;
 
 #[derive(Args)]
@@ -18,7 +19,9 @@ pub struct LedgerCommand {
 impl LedgerCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let ledger = self.chain.connect_client().await?.get_ledger().await?;
-        output.print_result(&ledger, format_ledger(&ledger))
+        let (staleness, mut report) = (describe_staleness(&ledger), json!(ledger));
+        report["is_stale"] = staleness.is_some().into();
+        output.print_result(&report, staleness.unwrap_or_default() + &format_ledger(&ledger))
     }
 }
 

@@ -1,16 +1,29 @@
 //! The text form of views and results.
 
-use bexley_client::FinalTransaction;
+use bexley_client::{FinalTransaction, get_wall_time};
 use bexley_terminal::output::{format_table, list_cells};
 use bexley_types::{
     FeeRates, FeeTier, Fill, FillId, SECOND_US, TransactionEffect,
-    client_protocol::{AccountView, LedgerView, OrderBookView, OrderView, TradingAccountView},
+    client_protocol::{
+        AccountView, LedgerView, MAX_BLOCK_AGE_US, OrderBookView, OrderView, TradingAccountView,
+    },
 };
 use serde::Serialize;
 
 /// Returns an enum's name, and any fields, as its JSON spells them.
 pub fn format_name(value: &impl Serialize) -> String {
     serde_json::to_string(value).unwrap_or_default().replace(['"', '{', '}'], "")
+}
+
+/// Returns a first line for a view of `ledger` that may be out of date.
+pub fn describe_staleness(ledger: &LedgerView) -> Option<String> {
+    let age_us = get_wall_time().get_us_since(ledger.timestamp);
+    (age_us > MAX_BLOCK_AGE_US).then(|| {
+        format!(
+            "Stale: the last settlement block is {} s old. The validators are halted or out of reach\n",
+            age_us / SECOND_US
+        )
+    })
 }
 
 pub fn format_transaction(FinalTransaction { height, effect }: &FinalTransaction) -> String {

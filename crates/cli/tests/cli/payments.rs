@@ -84,6 +84,9 @@ fn withdraws_once_across_an_outage_and_finds_the_transaction() {
         paths.any(|path| fs::read_to_string(path).unwrap().contains("pending"))
     });
     process.kill().and_then(|()| process.wait()).unwrap();
+    for command in ["ledger", "account show --key alice.key"] {
+        wait_until("the view is marked as stale", || test.call(command)["is_stale"] == true);
+    }
     test.start_nodes(None);
     let result = test.call(withdraw);
     wait_for_balance(&test, 993, 0);
