@@ -26,6 +26,8 @@ The alternatives were rejected on paper; none was built.
 - The lifetime is an hour from the later of the local clock and the newest verified header, so a chain whose time is ahead blocks
   no withdrawal. Python has no such header and uses its own clock.
 - A command with a chosen nonce has no expiry. Several machines, or a program after a crash, rely on signing the same bytes again.
+- A review found that a default attempt, repeated with its nonce, then had other bytes and was reported as failed. So a command without
+  an expiry matches an executed one that differs only in its expiry, and a gateway indexes each command under that digest too.
 - Deposits do not expire. One records a payment that has happened, so a late one is still right.
 - The SDK reports an expiry only once a verified block is past it and f + 1 validators report the nonce as unused. A scan of the
   blocks would not do: the caller may not know when the command was first sent.

@@ -180,3 +180,9 @@ def test_old_nonce_from_the_gateway_does_not_replay_an_earlier_payment(client, t
     earlier = trader.execute_operation(WITHDRAWAL)
     monkeypatch.setattr(client, "get_account", lambda _: account)
     assert compute_transaction_digest(trader.sign_operation(WITHDRAWAL)) != earlier.digest
+
+
+def test_repetition_by_nonce_reports_the_payment_that_executed(client, trader):
+    first = trader.execute_operation(WITHDRAWAL)
+    assert trader.execute_operation(WITHDRAWAL, nonce=0) == first
+    assert get_available(client, trader) == 900

@@ -125,6 +125,25 @@ impl Transaction {
         hash_value(HashDomain::Transaction, self)
     }
 
+    /// Identifies an owner's command whatever its `expires_at`.
+    pub fn compute_intent_digest(&self) -> Option<Digest> {
+        /// No variant of `Transaction` has this index.
+        const INTENT_TAG: u8 = 0xff;
+        let Self::Owner { command, .. } = self else { return None };
+        let intent = (INTENT_TAG, command.account, command.nonce, &command.operation);
+        Some(hash_value(HashDomain::Transaction, &intent))
+    }
+
+    /// A command without an expiry has also executed if one has that differs only in its expiry, so
+    /// a payment can be repeated by its nonce. Returns the digest by which to find either.
+    pub fn compute_lookup_digest(&self) -> Digest {
+        let has_expiry =
+            matches!(self, Self::Owner { command, .. } if command.expires_at.is_some());
+        self.compute_intent_digest()
+            .filter(|_| !has_expiry)
+            .unwrap_or_else(|| self.compute_digest())
+    }
+
     /// A block under older rules than these is invalid if it holds the transaction.
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {

@@ -33,6 +33,7 @@ from .transactions import (
     SignedOwnerCommand,
     Transaction,
     check_operation,
+    compute_lookup_digest,
     compute_transaction_digest,
 )
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
@@ -161,7 +162,8 @@ class Client:
             refusal = error
         timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s
         try:
-            verified = self._get_verified_transaction(digest, ["not_found"], timeout_s)
+            lookup_digest = compute_lookup_digest(transaction)
+            verified = self._get_verified_transaction(lookup_digest, ["not_found"], timeout_s)
         except BexleyError as error:
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:

@@ -1,7 +1,7 @@
 """The ledger transactions of owners and issuers. Amounts are atoms."""
 
 import unicodedata
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import ClassVar
 
 from .codec import (
@@ -146,6 +146,21 @@ Transaction = SignedDeposit | SignedOwnerCommand
 
 def compute_transaction_digest(transaction: Transaction) -> bytes:
     return hash_bytes(HashDomain.TRANSACTION, encode_borsh(transaction, Transaction))
+
+
+def compute_intent_digest(command: OwnerCommand) -> bytes:
+    """Identifies a command whatever its expiry."""
+    if isinstance(command.operation, ExpiringOperation):
+        command = replace(command, operation=command.operation.operation)
+    return hash_bytes(HashDomain.TRANSACTION, b"\xff" + encode_borsh(command))
+
+
+def compute_lookup_digest(transaction: Transaction) -> bytes:
+    """A command without an expiry has also executed if one has that differs only in its expiry."""
+    match transaction:
+        case SignedOwnerCommand(command) if not isinstance(command.operation, ExpiringOperation):
+            return compute_intent_digest(command)
+    return compute_transaction_digest(transaction)
 
 
 def check_operation(operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader) -> None:

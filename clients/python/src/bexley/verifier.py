@@ -27,6 +27,7 @@ from .receipts import (
     Settled,
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
+from .transactions import SignedOwnerCommand, compute_intent_digest
 from .validators import ValidatorHandover, ValidatorHistory
 
 
@@ -142,12 +143,16 @@ class Verifier:
         self._validators.verify_finality(block.header, block.proof)
         for executed in block.transactions:
             encoded, outcome = encode_borsh(executed.transaction, AnyTransaction), executed.outcome
-            is_match = hash_bytes(HashDomain.TRANSACTION, encoded) == digest
+            executed_digest = hash_bytes(HashDomain.TRANSACTION, encoded)
+            is_match = executed_digest == digest or (
+                isinstance(executed.transaction, SignedOwnerCommand)
+                and compute_intent_digest(executed.transaction.command) == digest
+            )
             if is_match and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
                 account = executed.get_credited_account()
                 return VerifiedTransaction(
-                    block.header.height, account, digest, reason, block.header.epoch
+                    block.header.height, account, executed_digest, reason, block.header.epoch
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 

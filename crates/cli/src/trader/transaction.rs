@@ -115,8 +115,9 @@ pub async fn submit_once(
             }
         };
         let PendingTransaction { transaction, from_height, claim_token } = pending;
-        let digest = transaction.compute_digest();
-        let is_own = journal.claim_digest(digest, claim_token)?;
+        let (mut digest, lookup_digest) =
+            (transaction.compute_digest(), transaction.compute_lookup_digest());
+        let mut is_own = journal.claim_digest(digest, claim_token)?;
         let outcome = match client.resubmit_transaction(transaction, from_height).await {
             outcome @ (Ok(_) | Err(ClientError::TransactionFailed { .. })) => outcome,
             Err(error) => {
@@ -126,6 +127,17 @@ pub async fn submit_once(
                 ));
             }
         };
+        // The block may hold a command that differs from this one in its expiry.
+        if let Ok(FinalTransaction { height, .. }) = outcome
+            && lookup_digest != digest
+        {
+            let record = client.find_transaction(lookup_digest, Some(height)).await;
+            let record =
+                record.context("the payment is final; repeat the same command to read it")?;
+            digest =
+                record.context("a verified block holds the payment")?.transaction.compute_digest();
+            is_own = journal.claim_digest(digest, claim_token)?;
+        }
         match outcome {
             Ok(transaction @ FinalTransaction { height, effect }) if is_own => {
                 // If this write fails, a repetition still finds the pending transaction's outcome.

@@ -34,7 +34,10 @@ impl Client {
         let end = self.get_next_height().0;
         let find = |block: &Block| {
             let executed = block.get_transactions().iter().find(|executed| {
-                has_consumed_sequence(executed) && executed.transaction.compute_digest() == digest
+                let transaction = &executed.transaction;
+                has_consumed_sequence(executed)
+                    && (transaction.compute_digest() == digest
+                        || transaction.compute_intent_digest() == Some(digest))
             })?;
             Some(TransactionRecord {
                 height: block.get_header().height,

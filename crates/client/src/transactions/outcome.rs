@@ -48,7 +48,10 @@ fn infer_outcome(
             )
         }
         (Owner { command, .. }, Owner { command: other, .. }) => (
-            command == other,
+            // See `Transaction::compute_lookup_digest`.
+            (command.account, command.nonce, &command.operation)
+                == (other.account, other.nonce, &other.operation)
+                && command.expires_at.is_none_or(|time| other.expires_at == Some(time)),
             (command.account, command.nonce) == (other.account, other.nonce),
             command.nonce,
         ),

@@ -216,3 +216,13 @@ async fn signs_equal_bytes_only_for_a_given_nonce() {
     let transactions = [sign(None).await, sign(None).await, sign(None).await];
     assert!(transactions.iter().any(|transaction| *transaction != transactions[0]));
 }
+
+#[tokio::test]
+async fn reports_a_repetition_by_nonce_as_the_payment_that_executed() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    let first = trader.execute_operation(create_withdrawal("bank")).await;
+    let repetition = trader.sign_operation(create_withdrawal("bank"), Some(0)).await.unwrap();
+    assert_eq!(client.submit_transaction(repetition).await, Ok(first.unwrap()));
+}

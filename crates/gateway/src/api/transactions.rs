@@ -103,7 +103,7 @@ async fn find_known_outcome(
 ) -> Option<Result<FinalTransaction, ClientError>> {
     let (ledger_height, error) = find_permanent_error(state, transaction).await.ok()??;
     let is_indexed = state.index.get_staged_height() >= ledger_height;
-    match find_execution(state, transaction.compute_digest()).await.ok()? {
+    match find_execution(state, transaction.compute_lookup_digest()).await.ok()? {
         Some((block, outcome)) => {
             let height = block.block.get_header().height;
             let describe_failure =

@@ -97,7 +97,7 @@ impl FundsEntries {
 
 impl Index {
     pub(super) fn insert_funds(&self, batch: &mut OwnedWriteBatch, record: &TransactionRecord) {
-        let TransactionRecord { digest, location, funds } = record;
+        let TransactionRecord { digest, location, funds, .. } = record;
         let (height, transaction_index) = (location.height, location.index);
         let position = height.0 * POSITIONS_PER_BLOCK + u64::from(transaction_index);
         let mut insert_entry = |table: Table, suffix, value| {

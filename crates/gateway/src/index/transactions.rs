@@ -27,6 +27,13 @@ pub struct TransactionRecord {
     pub(super) digest: Digest,
     pub(super) location: TransactionLocation,
     pub(super) funds: FundsEntries,
+    intent_digest: Option<Digest>,
+}
+
+impl TransactionRecord {
+    fn iter_digests(&self) -> impl Iterator<Item = Digest> {
+        std::iter::once(self.digest).chain(self.intent_digest)
+    }
 }
 
 /// Omits the outcomes that say nothing about another copy of the same transaction.
@@ -40,6 +47,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 digest: executed.transaction.compute_digest(),
                 location: TransactionLocation { has_failed, height, index },
                 funds: FundsEntries::new(executed, timestamp),
+                intent_digest: executed.transaction.compute_intent_digest(),
             }
         })
         .collect()
@@ -67,7 +75,9 @@ impl Index {
     ) -> Result<Option<TransactionLocation>, IndexError> {
         let state = self.get_state();
         let records = state.staged.iter().flat_map(|entries| &entries.transactions);
-        let staged = records.filter(|record| record.digest == digest).map(|record| record.location);
+        let staged = records
+            .filter(|record| record.iter_digests().any(|other| other == digest))
+            .map(|record| record.location);
         let keys = create_transaction_key(digest, false, BlockHeight(0))
             ..=create_transaction_key(digest, true, BlockHeight(u64::MAX));
         Ok(staged.chain(find_first_value(&self.transactions, keys)?).min())
@@ -102,10 +112,12 @@ impl Index {
         batch: &mut OwnedWriteBatch,
         records: &[TransactionRecord],
     ) {
-        for record @ TransactionRecord { digest, location, .. } in records {
+        for record @ TransactionRecord { location, .. } in records {
             self.insert_funds(batch, record);
-            let key = create_transaction_key(*digest, location.has_failed, location.height);
-            batch.insert(&self.transactions, key, encode_value(location));
+            for digest in record.iter_digests() {
+                let key = create_transaction_key(digest, location.has_failed, location.height);
+                batch.insert(&self.transactions, key, encode_value(location));
+            }
         }
     }
 }

@@ -77,3 +77,18 @@ fn a_failure_after_which_the_transaction_can_still_execute_is_not_its_outcome() 
     gateway.settle_fills();
     look_up(&gateway, &deposit, 404);
 }
+
+#[test]
+fn a_repetition_by_nonce_gets_the_outcome_of_the_expiring_command() {
+    let gateway = TestGateway::start();
+    let repetition = create_transfer(&gateway, 0, 1);
+    let Transaction::Owner { command, .. } = &repetition else { unreachable!() };
+    let [first, other] = [u64::MAX, u64::MAX - 1].map(|time_us| {
+        let command = OwnerCommand { expires_at: Some(Timestamp(time_us)), ..command.clone() };
+        gateway.cluster.lock().chain.genesis.sign_command(command)
+    });
+    let result = gateway.relay_value("/v1/transactions", &first, 200);
+    gateway.settle_fills();
+    assert_eq!(gateway.relay_value("/v1/transactions", &repetition, 200), result);
+    assert_eq!(gateway.relay_value("/v1/transactions", &other, 422)["reason"], "sequence_used");
+}
