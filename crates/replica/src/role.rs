@@ -35,6 +35,11 @@ pub enum StartError {
 }
 
 pub(crate) trait RoleLogic {
+    /// While the role replays its stored blocks, it gets no message and its vote log is not compacted.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage);
 
     fn handle_link_change(&mut self, context: &mut Context<'_>, peer: &NodeKey, is_connected: bool);
@@ -89,7 +94,8 @@ pub(crate) fn create_status(settlement: &SettlementChain) -> NodeStatus {
     }
 }
 
-/// Loads the stored state and replays the stored blocks, which can take seconds.
+/// Loads the stored state, which can take seconds. A validator also replays its stored blocks, which
+/// a matcher does in its first polls.
 pub fn create_replica(
     mut setup: ReplicaSetup,
     now: Now,
@@ -146,6 +152,7 @@ impl Replica for RoleReplica {
         let context = &mut Context::new(now, &mut self.environment, outputs);
         context.schedule_poll(context.now);
         match input {
+            Input::FrameReceived { .. } if self.role.is_starting() => {}
             Input::FrameReceived { sender, frame } => {
                 if let Some(message) = self.decoder.decode_frame(context, sender, &frame) {
                     self.role.handle_message(context, sender, message);
@@ -206,7 +213,9 @@ impl Replica for RoleReplica {
         self.environment.deadline = MonotonicTime::MAX;
         let context = &mut Context::new(now, &mut self.environment, outputs);
         self.role.poll(context);
-        if context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US) {
+        if !self.role.is_starting()
+            && context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US)
+        {
             let record_count = context.environment.appended_record_count;
             self.role.reappend_records(context);
             context.outputs.push(Output::CompactVoteLog { record_count });

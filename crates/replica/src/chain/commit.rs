@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Tier, client_protocol::Response,
+    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, client_protocol::Response,
 };
 
 use super::{
     Application, Chain, CommitSource, CompleteBlock, State,
-    history::History,
     state::Lifecycle,
     sync::{Download, MAX_READY_LAG_US},
 };
@@ -65,19 +64,7 @@ impl<A: Application> Chain<A> {
             .then(|| self.backlog.find_next_final_block(now, &self.state, application))?
     }
 
-    pub(super) fn replay_stored_blocks(&mut self, context: &mut Context<'_>, application: &mut A) {
-        let skips_published = A::TIER == Tier::Settlement && !self.state.config.is_archive;
-        self.checkpoints.set_skips_published(skips_published);
-        while self.state.is_intact()
-            && let Some(finalized) = History::<A>::read_next_block(context, &self.state)
-        {
-            self.commit_block(context, application, Arc::new(finalized), CommitSource::Replay);
-        }
-        self.checkpoints.set_skips_published(false);
-        self.checkpoints.poll::<A>(context);
-    }
-
-    fn commit_block(
+    pub(super) fn commit_block(
         &mut self,
         context: &mut Context<'_>,
         application: &mut A,
@@ -191,7 +178,7 @@ impl<A: Application> Chain<A> {
         }
     }
 
-    /// A replay runs `commands` before it returns.
+    /// Except during `poll_startup`, a replay runs `commands` before it returns.
     fn run_commands(
         &mut self,
         context: &mut Context<'_>,
@@ -199,12 +186,11 @@ impl<A: Application> Chain<A> {
         commands: impl IntoIterator<Item = Command<A::Machine>>,
         source: CommitSource,
     ) {
-        match source {
-            CommitSource::Network => application.get_executor().submit_commands(context, commands),
-            CommitSource::Replay => {
-                application.get_executor().run_commands_now(commands);
-                self.handle_executor_events(context, application);
-            }
+        if source == CommitSource::Network || self.is_starting() {
+            application.get_executor().submit_commands(context, commands);
+        } else {
+            application.get_executor().run_commands_now(commands);
+            self.handle_executor_events(context, application);
         }
     }
 

@@ -16,6 +16,7 @@ mod history;
 mod inputs;
 mod pacer;
 mod proposer;
+mod replay;
 mod server;
 mod state;
 mod sync;
@@ -32,9 +33,7 @@ use bexley_types::{
     MonotonicTime, NodeKey, VoteCertificate,
     client_protocol::{CallError, ChainStatus, EpochStart, Response},
 };
-pub(crate) use checkpoints::{
-    apply_checkpoint_suspension, load_genesis_state, load_newest_snapshot,
-};
+pub(crate) use checkpoints::{SnapshotLoader, apply_checkpoint_suspension};
 
 use self::{
     backlog::Backlog,
@@ -42,6 +41,7 @@ use self::{
     history::{BlocksInserted, BlocksRead, History},
     pacer::Pacer,
     proposer::Proposer,
+    replay::Startup,
     server::Server,
     state::{ChainState, Lifecycle},
     sync::{SpoolJob, Synchronizer, VerifiedBlocks},
@@ -95,10 +95,12 @@ pub(crate) struct Chain<A: Application> {
     executed_height: BlockHeight,
     /// Whether stored blocks may follow the committed one.
     resumes_replay: bool,
+    startup: Option<Startup<A::Payload>>,
 }
 
 impl<A: Application> Chain<A> {
-    /// `application` holds the state after `committed`. Replays the stored blocks after it.
+    /// `application` holds the state after `committed`. The chain starts with `poll_startup` or
+    /// `finish_startup`.
     pub fn new(
         context: &mut Context<'_>,
         config: ChainConfig,
@@ -122,6 +124,7 @@ impl<A: Application> Chain<A> {
             server: Server::new(),
             executed_height: snapshot_height,
             resumes_replay: false,
+            startup: None,
             state: ChainState {
                 pace: Pacer::default().compute_pace(&config),
                 config,
@@ -135,24 +138,8 @@ impl<A: Application> Chain<A> {
             },
         };
         chain.capture_due_checkpoint(context, application, CommitSource::Replay);
-        chain.replay_stored_blocks(context, application);
-        chain.history.record_stored_end(context, &chain.state.config);
-        let height = chain.get_height();
-        tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
-        records.into_iter().for_each(|record| chain.restore_record(record));
+        chain.startup = Some(Startup { snapshot_height, records });
         chain
-    }
-
-    fn restore_record(&mut self, record: ChainRecord<A::Payload>) {
-        match record {
-            ChainRecord::Consensus { epoch, record } => self.voter.restore_record(epoch, record),
-            ChainRecord::FirstEpoch(epoch) => self.voter.restore_first_epoch(epoch),
-            ChainRecord::Block { block, payloads } => {
-                if block.get_header().height > self.get_height() {
-                    self.backlog.add_logged_block(block, &payloads);
-                }
-            }
-        }
     }
 
     /// Appends every record that must survive the deletion of the older ones.

@@ -1,17 +1,19 @@
 //! A matcher's two chains with their applications, and what passes from settlement to the order log.
 
-use std::sync::Arc;
+use std::{panic::resume_unwind, sync::Arc};
 
 use bexley_matching::MatchingEngine;
 use bexley_types::{BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SettlementBlock};
+use tracing::{Dispatch, dispatcher};
 
 use super::application::OrderLogApplication;
 use crate::{
     ChainMessage, ChainRecord, ProvenBlock, StartError,
-    chain::{Application, Chain, get_book_generation, load_genesis_state, load_newest_snapshot},
+    chain::{Application, Chain, SnapshotLoader, get_book_generation},
     context::Context,
     settlement::{
-        BatchSource, BookStart, SettlementApplication, SettlementChain, load_settlement_chain,
+        BatchSource, BookStart, SettlementApplication, SettlementChain, create_settlement_chain,
+        load_ledger,
     },
 };
 
@@ -27,21 +29,32 @@ pub(super) struct Chains {
 }
 
 impl Chains {
-    /// Loads both states, and replays the stored blocks.
+    /// Loads both states, each on its own thread. `poll_startup` replays the stored blocks.
     pub fn load(
         context: &mut Context<'_>,
         records: Vec<ChainRecord<LogPayload>>,
     ) -> Result<Self, StartError> {
-        let config = context.environment.config.order_log.clone();
-        let restored = load_newest_snapshot::<OrderLogApplication>(
-            context.environment,
-            config.is_archive,
-            None,
-        );
+        let (environment, config) =
+            (&*context.environment, context.environment.config.order_log.clone());
+        let (loader, dispatch) = (SnapshotLoader::new(environment), Dispatch::default());
+        let load_engine =
+            || loader.load_newest_snapshot::<OrderLogApplication>(config.is_archive, None);
+        let (loaded_ledger, restored) = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| dispatcher::with_default(&dispatch, load_engine));
+            (load_ledger(environment, None), thread.join().unwrap_or_else(|it| resume_unwind(it)))
+        });
+        // An archive replays the start of each generation after its log's.
         let generation = restored.as_ref().map(|(header, _)| get_book_generation(header));
         let archived_generation = config.is_archive.then_some(generation.unwrap_or_default());
-        let (settlement, mut ledger) =
-            load_settlement_chain(context, true, archived_generation, Vec::new())?;
+        let mut loaded_ledger = loaded_ledger?;
+        if archived_generation.is_some_and(|max| get_book_generation(&loaded_ledger.0) > max) {
+            loaded_ledger = load_ledger(environment, archived_generation)?;
+        }
+        let (mut settlement, mut ledger) =
+            create_settlement_chain(context, loaded_ledger, true, Vec::new())?;
+        if let Some(generation) = archived_generation {
+            settlement.require_book_starts_after(generation);
+        }
         let (header, engine) = match restored {
             Some(restored) => restored,
             None => create_genesis_engine(context, &mut ledger)?,
@@ -50,6 +63,16 @@ impl Chains {
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
         Ok(Self { settlement, ledger, order_log, books })
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.settlement.is_starting() || self.order_log.is_starting()
+    }
+
+    /// Replays both chains at once, each on its executor's thread.
+    pub fn poll_startup(&mut self, context: &mut Context<'_>) {
+        self.settlement.poll_startup(context, &mut self.ledger);
+        self.order_log.poll_startup(context, &mut self.books);
     }
 
     /// Returns whether the active epoch or the last seal authenticates the committed log block.
@@ -117,7 +140,9 @@ fn create_genesis_engine(
     let genesis_header = BlockHeader::from_genesis(&context.environment.genesis);
     let anchor = BlockHeader::create_order_log_anchor(&genesis_header, Epoch(0));
     let ledger = (application.take_book_start(&anchor))
-        .or_else(|| load_genesis_state::<SettlementApplication>(context.environment))
+        .or_else(|| {
+            SnapshotLoader::new(context.environment).load_genesis_state::<SettlementApplication>()
+        })
         .ok_or(StartError::GenesisSnapshot)?;
     let engine = MatchingEngine::new(ledger, &anchor);
     Ok((anchor, engine))

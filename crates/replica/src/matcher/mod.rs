@@ -77,9 +77,17 @@ impl Matcher {
             membership: Membership::new(context.now, proven_epoch),
             chains,
         };
-        matcher.handle_order_log_events(context);
-        matcher.handle_ledger_events(context);
+        matcher.poll_startup(context);
         Ok(matcher)
+    }
+
+    /// The events of a replay wait for its end, when most are superseded.
+    fn poll_startup(&mut self, context: &mut Context<'_>) {
+        self.chains.poll_startup(context);
+        if !self.chains.is_starting() {
+            self.handle_order_log_events(context);
+            self.handle_ledger_events(context);
+        }
     }
 
     fn handle_matcher_message(
@@ -166,6 +174,10 @@ impl Matcher {
 }
 
 impl RoleLogic for Matcher {
+    fn is_starting(&self) -> bool {
+        self.chains.is_starting()
+    }
+
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         let Chains { settlement, ledger, order_log, books } = &mut self.chains;
         ledger.get_tracker_mut().handle_message(context, settlement, sender, &message);
@@ -205,8 +217,15 @@ impl RoleLogic for Matcher {
     }
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
+        let is_starting = self.chains.is_starting();
         let Chains { settlement, ledger, order_log, books } = &mut self.chains;
         match completion {
+            Completion::Settlement(completion) if is_starting => {
+                settlement.handle_completion(context, ledger, completion);
+            }
+            Completion::OrderLog(completion) if is_starting => {
+                order_log.handle_completion(context, books, completion);
+            }
             Completion::Settlement(completion) => {
                 settlement.handle_completion(context, ledger, completion);
                 self.handle_ledger_events(context);
@@ -252,6 +271,12 @@ impl RoleLogic for Matcher {
 
     /// Each step leaves no event pending. Admission is first, while any vote's sync is under way.
     fn poll(&mut self, context: &mut Context<'_>) {
+        if self.chains.is_starting() {
+            self.poll_startup(context);
+        }
+        if self.chains.is_starting() {
+            return;
+        }
         self.admit_requests(context);
         self.sign_batches(context);
         self.follow_settlement(context);

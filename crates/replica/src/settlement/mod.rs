@@ -24,40 +24,38 @@ pub(crate) use validators::{TrackerCompletion, ValidatorTracker};
 
 use crate::{
     ChainRecord, StartError,
-    chain::{Chain, load_genesis_state, load_newest_snapshot},
-    context::Context,
+    chain::{Chain, SnapshotLoader},
+    context::{Context, Environment},
 };
+use bexley_ledger::Ledger;
 use bexley_types::{BlockHeader, BookGeneration, ReceiptBatch};
 
 pub(crate) type SettlementChain = Chain<SettlementApplication>;
 
-/// Loads the newest snapshot, or else the genesis ledger, and replays the stored blocks.
-/// `feeds_order_log` makes the application keep what a matcher needs. An order log archive passes
-/// its log's generation as `archived_generation`, and then replays the start of each later one.
-pub(crate) fn load_settlement_chain(
+/// Loads the newest snapshot up to `max_generation`, or else the genesis ledger.
+pub(crate) fn load_ledger(
+    environment: &Environment,
+    max_generation: Option<BookGeneration>,
+) -> Result<(BlockHeader, Ledger), StartError> {
+    let (loader, config) = (SnapshotLoader::new(environment), &environment.config.settlement);
+    let load_genesis = || {
+        let ledger = loader.load_genesis_state::<SettlementApplication>()?;
+        Some((BlockHeader::from_genesis(&environment.genesis), ledger))
+    };
+    (loader.load_newest_snapshot::<SettlementApplication>(config.is_archive, max_generation))
+        .or_else(load_genesis)
+        .ok_or(StartError::GenesisSnapshot)
+}
+
+/// The chain has yet to replay its stored blocks. `feeds_order_log` makes the application keep what
+/// a matcher needs.
+pub(crate) fn create_settlement_chain(
     context: &mut Context<'_>,
+    (header, ledger): (BlockHeader, Ledger),
     feeds_order_log: bool,
-    archived_generation: Option<BookGeneration>,
     records: Vec<ChainRecord<ReceiptBatch>>,
 ) -> Result<(SettlementChain, SettlementApplication), StartError> {
-    let environment = &*context.environment;
-    let (config, genesis) = (environment.config.settlement.clone(), environment.genesis.clone());
-    let (header, ledger) = match load_newest_snapshot::<SettlementApplication>(
-        environment,
-        config.is_archive,
-        archived_generation,
-    ) {
-        Some(restored) => restored,
-        None => {
-            let ledger = load_genesis_state::<SettlementApplication>(environment);
-            (BlockHeader::from_genesis(&genesis), ledger.ok_or(StartError::GenesisSnapshot)?)
-        }
-    };
+    let config = context.environment.config.settlement.clone();
     let mut application = SettlementApplication::new(context, &header, ledger, feeds_order_log)?;
-    let mut chain = Chain::new(context, config, &mut application, header, records);
-    application.get_tracker_mut().poll(context, &mut chain);
-    if let Some(generation) = archived_generation {
-        chain.require_book_starts_after(generation);
-    }
-    Ok((chain, application))
+    Ok((Chain::new(context, config, &mut application, header, records), application))
 }

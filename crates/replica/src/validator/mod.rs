@@ -26,7 +26,7 @@ use crate::{
     role::{RoleLogic, create_status},
     settlement::{
         BatchPuller, BatchSource, SettlementApplication, SettlementChain, SettlementEvent,
-        Submission, Submitter, answer_ledger_query, load_settlement_chain,
+        Submission, Submitter, answer_ledger_query, create_settlement_chain, load_ledger,
     },
 };
 
@@ -57,7 +57,10 @@ impl Validator {
         records: Vec<ChainRecord<ReceiptBatch>>,
         vote_log_nonces: BTreeMap<u64, Epoch>,
     ) -> Result<Self, StartError> {
-        let (chain, ledger) = load_settlement_chain(context, false, None, records)?;
+        let loaded = load_ledger(context.environment, None)?;
+        let (mut chain, mut ledger) = create_settlement_chain(context, loaded, false, records)?;
+        chain.finish_startup(context, &mut ledger);
+        ledger.get_tracker_mut().poll(context, &mut chain);
         let membership = Membership::load(context, ledger.get_validators(), vote_log_nonces)?;
         let mut validator = Self {
             chain,

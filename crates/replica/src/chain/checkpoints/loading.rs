@@ -12,6 +12,14 @@ use crate::{
     context::Environment,
 };
 
+/// The parts of an `Environment` that a load needs, which another thread may borrow.
+#[derive(Clone, Copy)]
+pub(crate) struct SnapshotLoader<'a> {
+    store: &'a dyn Store,
+    genesis: &'a Arc<GenesisHeader>,
+    crypto: &'a SharedCrypto,
+}
+
 fn iter_chunks(store: &dyn Store, id: SnapshotId) -> Option<impl Iterator<Item = Option<Vec<u8>>>> {
     let chunk_count = store.read_snapshot_manifest(id)?.len() as u32;
     Some((0..chunk_count).map(move |index| store.read_snapshot_chunk(id, index)))
@@ -28,36 +36,43 @@ pub(in crate::chain) fn restore_snapshot<A: Application>(
     Some((header, A::restore_state(genesis, crypto, &mut chunks)?))
 }
 
-/// `A` is the settlement application.
-pub(crate) fn load_genesis_state<A: Application>(environment: &Environment) -> Option<State<A>> {
-    let mut chunks = iter_chunks(&*environment.store, SnapshotId::GENESIS)?;
-    A::restore_state(environment.genesis.clone(), environment.crypto.clone(), &mut chunks)
-}
+impl<'a> SnapshotLoader<'a> {
+    pub fn new(environment: &'a Environment) -> Self {
+        let Environment { store, genesis, crypto, .. } = environment;
+        Self { store: &**store, genesis, crypto }
+    }
 
-/// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
-/// a snapshot above its last block, because the missing blocks may be only in vote logs.
-/// It also skips a snapshot of a generation after `max_generation`.
-pub(crate) fn load_newest_snapshot<A: Application>(
-    environment: &Environment,
-    is_archive: bool,
-    max_generation: Option<BookGeneration>,
-) -> Option<(BlockHeader, State<A>)> {
-    let (store, tier) = (&*environment.store, A::TIER);
-    let mut heights = store.list_snapshots(tier);
-    heights.retain(|&height| {
-        !is_archive
-            || height < store.get_durable_end(tier)
-            || height == height.round_down_to_anchor()
-    });
-    heights.into_iter().rev().find_map(|height| {
-        let (genesis, crypto) = (environment.genesis.clone(), environment.crypto.clone());
-        let restored = restore_snapshot::<A>(store, genesis, crypto, height);
-        if restored.is_none() {
-            tracing::warn!(?tier, %height, "deleting a damaged snapshot");
-            store.delete_snapshot(SnapshotId { tier, height });
-        }
-        restored.filter(|(header, _)| {
-            max_generation.is_none_or(|max| get_book_generation(header) <= max)
+    /// `A` is the settlement application.
+    pub fn load_genesis_state<A: Application>(self) -> Option<State<A>> {
+        let mut chunks = iter_chunks(self.store, SnapshotId::GENESIS)?;
+        A::restore_state(self.genesis.clone(), self.crypto.clone(), &mut chunks)
+    }
+
+    /// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
+    /// a snapshot above its last block, because the missing blocks may be only in vote logs.
+    /// It also skips a snapshot of a generation after `max_generation`.
+    pub fn load_newest_snapshot<A: Application>(
+        self,
+        is_archive: bool,
+        max_generation: Option<BookGeneration>,
+    ) -> Option<(BlockHeader, State<A>)> {
+        let (store, tier) = (self.store, A::TIER);
+        let mut heights = store.list_snapshots(tier);
+        heights.retain(|&height| {
+            !is_archive
+                || height < store.get_durable_end(tier)
+                || height == height.round_down_to_anchor()
+        });
+        heights.into_iter().rev().find_map(|height| {
+            let (genesis, crypto) = (self.genesis.clone(), self.crypto.clone());
+            let restored = restore_snapshot::<A>(store, genesis, crypto, height);
+            if restored.is_none() {
+                tracing::warn!(?tier, %height, "deleting a damaged snapshot");
+                store.delete_snapshot(SnapshotId { tier, height });
+            }
+            restored.filter(|(header, _)| {
+                max_generation.is_none_or(|max| get_book_generation(header) <= max)
+            })
         })
-    })
+    }
 }

@@ -17,15 +17,12 @@ use bexley_types::{
 };
 
 use self::scan::SnapshotScan;
+pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
     rules::{advance_checkpoints, is_book_start},
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
-};
-pub(crate) use self::{
-    loading::{load_genesis_state, load_newest_snapshot},
-    rules::apply_checkpoint_suspension,
 };
 use super::{Application, ChainCompletion};
 use crate::{ChainConfig, Event, JobPriority, Output, context::Context, executor::CapturedState};

@@ -1,0 +1,76 @@
+//! Replays the stored blocks that follow a snapshot, at a start or after an installation.
+
+use std::sync::Arc;
+
+use bexley_types::{BlockHeight, Tier};
+
+use super::{Application, Chain, CommitSource, history::History};
+use crate::{ChainRecord, context::Context};
+
+/// The limit on replayed blocks that await execution.
+const MAX_QUEUED_REPLAY_BLOCK_COUNT: u64 = 32;
+
+/// What a chain holds from its creation until it has replayed the stored blocks.
+pub(super) struct Startup<P> {
+    pub snapshot_height: BlockHeight,
+    /// The vote log's records. Most are of blocks that the replay commits.
+    pub records: Vec<ChainRecord<P>>,
+}
+
+impl<A: Application> Chain<A> {
+    /// While this holds, the chain takes only `poll_startup` and its executor's completions.
+    pub fn is_starting(&self) -> bool {
+        self.startup.is_some()
+    }
+
+    /// Decodes the next stored blocks for the executor's jobs, which run meanwhile.
+    pub fn poll_startup(&mut self, context: &mut Context<'_>, application: &mut A) {
+        while self.is_starting() && self.count_queued_blocks() < MAX_QUEUED_REPLAY_BLOCK_COUNT {
+            if !self.replay_next_block(context, application) {
+                break;
+            }
+        }
+        if self.count_queued_blocks() == 0 || !self.state.is_intact() {
+            self.finish_startup(context, application);
+        }
+    }
+
+    /// Executes the remaining stored blocks on this thread.
+    pub fn finish_startup(&mut self, context: &mut Context<'_>, application: &mut A) {
+        let Some(Startup { snapshot_height, records }) = self.startup.take() else { return };
+        self.replay_stored_blocks(context, application);
+        self.history.record_stored_end(context, &self.state.config);
+        let height = self.get_height();
+        tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
+        records.into_iter().for_each(|record| self.restore_record(record));
+    }
+
+    pub(super) fn replay_stored_blocks(&mut self, context: &mut Context<'_>, application: &mut A) {
+        while self.replay_next_block(context, application) {}
+        self.checkpoints.set_skips_published(false);
+        self.checkpoints.poll::<A>(context);
+    }
+
+    /// Returns whether it committed a block.
+    fn replay_next_block(&mut self, context: &mut Context<'_>, application: &mut A) -> bool {
+        let skips_published = A::TIER == Tier::Settlement && !self.state.config.is_archive;
+        self.checkpoints.set_skips_published(skips_published);
+        let next =
+            self.state.is_intact().then(|| History::<A>::read_next_block(context, &self.state));
+        let Some(finalized) = next.flatten() else { return false };
+        self.commit_block(context, application, Arc::new(finalized), CommitSource::Replay);
+        true
+    }
+
+    fn restore_record(&mut self, record: ChainRecord<A::Payload>) {
+        match record {
+            ChainRecord::Consensus { epoch, record } => self.voter.restore_record(epoch, record),
+            ChainRecord::FirstEpoch(epoch) => self.voter.restore_first_epoch(epoch),
+            ChainRecord::Block { block, payloads } => {
+                if block.get_header().height > self.get_height() {
+                    self.backlog.add_logged_block(block, &payloads);
+                }
+            }
+        }
+    }
+}
