@@ -110,6 +110,9 @@ pub struct ReplicaConfig {
     pub clock_tolerance_us: u64,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
     pub publishes_book_events: bool,
+    /// The order log's payload bytes since the last snapshot, below which a matcher stores none
+    /// between two checkpoints. The default takes about 1.5 s to replay.
+    pub min_local_snapshot_bytes: u64,
 }
 
 impl ReplicaConfig {
@@ -121,6 +124,7 @@ impl ReplicaConfig {
             followers: Vec::new(),
             clock_tolerance_us: 2_000 * MILLISECOND_US,
             publishes_book_events: false,
+            min_local_snapshot_bytes: 64 << 20,
         }
     }
 }

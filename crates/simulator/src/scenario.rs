@@ -104,6 +104,9 @@ impl Scenario {
             scenario.replica.settlement.snapshot_slice_bytes = 2_048;
             scenario.replica.order_log.snapshot_slice_bytes = 8_192;
         }
+        if options.seed.is_multiple_of(2) {
+            scenario.replica.min_local_snapshot_bytes = 0;
+        }
         if options.seed % 3 == 1 {
             scenario.replica.settlement.snapshot_stride = 2;
             scenario.replica.order_log.snapshot_stride = 2;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, client_protocol::Response,
+    Block, BlockHeader, BlockHeight, FinalizedBlock, MonotonicTime, Payload,
+    client_protocol::Response,
 };
 
 use super::{
@@ -98,6 +99,8 @@ impl<A: Application> Chain<A> {
         let commands = application.commit_block(context, &finalized, source);
         self.run_commands(context, application, commands, source);
         self.check_published_root();
+        let payload_bytes: usize = finalized.payloads.iter().map(Payload::count_bytes).sum();
+        self.checkpoints.add_payload_bytes(payload_bytes as u64);
         self.capture_due_checkpoint(context, application, source);
         let lag_us = context.latest_wall_time.get_us_since(header.timestamp);
         if source == CommitSource::Network
@@ -147,18 +150,19 @@ impl<A: Application> Chain<A> {
             tracing::error!(tier = ?A::TIER, "a downloaded snapshot does not load");
             return self.synchronizer.restart_from_committed_block();
         };
-        self.checkpoints.record_download(checkpoint);
+        self.checkpoints.record_download::<A>(context, checkpoint);
         self.install_state(context, application, header, state);
     }
 
-    /// Captures the state if the committed block starts a checkpoint.
+    /// Captures the state if the committed block starts a checkpoint, or a local snapshot is due.
     pub(super) fn capture_due_checkpoint(
         &mut self,
         context: &mut Context<'_>,
         application: &mut A,
         source: CommitSource,
     ) {
-        if self.state.is_intact() && self.checkpoints.begin_capture(self.state.get_header()) {
+        let parameters = &context.environment.genesis.parameters;
+        if self.state.is_intact() && self.checkpoints.begin_capture(parameters, &self.state) {
             let capture = Command::Capture(Box::new(self.state.get_header().clone()));
             self.run_commands(context, application, [capture], source);
         }

@@ -24,6 +24,24 @@ impl Simulation {
 }
 
 #[test]
+fn a_matcher_stores_local_snapshots_and_keeps_the_published_one() {
+    run_script(false, |simulation| {
+        let config = &mut simulation.scenario.replica;
+        (config.settlement.snapshot_stride, config.order_log.snapshot_stride) = (1, 1);
+        config.min_local_snapshot_bytes = 0;
+        let (node, tier) = (FIRST_SET[0], Tier::OrderLog);
+        simulation.advance_time(20 * SECOND_US);
+        simulation.wait_until(|it| {
+            let checkpoints = it.checkers.chains.get_tip(tier).checkpoints;
+            let heights = it.nodes[node].disk.list_snapshots(tier);
+            matches!(heights[..], [published, local]
+                if published == checkpoints.started_height && local > published)
+        });
+        simulation.restart_nodes(&FIRST_SET);
+    });
+}
+
+#[test]
 fn rotations_keep_the_blocks_that_a_stopped_archive_lacks() {
     run_script(false, |simulation| {
         simulation.wait_for_pruning();

@@ -5,6 +5,7 @@
 //! voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
 mod loading;
+mod local;
 mod rules;
 mod scan;
 mod stride;
@@ -12,11 +13,10 @@ mod stride;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, Checkpoint, Digest, SnapshotId, Tier, encode_value,
+    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, SnapshotId, Tier, encode_value,
     merkle::MerkleTree,
 };
 
-use self::scan::SnapshotScan;
 pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
@@ -24,7 +24,11 @@ pub(super) use self::{
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
 };
-use super::{Application, ChainCompletion};
+use self::{local::LocalSchedule, scan::SnapshotScan};
+use super::{
+    Application, ChainCompletion,
+    state::{ChainState, Lifecycle},
+};
 use crate::{ChainConfig, Event, JobPriority, Output, context::Context, executor::CapturedState};
 
 struct ActiveScan {
@@ -39,6 +43,7 @@ pub(super) struct Checkpoints {
     tier: Tier,
     slice_bytes: u64,
     stride: SnapshotStride,
+    local: LocalSchedule,
     /// The roots of the snapshots in the store.
     roots: BTreeMap<BlockHeight, Digest>,
     /// The newest checkpoint that this node only hashed.
@@ -63,6 +68,7 @@ impl Checkpoints {
             tier,
             slice_bytes: config.snapshot_slice_bytes,
             stride: SnapshotStride::new(config, None),
+            local: LocalSchedule::new(tier, &context.environment.config),
             roots: roots.collect(),
             unstored: None,
             captured_height: None,
@@ -92,10 +98,21 @@ impl Checkpoints {
         anchor_height == BlockHeight(0) || self.roots.range(anchor_height..=height).next().is_some()
     }
 
-    /// Returns whether the state after `header` must be captured, and counts it as captured.
-    pub fn begin_capture(&mut self, header: &BlockHeader) -> bool {
-        let height = header.height;
-        header.checkpoints.started_height == height
+    pub fn add_payload_bytes(&mut self, byte_count: u64) {
+        self.local.add_payload_bytes(byte_count);
+    }
+
+    /// Returns whether the committed block's state must be captured, and counts it as captured.
+    pub fn begin_capture(&mut self, parameters: &ChainParameters, state: &ChainState) -> bool {
+        let (header, height) = (state.get_header(), state.get_height());
+        let is_idle =
+            state.lifecycle == Lifecycle::Ready && self.active.is_none() && self.queued.is_none();
+        let is_due = header.checkpoints.started_height == height
+            || (is_idle && self.local.is_due(parameters, header));
+        if is_due {
+            self.local.record_capture(header);
+        }
+        is_due
             && (SnapshotId { tier: self.tier, height }) != SnapshotId::GENESIS
             && !self.roots.contains_key(&height)
             && self.captured_height.replace(height) != Some(height)
@@ -123,12 +140,18 @@ impl Checkpoints {
     }
 
     fn start_queued_scan(&mut self, context: &Context<'_>) -> Option<ActiveScan> {
-        let (BlockHeader { height, timestamp, .. }, state) = self.queued.take()?;
+        let (BlockHeader { height, timestamp, checkpoints, .. }, state) = self.queued.take()?;
         let parameters = &context.environment.genesis.parameters;
         // Voting waits for a generation's first snapshot, so it is neither skipped nor paced.
         let is_awaited = !self.has_replay_base(height);
-        let is_stored = is_awaited || self.stride.stores_checkpoint(parameters, timestamp);
-        let delay_us = if is_awaited { 0 } else { parameters.checkpoint_delay_us };
+        let is_local = checkpoints.started_height != height;
+        let is_stored =
+            is_awaited || is_local || self.stride.stores_checkpoint(parameters, timestamp);
+        let delay_us = match (is_awaited, is_local) {
+            (true, _) => 0,
+            (false, true) => local::get_scan_duration_us(parameters),
+            (false, false) => parameters.checkpoint_delay_us,
+        };
         let schedule = ScanSchedule::new(
             context.now,
             (context.wall_time.get_us_since(timestamp), delay_us),
@@ -191,32 +214,47 @@ impl Checkpoints {
     }
 
     /// `checkpoint` is a downloaded snapshot that replaces the state.
-    pub fn record_download(&mut self, checkpoint: Checkpoint) {
+    pub fn record_download<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        checkpoint: Checkpoint,
+    ) {
         (self.captured_height, self.unstored) = (None, None);
-        // Later local snapshots come from the diverged state, and are written again.
-        self.roots.retain(|height, _| *height < checkpoint.height);
+        // Later snapshots come from the diverged state.
+        self.delete_snapshots::<A>(context, |height| height > checkpoint.height);
         self.roots.insert(checkpoint.height, checkpoint.root);
     }
 
-    /// If the snapshot that `committed` publishes is stored, deletes the older ones and returns
-    /// its height.
+    /// Deletes the local snapshots that a later one replaces. If the snapshot that `committed`
+    /// publishes is stored, also deletes the older ones and returns its height.
     pub fn delete_superseded_snapshots<A: Application>(
         &mut self,
         context: &mut Context<'_>,
         committed: &BlockHeader,
     ) -> Option<BlockHeight> {
-        let published = (committed.checkpoints.published)
-            .filter(|published| self.roots.get(&published.height) == Some(&published.root))?;
-        let retained = self.roots.split_off(&published.height);
-        let deleted = std::mem::replace(&mut self.roots, retained);
+        let published = committed.checkpoints.published?;
+        let (&newest_height, _) = self.roots.range(..=committed.height).next_back()?;
+        let is_stored = self.roots.get(&published.height) == Some(&published.root);
+        self.delete_snapshots::<A>(context, |height| {
+            (height > published.height && height < newest_height)
+                || (is_stored && height < published.height)
+        });
+        is_stored.then_some(published.height)
+    }
+
+    fn delete_snapshots<A: Application>(
+        &mut self,
+        context: &mut Context<'_>,
+        is_deleted: impl Fn(BlockHeight) -> bool,
+    ) {
+        let deleted: Vec<_> = self.roots.extract_if(.., |height, _| is_deleted(*height)).collect();
         if !deleted.is_empty() {
             context.run_job(JobPriority::Background, move |store| {
-                for height in deleted.into_keys() {
+                for (height, _) in deleted {
                     store.delete_snapshot(SnapshotId { tier: A::TIER, height });
                 }
                 ChainCompletion::<A>::SnapshotsDeleted
             });
         }
-        Some(published.height)
     }
 }
