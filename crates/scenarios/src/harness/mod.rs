@@ -187,6 +187,7 @@ impl Harness {
             counts.void_count
         );
         self.report.check_claim(counts.settled_count > 0, claim);
+        orders.describe_errors().for_each(|line| self.report.print_note(line));
         Ok(())
     }
 

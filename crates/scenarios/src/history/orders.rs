@@ -1,18 +1,21 @@
 //! Compares the orders that the client sent, and their acks, with the final fills.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::SubmitError;
 use bexley_types::{
     AccountId, ActionEffect, ActionError, BlockHeight, BookGeneration, ClientOrderId, FillId,
-    NewOrder, ReceiptOutcome, RequestAck,
+    NewOrder, ReceiptOutcome, RequestAck, SECOND_US,
 };
 
 use super::History;
 
 /// Marks the fills that a compromised quorum invents.
 pub const INJECTED_ORDER_ID: ClientOrderId = ClientOrderId(u64::MAX);
+
+/// An error that names a delay has a different text for each order.
+const MAX_DESCRIBED_ERROR_COUNT: usize = 8;
 
 type OrderKey = (AccountId, ClientOrderId);
 
@@ -22,6 +25,8 @@ pub struct OrderLog {
     acked_fills: Vec<(FillId, OrderKey)>,
     /// The quantity of each order that got no ack, and so executed at most once.
     unacked_lots: HashMap<OrderKey, u64>,
+    /// The count of such orders, by their error and the second of the load in which they were due.
+    error_counts: BTreeMap<String, BTreeMap<u64, u64>>,
     pending: BTreeSet<(ClientOrderId, AccountId)>,
     pub acked_count: u64,
     first_error: Option<String>,
@@ -37,6 +42,12 @@ pub struct FillCounts {
 impl OrderLog {
     pub fn count_unacked_orders(&self) -> usize {
         self.unacked_lots.len()
+    }
+
+    pub fn describe_errors(&self) -> impl Iterator<Item = String> {
+        let errors = self.error_counts.iter().take(MAX_DESCRIBED_ERROR_COUNT);
+        errors
+            .map(|(error, counts)| format!("orders without an ack by second, {counts:?}: {error}"))
     }
 
     pub fn record_order(&mut self, account: AccountId, order: &NewOrder) {
@@ -68,7 +79,11 @@ impl OrderLog {
             Ok(_) | Err(SubmitError::Rejected(_)) => {
                 self.first_error.get_or_insert(format!("the valid order {key:?} got {outcome:?}"));
             }
-            Err(_) => _ = self.unacked_lots.insert(key, order.quantity_lots),
+            Err(error) => {
+                self.unacked_lots.insert(key, order.quantity_lots);
+                let counts = self.error_counts.entry(error.to_string()).or_default();
+                *counts.entry(order.client_order_id.0 / SECOND_US).or_default() += 1;
+            }
         }
     }
 
