@@ -58,6 +58,8 @@ def load_definitions() -> dict[str, str]:
 def get_codec(type_name: str) -> Codec:
     if type_name in INTEGER_WIDTHS:
         return create_integer_codec(INTEGER_WIDTHS[type_name])
+    if type_name == "i32":
+        return create_integer_codec(4, is_signed=True)
     if match := re.fullmatch(r"\[u8; (\d+)\]", type_name):
         width = int(match[1])
         return Codec(convert_to_bytes, lambda data, at: (data[at : at + width], at + width))
@@ -83,10 +85,13 @@ def convert_to_bytes(value: bytes | str) -> bytes:
     return bytes.fromhex(value) if isinstance(value, str) else value
 
 
-def create_integer_codec(width: int) -> Codec:
+def create_integer_codec(width: int, *, is_signed: bool = False) -> Codec:
     return Codec(
-        lambda value: int(value).to_bytes(width, "little"),
-        lambda data, at: (int.from_bytes(data[at : at + width], "little"), at + width),
+        lambda value: int(value).to_bytes(width, "little", signed=is_signed),
+        lambda data, at: (
+            int.from_bytes(data[at : at + width], "little", signed=is_signed),
+            at + width,
+        ),
     )
 
 

@@ -10,6 +10,8 @@ from ..history import History, cache_in_history
 from ..matching_model import MatchingModel, compute_final_model, replay_order_log
 from ..protocol import GENERATION_SIZE, UNLOCK_MARKET
 
+WORKLOAD_PRICE_TICKS = range(993, 1008)
+
 
 @cache_in_history
 def list_receipts(history: History, market: int) -> list[Struct]:
@@ -106,8 +108,10 @@ def check_fills(history: History) -> Iterator[str]:
 
 
 def is_book_view_correct(model: MatchingModel, query: Struct, view: Struct | None) -> bool:
-    book = model.books[query["market"]]
-    return view == {
+    """The reference price is not modelled, but it stays among the prices of the orders."""
+    book, reference_ticks = model.books[query["market"]], view and view["reference_price_ticks"]
+    return reference_ticks in (None, *WORKLOAD_PRICE_TICKS) and view == {
+        "reference_price_ticks": reference_ticks,
         "market": query["market"],
         "bids": book.list_levels(is_sell=False),
         "asks": book.list_levels(is_sell=True),
