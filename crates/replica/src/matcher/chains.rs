@@ -39,6 +39,10 @@ impl Chains {
         let (loader, dispatch) = (SnapshotLoader::new(environment), Dispatch::default());
         let load_engine =
             || loader.load_newest_snapshot::<OrderLogApplication>(config.is_archive, None);
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "no driver exists yet, and the loads are independent"
+        )]
         let (loaded_ledger, restored) = std::thread::scope(|scope| {
             let thread = scope.spawn(|| dispatcher::with_default(&dispatch, load_engine));
             (load_ledger(environment, None), thread.join().unwrap_or_else(|it| resume_unwind(it)))
