@@ -28,6 +28,7 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 970013281 | After a power loss during a handover, the next validator set never starts. | Only the set of the ended epoch held its last blocks. The archives and the next set were still an epoch behind, and asked nobody in it. | After an unanswered request, a node also asks the scheduled validators. |
 | 1110008098, 1110019168 | Trading never resumes after a forced closure and a restart of more than `f` matchers. | They had a settlement snapshot from after the book start, and had only hashed the start's order log state. In the second seed, the members that had stored a state restarted exactly at it, and so served no tip. | See [book-start-durability.md](book-start-durability.md). |
 | 1010066156 | After a power loss and the destruction of the new set, a sealed backlog never settles. | The old members signed the seal with its last block unsynced. All seven surviving matchers stayed one block short, and held a certificate without its batch. | An old member signs only once its disk holds the block and the certificates. |
+| 1300011208 | The order log never commits again, and a final block with its acked orders is lost. | A power loss took the block from every block log, and a validator change from the matchers' settlement chains. So its embedded settlement block failed its check and was discarded, and the next compaction of the vote log omitted the now incomplete block. | A compaction copies a block exactly as it was logged. |
 
 Each row from 910063319 on has a test that fails without the fix. A first scripted test for 970013281 passed without the fix. The
 present one stops the archive once it knows the schedule, and erases the blocks of the set after the next.

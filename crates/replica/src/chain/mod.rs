@@ -145,8 +145,8 @@ impl<A: Application> Chain<A> {
     /// Appends every record that must survive the deletion of the older ones.
     pub fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.voter.reappend_records(context, self.state.get_header().epoch);
-        let logged_blocks = self.backlog.get_pool().iter_blocks().filter(|it| it.is_in_vote_log);
-        for complete in logged_blocks.filter_map(|pooled| pooled.get_complete_block()) {
+        let logged_blocks = self.backlog.get_pool().iter_logged_blocks();
+        for complete in logged_blocks.filter_map(|pooled| pooled.get_logged_block()) {
             Voter::<A>::append_block(context, complete);
         }
     }
@@ -171,8 +171,8 @@ impl<A: Application> Chain<A> {
     /// `known_digest`.
     pub fn find_voted_child(&self, known_digest: Digest) -> Option<CompleteBlock<A::Payload>> {
         let parent_digest = self.get_committed().get_digest();
-        (self.backlog.get_pool().iter_blocks())
-            .filter(|it| it.is_in_vote_log && it.block.get_header().parent_digest == parent_digest)
+        (self.backlog.get_pool().iter_logged_blocks())
+            .filter(|it| it.block.get_header().parent_digest == parent_digest)
             .max_by_key(|child| child.block.get_header().view)
             .filter(|child| child.block.get_digest() != known_digest)?
             .get_complete_block()

@@ -124,11 +124,12 @@ fn a_flood_of_proposals_evicts_no_block_of_the_vote_log() {
     let committed = Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header));
     let child = create_child(&fixture, committed.get_header(), 1, |_| {});
     let create_block = |view| Block::from_header(BlockHeader { view: View(view), ..child.clone() });
-    pool.insert_block(create_block(1), &[]).is_in_vote_log = true;
+    pool.insert_logged_block(create_block(1), &[]);
     for view in 2..1_000 {
         pool.insert_block(create_block(view), &[]);
     }
-    assert!(pool.iter_blocks().count() < 100);
+    let is_pooled = |view: &u64| pool.get_block(&create_block(*view).get_digest()).is_some();
+    assert!((1..=1_000).filter(is_pooled).count() < 100);
     assert!(pool.collect_branch(&committed, create_block(1).get_digest()).is_ok());
     let evicted = pool.collect_branch(&committed, create_block(2).get_digest());
     assert!(matches!(evicted, Err(BranchError::Incomplete(_))));

@@ -1,9 +1,12 @@
 //! Every running node follows a change of the validators.
 
 use bexley_replica::Role;
-use bexley_types::{GovernanceOperation, RulesVersion, SECOND_US, Tier, ValidatorChange};
+use bexley_types::{
+    BlockHeight, GovernanceOperation, RulesVersion, SECOND_US, SnapshotId, Store, Tier,
+    ValidatorChange,
+};
 
-use super::run_script;
+use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
@@ -79,5 +82,41 @@ fn an_archive_asks_the_scheduled_validators_once_its_own_set_is_gone() {
         }
         simulation.advance_time(5 * SECOND_US);
         third_set.into_iter().chain([0]).for_each(|node| simulation.deploy_node(node));
+    });
+}
+
+/// The matchers cannot check the settlement blocks in the log until they learn of the new validators
+/// again. Meanwhile they compact their vote logs, which hold the only copies of final blocks.
+#[test]
+fn matchers_keep_the_logged_blocks_whose_validators_they_forgot() {
+    run_script(false, |simulation| {
+        simulation.activate_newest_rules();
+        simulation.replace_validators();
+        simulation.advance_time(2 * SECOND_US);
+        simulation.wait_until(|it| {
+            let tip = it.checkers.chains.get_tip(Tier::OrderLog).height;
+            let earlier_height = BlockHeight(tip.0 - 5);
+            let has_synced = |node: &NodeId| {
+                it.nodes[*node]
+                    .disk
+                    .lock_contents()
+                    .has_durable_state(Tier::OrderLog, earlier_height)
+            };
+            !FIRST_SET.iter().chain([&ARCHIVE]).any(has_synced)
+        });
+        let (nodes, matchers) =
+            (simulation.list_nodes(|_| true), [&FIRST_SET[..], &[ARCHIVE]].concat());
+        nodes.iter().for_each(|node| simulation.cut_power(*node));
+        for node in &matchers {
+            let (disk, tier) = (simulation.nodes[*node].disk.clone(), Tier::Settlement);
+            disk.lock_contents().prune_blocks(tier, BlockHeight(0)..BlockHeight(u64::MAX));
+            for height in disk.list_snapshots(tier) {
+                disk.delete_snapshot(SnapshotId { tier, height });
+            }
+            simulation.deploy_node(*node);
+        }
+        simulation.advance_time(15 * SECOND_US);
+        simulation.restart_nodes(&matchers);
+        nodes.into_iter().for_each(|node| simulation.deploy_node(node));
     });
 }

@@ -85,7 +85,7 @@ impl<A: Application> Backlog<A> {
 
     /// Adds a block that is in the vote log, which keeps it from eviction.
     pub fn add_logged_block(&mut self, block: Block, payloads: &[A::Payload]) {
-        self.pool.insert_block(block, payloads).is_in_vote_log = true;
+        self.pool.insert_logged_block(block, payloads);
     }
 
     /// `proven` is verified. Returns `false` if it cannot be committed soon, or already is.

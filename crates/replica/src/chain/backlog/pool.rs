@@ -21,7 +21,9 @@ pub(in crate::chain) struct PooledBlock<P> {
     payloads: Vec<Option<P>>,
     /// A node that claimed to hold the block.
     pub holder: Option<NodeKey>,
-    pub is_in_vote_log: bool,
+    /// Present if the block is in the vote log. `discard_payload` spares it, because the vote logs
+    /// may hold a final block's only copies, and a payload can fail its check until a node catches up.
+    logged_payloads: Option<Vec<P>>,
     pub is_final: bool,
 }
 
@@ -29,6 +31,10 @@ impl<P: Payload> PooledBlock<P> {
     pub fn get_complete_block(&self) -> Option<CompleteBlock<P>> {
         let payloads = self.payloads.iter().cloned().collect::<Option<_>>()?;
         Some(CompleteBlock { block: self.block.clone(), payloads })
+    }
+
+    pub fn get_logged_block(&self) -> Option<CompleteBlock<P>> {
+        Some(CompleteBlock { block: self.block.clone(), payloads: self.logged_payloads.clone()? })
     }
 
     pub fn list_missing_payloads(&self) -> Vec<Digest> {
@@ -87,10 +93,6 @@ impl<P: Payload> BlockPool<P> {
         self.blocks.get_mut(digest)
     }
 
-    pub fn iter_blocks(&self) -> impl Iterator<Item = &PooledBlock<P>> {
-        self.blocks.values()
-    }
-
     /// Adds `block` unless it is present, and fills its slots from `payloads`.
     pub fn insert_block(&mut self, block: Block, payloads: &[P]) -> &mut PooledBlock<P> {
         self.evict_oldest_proposal();
@@ -99,7 +101,7 @@ impl<P: Payload> BlockPool<P> {
             payloads: vec![None; block.get_header().payload_digests.len()],
             block,
             holder: None,
-            is_in_vote_log: false,
+            logged_payloads: None,
             is_final: false,
         });
         let payloads: BTreeMap<_, _> =
@@ -108,9 +110,20 @@ impl<P: Payload> BlockPool<P> {
         pooled
     }
 
+    /// Adds a block that is in the vote log with all its `payloads`, which keeps it from eviction.
+    pub fn insert_logged_block(&mut self, block: Block, payloads: &[P]) {
+        self.insert_block(block, payloads).logged_payloads = Some(payloads.to_vec());
+    }
+
+    pub fn iter_logged_blocks(&self) -> impl Iterator<Item = &PooledBlock<P>> {
+        self.blocks.values().filter(|pooled| pooled.logged_payloads.is_some())
+    }
+
     fn evict_oldest_proposal(&mut self) {
-        let evictable =
-            self.blocks.values().filter(|pooled| !pooled.is_in_vote_log && !pooled.is_final);
+        let evictable = self
+            .blocks
+            .values()
+            .filter(|pooled| pooled.logged_payloads.is_none() && !pooled.is_final);
         if evictable.clone().count() >= MAX_EVICTABLE_BLOCK_COUNT {
             let oldest = evictable
                 .map(|pooled| &pooled.block)
