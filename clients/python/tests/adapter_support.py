@@ -35,7 +35,7 @@ def check_loopback(exchange):
 
 
 @contextlib.contextmanager
-def run_proxy(gateway_url, rewrite):
+def run_proxy(gateway_url, rewrite, tls_context=None):
     """Yields the URL of a gateway whose bytes pass through `rewrite`."""
     gateway = urlsplit(gateway_url)
 
@@ -48,9 +48,11 @@ def run_proxy(gateway_url, rewrite):
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.daemon_threads = True
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{server.server_address[1]}"
+            yield f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_address[1]}"
         finally:
             server.shutdown()
 

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -49,18 +50,33 @@ class Cluster:
     def start(self):
         self.run_command("cluster start")
         nodes = json.loads(self.run_command("cluster status --json"))["nodes"]
-        [self.gateway_url] = [node["url"] for node in nodes if node["role"] == "gateway"]
+        self.gateway_urls = [node["url"] for node in nodes if node["role"] == "gateway"]
+        self.gateway_url = self.gateway_urls[0]
         assert self.gateway_url.startswith("http://127.0.0.1:")
         self.genesis = GenesisHeader.read_file(self.directory / "genesis.json")
         self.client = Client(self.gateway_url, self.genesis, TIMEOUT_S)
+
+    def execute_proposal(self, operation):
+        """Executes a proposal, and waits until the matchers apply it."""
+        with tempfile.TemporaryDirectory() as directory:
+            proposal, approvals = f"{directory}/proposal.json", ""
+            self.run_command(f"governance propose {operation} --output {proposal}")
+            for key in self.directory.glob("keys/governance*"):
+                approvals += f" {directory}/{key.name}.json"
+                output = approvals.split()[-1]
+                self.run_command(f"governance sign {proposal} --key {key} --output {output}")
+            result = self.run_command(f"governance submit {proposal} --json --approvals{approvals}")
+        height = json.loads(result)["height"]
+        wait_until(lambda: self.client.get_status().log_settlement_height >= height)
 
     def create_trader(self, account):
         return Trader(self.client, account, SigningKey.derive_test_key(ACCOUNT_SEED, account))
 
     @contextlib.contextmanager
     def pause_nodes(self, role):
+        """`role` may also be one node's name."""
         nodes = json.loads(self.run_command("cluster status --json"))["nodes"]
-        pids = [node["pid"] for node in nodes if node["role"] == role]
+        pids = [node["pid"] for node in nodes if role in (node["role"], node["name"])]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         try:

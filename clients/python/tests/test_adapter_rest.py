@@ -192,7 +192,9 @@ def test_invalid_calls_change_nothing(adapter):
         *[(f"{LIMIT_BUY}&quantity=1&price={text}", {}, -1102) for text in ("-1", "1e3", ".", "")],
         *[(f"{LIMIT_BUY}&price=1&quantity={text}", {}, -1013) for text in (0, 0.0001, 10**30)],
         ("side=BUY&type=MARKET&quantity=1", {}, -1112),
-        ("side=BUY&type=MARKET&quoteOrderQty=1", {}, -2010),
+        ("side=BUY&type=MARKET&quoteOrderQty=1", {}, -1112),
+        ("side=BUY&type=MARKET&quoteOrderQty=1&quantity=1", {}, -1106),
+        (f"{valid}&quoteOrderQty=1", {}, -1106),
     ]:
         response = adapter.call_signed("POST", "order", query, **options)
         assert (response.status_code // 100, response.json()["code"]) == (4, expected_code), query

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_api::{self as api, UnitSize};
-use bexley_types::{Asset, Market, client_protocol::LedgerView};
+use bexley_types::{Asset, Market, MarketLimits, client_protocol::LedgerView};
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
 
 use crate::{
@@ -15,6 +15,8 @@ pub struct Listing {
     pub id: u16,
     pub symbol: String,
     pub market: Market,
+    /// `None` under rules version 1.
+    pub limits: Option<MarketLimits>,
     pub base: Asset,
     pub quote: Asset,
     tick_size: BigDecimal,
@@ -27,6 +29,7 @@ pub struct Catalog {
     pub assets: Vec<Asset>,
     /// It includes the omitted markets.
     pub market_count: usize,
+    pub max_open_order_count: u32,
     pub listings: BTreeMap<u16, Arc<Listing>>,
     symbols: BTreeMap<String, Arc<Listing>>,
 }
@@ -43,6 +46,7 @@ impl Catalog {
         Self {
             assets: ledger.assets.iter().map(|view| view.asset.clone()).collect(),
             market_count: ledger.markets.len(),
+            max_open_order_count: ledger.parameters.max_open_orders_per_account,
             listings: symbols.values().map(|listing| (listing.id, listing.clone())).collect(),
             symbols,
         }
@@ -66,6 +70,7 @@ impl Listing {
             id,
             symbol: format!("{}{}", base.symbol, quote.symbol),
             market: *market,
+            limits: ledger.market_limits.get(usize::from(id)).copied(),
             base,
             quote,
             tick_size: unit_sizes.0.format_decimal()?.parse().ok()?,
@@ -91,6 +96,25 @@ impl Listing {
                 format!("quantity {text} is not a multiple of {step} from {step} to {max}");
             ApiError::for_filter("LOT_SIZE", detail)
         })
+    }
+
+    /// Returns the whole `price_ticks * quantity_lots` that the `quoteOrderQty` in `text` pays for.
+    pub fn parse_quote_quantity(&self, text: &str) -> ApiResult<u128> {
+        let size = UnitSize::for_atoms(self.quote.decimals);
+        let atoms = parse_count(&size, "quoteOrderQty", text, u64::MAX)?.ok_or_else(|| {
+            let step = format_atoms(1, &self.quote);
+            ApiError::for_filter(
+                "NOTIONAL",
+                format!("quoteOrderQty {text} is not a positive multiple of {step}"),
+            )
+        })?;
+        Ok((atoms / self.market.quote_atoms_per_tick_lot).into())
+    }
+
+    /// Returns the price band of the adapter's key.
+    pub fn get_band_ppm(&self, is_owner_key: bool) -> Option<u32> {
+        let limits = self.limits?;
+        if is_owner_key { limits.owner_key_band_ppm } else { limits.trading_key_band_ppm }
     }
 
     pub fn format_price(&self, ticks: impl Into<i128>) -> String {

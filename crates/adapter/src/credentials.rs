@@ -56,6 +56,16 @@ impl Credentials {
         })
     }
 
+    pub fn check_api_key(&self, api_key: Option<&str>) -> ApiResult<()> {
+        let api_key = api_key
+            .ok_or_else(|| ApiError::new(Code::BadApiKeyFormat, "API-key format invalid."))?;
+        if api_key != self.api_key {
+            let message = "Invalid API-key, IP, or permissions for action.";
+            return Err(ApiError::new(Code::RejectedApiKey, message));
+        }
+        Ok(())
+    }
+
     /// Checks that `signature` is the HMAC of `payload`, and that `timestamp` is within
     /// `recvWindow`. It removes those three parameters, and returns the end of the window.
     pub fn verify_call(
@@ -65,12 +75,7 @@ impl Credentials {
         parameters: &mut Parameters,
         now_us: u64,
     ) -> ApiResult<u64> {
-        let api_key = api_key
-            .ok_or_else(|| ApiError::new(Code::BadApiKeyFormat, "API-key format invalid."))?;
-        if api_key != self.api_key {
-            let message = "Invalid API-key, IP, or permissions for action.";
-            return Err(ApiError::new(Code::RejectedApiKey, message));
-        }
+        self.check_api_key(api_key)?;
         let signature = hex::decode(parameters.require::<String>("signature")?).unwrap_or_default();
         let mac = Hmac::<Sha256>::new_from_slice(self.secret.as_bytes());
         mac.expect("HMAC takes any key").chain_update(payload).verify_slice(&signature).map_err(

@@ -24,8 +24,8 @@ pub enum StartError {
     Credentials { path: PathBuf, source: io::Error },
     #[error("cannot use order database {path}: {reason}")]
     Database { path: PathBuf, reason: String },
-    #[error("cannot use gateway {url}: {reason}")]
-    Gateway { url: String, reason: String },
+    #[error("cannot use gateway {reason}")]
+    Gateway { reason: String },
     #[error("the owner key of account {account} is {expected_key}, not {key}")]
     OwnerKey { account: u32, key: String, expected_key: String },
     #[error("cannot read the markets: {0}")]
@@ -56,6 +56,7 @@ pub enum Code {
     BadInterval = -1120,
     BadSymbol = -1121,
     InvalidSymbolStatus = -1122,
+    InvalidListenKey = -1125,
     LookupTooLong = -1127,
     BadParameterCombination = -1128,
     InvalidParameter = -1130,
@@ -68,6 +69,7 @@ pub enum Code {
     NoSuchOrder = -2013,
     BadApiKeyFormat = -2014,
     RejectedApiKey = -2015,
+    AmendRejected = -2038,
     WrongClientOrderId = -2039,
 }
 
@@ -148,6 +150,11 @@ impl From<ActionError> for ApiError {
             ActionError::TooManyOpenOrders { .. } => {
                 return Self::for_filter("EXCHANGE_MAX_NUM_ORDERS", error);
             }
+            ActionError::BelowMinNotional { .. } => return Self::for_filter("NOTIONAL", error),
+            ActionError::OutsidePriceBand { .. } => {
+                return Self::for_filter("PERCENT_PRICE_BY_SIDE", error);
+            }
+            ActionError::KeyLimitExceeded { .. } => return Self::for_filter("LOT_SIZE", error),
             ActionError::SettlementBacklog => return Self::new(Code::ServerBusy, error),
             _ => &error.to_string(),
         };
@@ -175,6 +182,9 @@ impl From<ClientError> for ApiError {
             ClientError::Submit(SubmitError::Rejected(RequestError::ExpiryTooFar { .. })) => {
                 Code::InvalidTimestamp
             }
+            ClientError::Submit(SubmitError::Rejected(RequestError::UnsupportedAction {
+                ..
+            })) => Code::UnsupportedOperation,
             // The SDK reports an expiry after an unanswered attempt as a timeout instead.
             ClientError::Submit(SubmitError::Rejected(RequestError::Expired { .. })) => {
                 return Self::for_receive_window();

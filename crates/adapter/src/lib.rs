@@ -5,11 +5,13 @@
 //! and its proceeds can be spent.
 
 mod balances;
+mod cancel_switch;
 mod catalog;
 mod credentials;
 mod error;
 mod gateway;
 mod history;
+mod listen_key;
 mod lock;
 mod orders;
 mod parameters;

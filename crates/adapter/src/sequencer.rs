@@ -2,8 +2,14 @@
 //!
 //! The SDK executes an account's requests in the order of submission. Calls prepare concurrently,
 //! so that they share disk syncs, and each then waits until every earlier one has submitted.
+//!
+//! A `cancelReplace` must see its cancel's result before it places. So that many of them need two
+//! round trips in all and not one each, its cancel may pass the places of earlier ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -12,46 +18,95 @@ use crate::error::{ApiError, ApiResult, Code};
 
 const MAX_WAITING_CALL_COUNT: usize = 4096;
 
-/// By sequence number, the calls that may still submit a request. The first one's signal is set.
-type Signals = Arc<Mutex<BTreeMap<u64, Arc<SetOnce<()>>>>>;
+/// By sequence number. The first one's signal is set.
+type Signals = BTreeMap<u64, Arc<SetOnce<()>>>;
+
+#[derive(Default)]
+struct Queues {
+    /// The calls that may still submit a request.
+    calls: Signals,
+    /// Those of them that no cancel may pass.
+    barriers: Signals,
+    /// The `clientOrderId` of each order that one of them may place.
+    names: BTreeMap<u64, String>,
+}
 
 #[derive(Default)]
 pub struct Sequencer {
-    signals: Signals,
+    queues: Arc<Mutex<Queues>>,
 }
 
 /// One call's position. Later calls wait until it is dropped.
 pub struct Slot {
-    signals: Signals,
+    queues: Arc<Mutex<Queues>>,
     sequence: u64,
-    signal: Arc<SetOnce<()>>,
+    call_signal: Arc<SetOnce<()>>,
+    barrier_signal: Arc<SetOnce<()>>,
+}
+
+fn push_signal(signals: &mut Signals, sequence: u64) -> Arc<SetOnce<()>> {
+    let signal = Arc::new(SetOnce::new_with(signals.is_empty().then_some(())));
+    signals.insert(sequence, signal.clone());
+    signal
+}
+
+fn remove_signal(signals: &mut Signals, sequence: u64) {
+    signals.remove(&sequence);
+    signals.first_key_value().inspect(|(_, signal)| _ = signal.set(()));
 }
 
 impl Sequencer {
-    pub fn reserve_slot(&self) -> ApiResult<Slot> {
-        let mut signals = self.signals.lock();
-        if signals.len() == MAX_WAITING_CALL_COUNT {
+    /// `order_name` is that of the order that the call places.
+    pub fn reserve_slot(&self, order_name: Option<&str>) -> ApiResult<Slot> {
+        let mut queues = self.queues.lock();
+        if queues.calls.len() == MAX_WAITING_CALL_COUNT {
             let message = format!("{MAX_WAITING_CALL_COUNT} calls already wait to be sent.");
             return Err(ApiError::new(Code::ServerBusy, message));
         }
-        let sequence = signals.last_key_value().map_or(0, |(last, _)| last + 1);
-        let signal = Arc::new(SetOnce::new_with(signals.is_empty().then_some(())));
-        signals.insert(sequence, signal.clone());
-        Ok(Slot { signals: self.signals.clone(), sequence, signal })
+        let sequence = queues.calls.last_key_value().map_or(0, |(last, _)| last + 1);
+        queues.names.extend(order_name.map(|name| (sequence, name.to_owned())));
+        Ok(Slot {
+            queues: self.queues.clone(),
+            sequence,
+            call_signal: push_signal(&mut queues.calls, sequence),
+            barrier_signal: push_signal(&mut queues.barriers, sequence),
+        })
+    }
+
+    /// Returns the names of the orders that are not submitted yet.
+    pub fn list_unsent_names(&self) -> BTreeSet<String> {
+        self.queues.lock().names.values().cloned().collect()
     }
 }
 
 impl Slot {
     pub async fn wait_for_predecessors(&self) {
-        self.signal.wait().await;
+        self.call_signal.wait().await;
+    }
+
+    /// Waits until a cancel of `order_name`, or of an order ID, can pass the earlier calls.
+    pub async fn wait_for_barriers(&self, order_name: Option<&str>) {
+        self.barrier_signal.wait().await;
+        let is_unsent = order_name.is_some_and(|order_name| {
+            self.queues.lock().names.range(..self.sequence).any(|(_, name)| name == order_name)
+        });
+        if is_unsent {
+            self.wait_for_predecessors().await;
+        }
+    }
+
+    /// The call has nothing left to submit but its place.
+    pub fn let_cancels_pass(&self) {
+        remove_signal(&mut self.queues.lock().barriers, self.sequence);
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let mut signals = self.signals.lock();
-        signals.remove(&self.sequence);
-        signals.first_key_value().inspect(|(_, signal)| _ = signal.set(()));
+        let mut queues = self.queues.lock();
+        queues.names.remove(&self.sequence);
+        remove_signal(&mut queues.calls, self.sequence);
+        remove_signal(&mut queues.barriers, self.sequence);
     }
 }
 
@@ -64,7 +119,7 @@ mod tests {
     #[test]
     fn slot_waits_for_every_earlier_one() {
         let sequencer = Sequencer::default();
-        let [first, second, third] = [(); 3].map(|()| sequencer.reserve_slot().unwrap());
+        let [first, second, third] = [(); 3].map(|()| sequencer.reserve_slot(None).unwrap());
         let is_ready = |slot: &Slot| slot.wait_for_predecessors().now_or_never().is_some();
         drop(second);
         assert!(is_ready(&first) && !is_ready(&third));
@@ -73,11 +128,22 @@ mod tests {
     }
 
     #[test]
+    fn cancel_passes_only_the_place_of_another_order() {
+        let sequencer = Sequencer::default();
+        let [first, second] = ["a", "b"].map(|name| sequencer.reserve_slot(Some(name)).unwrap());
+        let can_cancel = |name| second.wait_for_barriers(name).now_or_never().is_some();
+        assert!(!can_cancel(None));
+        first.let_cancels_pass();
+        assert!(can_cancel(None) && can_cancel(Some("b")) && !can_cancel(Some("a")));
+        assert!(second.wait_for_predecessors().now_or_never().is_none());
+    }
+
+    #[test]
     fn call_beyond_the_limit_is_refused() {
         let sequencer = Sequencer::default();
-        let mut slots = Vec::from_iter(std::iter::from_fn(|| sequencer.reserve_slot().ok()));
+        let mut slots = Vec::from_iter(std::iter::from_fn(|| sequencer.reserve_slot(None).ok()));
         assert_eq!(slots.len(), MAX_WAITING_CALL_COUNT);
         slots.pop();
-        assert!(sequencer.reserve_slot().is_ok());
+        assert!(sequencer.reserve_slot(None).is_ok());
     }
 }

@@ -16,12 +16,13 @@ use tokio::{
 };
 
 use crate::{
+    cancel_switch::{CancelSwitch, maintain_switch},
     catalog::Catalog,
     credentials::Credentials,
     error::{ApiError, Code, StartError},
     gateway::GatewayClient,
     lock::maintain_lock,
-    orders::{OrderStore, follow_account},
+    orders::{OrderStore, follow_account, prune_repeatedly},
     rest,
     state::{AdapterState, SharedState},
     streams,
@@ -50,11 +51,16 @@ impl AccountKeys {
 
 pub struct AdapterOptions {
     pub listen_address: SocketAddr,
-    pub gateway_url: String,
+    /// In the order of preference. It is not empty.
+    pub gateway_urls: Vec<String>,
     /// Holds `credentials.json` and the order database. It is created with mode 0700.
     pub state_directory: PathBuf,
     /// How far past the best price a `MARKET` order may fill, in basis points.
     pub max_slippage_bps: u16,
+    /// How long orders rest once the adapter stops or has no gateway. `None` is no limit.
+    pub cancel_timeout: Option<Duration>,
+    /// Older closed orders are deleted.
+    pub max_closed_order_count: usize,
 }
 
 impl AdapterOptions {
@@ -69,25 +75,16 @@ impl AdapterOptions {
             .map_err(|source| StartError::Credentials { path, source })
     }
 
-    /// Checks that the gateway follows `chain_id`, retains every fill, and knows `account`.
     async fn connect_gateway(
         &self,
         chain_id: &str,
         account: u32,
     ) -> Result<(GatewayClient, Account), StartError> {
-        let describe = |reason| StartError::Gateway { url: self.gateway_url.clone(), reason };
-        let convert = |error: ApiError| describe(error.to_string());
-        let gateway = GatewayClient::new(&self.gateway_url)
-            .ok_or_else(|| describe("the URL must start with http://".into()))?;
-        let status = gateway.get_status().await.map_err(convert)?;
-        if status.chain_id != chain_id {
-            return Err(describe(format!(
-                "its chain ID is {}; expected {chain_id}",
-                status.chain_id
-            )));
-        }
-        gateway.check_retention().await.map_err(convert)?;
-        let view = gateway.get_json(&format!("/accounts/{account}")).await.map_err(convert)?;
+        let gateway = GatewayClient::new(&self.gateway_urls)?;
+        gateway.select_gateway(chain_id).await?;
+        let view = (gateway.get_json(&format!("/accounts/{account}")).await).map_err(|error| {
+            StartError::Gateway { reason: format!("{}: {error}", gateway.get_url()) }
+        })?;
         Ok((gateway, view))
     }
 }
@@ -107,15 +104,22 @@ impl Adapter {
         let (chain_id, account) = (client.get_chain_id().to_string(), keys.account.0);
         let (credentials, path) =
             (options.load_credentials()?, options.state_directory.join("orders"));
-        let orders = OrderStore::open(&path, &chain_id, account)
-            .map_err(|error| StartError::Database { path, reason: error.to_string() })?;
+        let convert_error = |error: ApiError| StartError::Database {
+            path: path.clone(),
+            reason: error.to_string(),
+        };
+        let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
         let address = options.listen_address;
         let listener =
             bind_listener(address).map_err(|source| StartError::Bind { address, source })?;
         let (gateway, view) = options.connect_gateway(&chain_id, account).await?;
         let owner =
             keys.find_owner(&view)?.map(|owner| Trader::new(client.clone(), keys.account, owner));
+        let switch = CancelSwitch::load(&orders, options.cancel_timeout).map_err(convert_error)?;
         let state = Arc::new(AdapterState {
+            switch,
+            listen_key: Default::default(),
+            is_owner_key: keys.signer.get_public_key().to_string() == view.owner_key,
             gateway,
             signer: keys.signer,
             sequencer: Default::default(),
@@ -124,7 +128,8 @@ impl Adapter {
             catalog: Arc::new(Catalog::new(&*client.get_ledger().await?)).into(),
             max_slippage_bps: options.max_slippage_bps,
             is_synced: watch::Sender::new(false),
-            min_log_height: 0.into(),
+            min_log_height: Default::default(),
+            log_time_us: 0.into(),
             account,
             client,
             credentials,
@@ -133,6 +138,8 @@ impl Adapter {
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
         tokio::spawn(maintain_lock(state.clone(), owner));
+        tokio::spawn(maintain_switch(state.clone()));
+        tokio::spawn(prune_repeatedly(state.clone(), options.max_closed_order_count));
         tokio::spawn(follow_catalog(state.clone()));
         Ok(Self { listener, state })
     }
@@ -145,7 +152,7 @@ impl Adapter {
         let refuse_call =
             async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
         let router = Router::new()
-            .nest("/api/v3", rest::create_router())
+            .merge(rest::create_router())
             .route("/ws", get(streams::open_raw_streams))
             .route("/ws/{*names}", get(streams::open_raw_streams))
             .route("/stream", get(streams::open_combined_streams))

@@ -14,10 +14,12 @@ use tokio::sync::watch;
 
 use crate::{
     balances::BalanceSheet,
+    cancel_switch::CancelSwitch,
     catalog::{Catalog, Listing},
     credentials::Credentials,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayClient,
+    listen_key::ListenKey,
     orders::OrderStore,
     parameters::Parameters,
     sequencer::Sequencer,
@@ -33,6 +35,9 @@ pub struct AdapterState {
     pub account: u32,
     pub client: Client,
     pub signer: Arc<dyn Ed25519Signer>,
+    pub is_owner_key: bool,
+    pub switch: CancelSwitch,
+    pub listen_key: ListenKey,
     pub sequencer: Sequencer,
     pub gateway: GatewayClient,
     pub credentials: Credentials,
@@ -46,7 +51,9 @@ pub struct AdapterState {
     /// Whether `orders` follows the gateway.
     pub is_synced: watch::Sender<bool>,
     /// The order log height that includes every reported ack and fill. Reads wait for it.
-    pub min_log_height: AtomicU64,
+    pub min_log_height: Arc<AtomicU64>,
+    /// The newest log time that the tracker has seen.
+    pub log_time_us: AtomicU64,
 }
 
 /// Returns the `expires_at` of a request whose `recvWindow` ends at `deadline_us`.
@@ -92,7 +99,7 @@ impl AdapterState {
         &self,
         action: Action,
         expires_at_us: u64,
-    ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> {
+    ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> + use<> {
         let request = Request {
             book_generation: self.client.get_book_generation(),
             account: AccountId(self.account),
@@ -103,12 +110,13 @@ impl AdapterState {
         };
         let signed = sign_request(&*self.signer, self.client.get_chain_id(), request);
         let outcome = self.client.submit_request(signed);
+        let min_log_height = self.min_log_height.clone();
         async move {
             let ack = outcome.await?;
             let [result] = ack.results[..] else {
                 return Err(ClientError::UnexpectedResponse { expected: "one result" });
             };
-            self.raise_min_log_height(ack.log_height.0);
+            min_log_height.fetch_max(ack.log_height.0, Ordering::Relaxed);
             Ok((ack.log_height.0, result?))
         }
     }

@@ -25,6 +25,11 @@ impl UnitSize {
         (tick_size, Self { numerator: lot_units, denominator: 1.into() })
     }
 
+    /// Returns the size of one atom of an asset with `decimals`.
+    pub fn for_atoms(decimals: u8) -> Self {
+        Self { numerator: BigDecimal::new(1.into(), decimals.into()), denominator: 1.into() }
+    }
+
     /// Returns `None` if the size has no finite decimal form.
     pub fn format_decimal(&self) -> Option<String> {
         let size = &self.numerator / &self.denominator;

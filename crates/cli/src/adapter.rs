@@ -1,6 +1,6 @@
 //! `bexley adapter`: a local Binance-spot-compatible endpoint for one account.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use bexley_adapter::{AccountKeys, Adapter, AdapterOptions};
@@ -14,9 +14,10 @@ use crate::chain::AccountOptions;
 
 #[derive(Args)]
 pub struct AdapterCommand {
-    /// The http:// URL of a gateway, which supplies market data and the account's fills
-    #[arg(long, value_name = "URL")]
-    gateway: String,
+    /// The http:// or https:// URL of a gateway, which supplies market data and the account's
+    /// fills. Repeat it for failover
+    #[arg(long, value_name = "URL", required = true, value_delimiter = ',')]
+    gateway: Vec<String>,
     /// Holds the order history and credentials.json. Both are created at the first start
     #[arg(long, value_name = "DIR")]
     state_directory: PathBuf,
@@ -26,6 +27,13 @@ pub struct AdapterCommand {
     /// How far past the best price a MARKET order may fill, in basis points
     #[arg(long, default_value_t = 100)]
     max_slippage_bps: u16,
+    /// If the adapter has resting orders when it stops or loses every gateway, the matchers cancel
+    /// all of the account's orders within this time. 0 leaves them
+    #[arg(long, default_value_t = 30)]
+    cancel_after_s: u32,
+    /// Delete the oldest closed orders above this count
+    #[arg(long, default_value_t = 1_000_000)]
+    max_closed_orders: usize,
     /// The account's owner key, with which the adapter renews the lock deadline [default: --key,
     /// if it is the owner key]
     #[arg(long, value_name = "FILE")]
@@ -43,7 +51,10 @@ impl AdapterCommand {
         init_logging(&LogSettings::default());
         let options = AdapterOptions {
             listen_address: self.listen,
-            gateway_url: self.gateway,
+            gateway_urls: self.gateway,
+            cancel_timeout: (self.cancel_after_s > 0)
+                .then(|| Duration::from_secs(self.cancel_after_s.into())),
+            max_closed_order_count: self.max_closed_orders,
             state_directory: self.state_directory,
             max_slippage_bps: self.max_slippage_bps,
         };

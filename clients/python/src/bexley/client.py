@@ -1,13 +1,10 @@
-"""A blocking client of one gateway. It verifies fills and transaction outcomes."""
+"""A blocking client of one or more gateways. It verifies fills and transaction outcomes."""
 
-import http.client
 import json
 import threading
 import time
-import urllib.error
 import urllib.parse
-import urllib.request
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeVar
 
 from . import views
@@ -21,11 +18,12 @@ from .errors import (
     TransactionOutcomeUnknownError,
     UnknownValidatorEpochError,
 )
+from .gateways import Gateways
 from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
-from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription, decode_error
+from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
 from .times import LedgerTime, UnixTime
 from .transactions import (
     Deposit,
@@ -38,30 +36,28 @@ from .transactions import (
 )
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
-_MAX_RESPONSE_BYTES = 32 << 20
 # The gateway can learn of a failure before it has indexed the block.
 _FAILURE_PROOF_TIMEOUT_S = 5
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
 
-_Verified = TypeVar("_Verified")
+_Result = TypeVar("_Result")
 
 
 class Client:
     """Reads wait for this client's earlier writes, and retry temporary errors for `timeout_s`."""
 
-    def __init__(self, gateway_url: str, genesis: GenesisHeader, timeout_s: float = 30) -> None:
-        if not gateway_url.startswith(("http://", "https://")):
-            raise ValueError(f"gateway_url {gateway_url!r} must start with http:// or https://")
-        self._url = gateway_url.rstrip("/") + "/v1"
-        self._stream_url = "ws" + self._url.removeprefix("http") + "/stream"
+    def __init__(
+        self, gateway_url: str | Sequence[str], genesis: GenesisHeader, timeout_s: float = 30
+    ) -> None:
+        """With a list of URLs, calls and subscriptions move to the next when one fails."""
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
         self.chain_id = self._verifier.chain_id
-        if (chain_id := self.get_status().chain_id) != self.chain_id:
-            message = f"the gateway has chain ID {chain_id.hex()}; expected {self.chain_id.hex()}"
-            raise GatewayError("chain_mismatch", message)
+        urls = [gateway_url] if isinstance(gateway_url, str) else gateway_url
+        self._gateways = Gateways(urls, self.chain_id, timeout_s)
+        self.get_status()
 
     def get_json(self, path: str, **parameters: int | str) -> Any:
         """Returns the JSON of any `GET` under `/v1`, such as `/markets/0/candles`."""
@@ -102,11 +98,16 @@ class Client:
     def subscribe(self, topic: str, after: str | None = None) -> Subscription:
         """Subscribes to a topic such as `book:0`, after the cursor `after`."""
         cursor = after or self._get_newest_cursor(topic)
-        return Subscription(self._stream_url, topic, cursor, self._timeout_s)
+        return Subscription(self._gateways, topic, cursor, self._timeout_s)
 
     def open_order_stream(self) -> OrderStream:
         """Opens a connection that submits requests without waiting for each ack."""
-        return OrderStream(self._stream_url, self._timeout_s, self._record_ack)
+        timeout_s = self._gateways.attempt_timeout_s
+
+        def open_stream(url: str) -> OrderStream:
+            return OrderStream(url, timeout_s, self._record_ack)
+
+        return self._retry_call(lambda: self._gateways.run_attempt(open_stream))
 
     def wait_for_matchers(self) -> None:
         """Waits until the order log includes this client's transactions, such as a lock."""
@@ -202,7 +203,7 @@ class Client:
         self._min_height = max(self._min_height, verified.height)
         return verified
 
-    def _run_verifier(self, verify: Callable[[], _Verified]) -> _Verified:
+    def _run_verifier(self, verify: Callable[[], _Result]) -> _Result:
         """Follows the validators to the proof's epoch, if that is new."""
         try:
             return verify()
@@ -240,10 +241,18 @@ class Client:
         timeout_s: float | None = None,
         borsh: bytes | None = None,
     ) -> Any:
+        return self._retry_call(lambda: self._call(path, borsh), extra_codes, timeout_s)
+
+    def _retry_call(
+        self,
+        call: Callable[[], _Result],
+        extra_codes: Collection[str] = (),
+        timeout_s: float | None = None,
+    ) -> _Result:
         deadline = time.monotonic() + (timeout_s or self._timeout_s)
         while True:
             try:
-                return self._call(path, borsh)
+                return call()
             except GatewayError as error:
                 is_temporary = error.code in TEMPORARY_ERROR_CODES or error.code in extra_codes
                 if not is_temporary or time.monotonic() > deadline:
@@ -252,15 +261,4 @@ class Client:
 
     def _call(self, path: str, borsh: bytes | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
-        request = urllib.request.Request(
-            self._url + path, body, {"Content-Type": "application/json"}
-        )
-        try:
-            try:
-                with urllib.request.urlopen(request, timeout=self._timeout_s) as response:
-                    return json.loads(response.read(_MAX_RESPONSE_BYTES))
-            except urllib.error.HTTPError as failure:
-                with failure:
-                    raise decode_error(json.loads(failure.read(_MAX_RESPONSE_BYTES))) from None
-        except (OSError, ValueError, http.client.HTTPException) as error:
-            raise GatewayError("connection_failed", f"{request.full_url}: {error}") from error
+        return self._gateways.call_path(path, body)

@@ -8,12 +8,12 @@ from concurrent.futures import Future
 from typing import Any, Self
 
 from websockets.exceptions import WebSocketException
-from websockets.sync.client import connect
 
 from .actions import SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import CodecError, GatewayError
-from .stream import decode_error
+from .gateways import decode_error
+from .stream import connect_stream
 from .views import RequestAck
 
 _ID_COUNT = 1 << 32
@@ -24,7 +24,7 @@ class OrderStream:
 
     def __init__(self, url: str, timeout_s: float, on_ack: Callable[[RequestAck], None]) -> None:
         try:
-            self._connection = connect(url, open_timeout=timeout_s, compression=None).__enter__()
+            self._connection = connect_stream(url, timeout_s)
         except (OSError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
         self._on_ack = on_ack

@@ -10,10 +10,13 @@ from websockets.sync.client import ClientConnection, connect
 
 from .codec import decode_json
 from .errors import GatewayError
+from .gateways import Gateways, decode_error, get_stream_url
 
 RETRY_INTERVAL_S = 0.1
 TEMPORARY_ERROR_CODES = frozenset({"connection_failed", "rate_limited", "syncing", "unavailable"})
 _MAX_MESSAGE_BYTES = 16 << 20
+_MAX_PING_INTERVAL_S = 20
+_CLOSE_TIMEOUT_S = 1
 
 
 @dataclass(frozen=True)
@@ -25,12 +28,26 @@ class Message:
     data: Any
 
 
+def connect_stream(url: str, timeout_s: float) -> ClientConnection:
+    """A gateway that hangs sends nothing, like a quiet topic, so pings detect it."""
+    return connect(
+        get_stream_url(url),
+        max_size=_MAX_MESSAGE_BYTES,
+        compression=None,
+        open_timeout=timeout_s,
+        ping_interval=min(timeout_s, _MAX_PING_INTERVAL_S),
+        ping_timeout=timeout_s,
+        close_timeout=_CLOSE_TIMEOUT_S,
+    ).__enter__()
+
+
 class Subscription:
     """An iterator of one topic's messages. It is subscribed when the constructor returns."""
 
-    def __init__(self, url: str, topic: str, after: str | None, timeout_s: float) -> None:
+    def __init__(self, gateways: Gateways, topic: str, after: str | None, timeout_s: float) -> None:
         self.cursor = after
-        self._url, self._topic, self._timeout_s = url, topic, timeout_s
+        self._gateways, self._topic, self._timeout_s = gateways, topic, timeout_s
+        self._url = ""
         self._connection: ClientConnection | None = None
         self._connect()
 
@@ -44,6 +61,7 @@ class Subscription:
                 self.close()
                 if not was_connected or error.code not in TEMPORARY_ERROR_CODES:
                     raise
+                self._gateways.report_failure(self._url)
 
     def close(self) -> None:
         if self._connection:
@@ -54,19 +72,20 @@ class Subscription:
         deadline = time.monotonic() + self._timeout_s
         while True:
             try:
-                return self._subscribe()
+                return self._gateways.run_attempt(self._subscribe)
             except GatewayError as error:
                 self.close()
                 if error.code not in TEMPORARY_ERROR_CODES or time.monotonic() > deadline:
                     raise
             time.sleep(RETRY_INTERVAL_S)
 
-    def _subscribe(self) -> ClientConnection:
+    def _subscribe(self, url: str) -> ClientConnection:
         request = {"op": "subscribe", "topic": self._topic, "after": self.cursor}
+        self._url = url
         try:
-            self._connection = connect(self._url, max_size=_MAX_MESSAGE_BYTES).__enter__()
+            self._connection = connect_stream(url, self._gateways.attempt_timeout_s)
             self._connection.send(json.dumps(request))
-            self._read_message(self._connection, self._timeout_s)
+            self._read_message(self._connection, self._gateways.attempt_timeout_s)
         except (OSError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{self._url}: {error}") from error
         return self._connection
@@ -92,13 +111,3 @@ class Subscription:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-
-def decode_error(body: Any) -> GatewayError:
-    """Converts the gateway's error object. Any other body is an intermediary's failure."""
-    if isinstance(body, dict) and "code" in body:
-        code, message = str(body["code"]), str(body.get("message"))
-        retry_after_ms = body.get("retry_after_ms")
-        retry_after_s = retry_after_ms / 1000 if isinstance(retry_after_ms, int) else 0
-        return GatewayError(code, message, body.get("reason"), retry_after_s)
-    return GatewayError("connection_failed", f"unexpected error body {body!r}")

@@ -17,7 +17,7 @@ async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let router = Router::new().route("/v1/status", get(move || async { Json(status) }));
     tokio::spawn(axum::serve(listener, router).into_future());
-    GatewayClient::new(&url).unwrap()
+    GatewayClient::new(&[url]).unwrap()
 }
 
 #[tokio::test]
@@ -25,4 +25,17 @@ async fn refuses_a_gateway_that_has_deleted_fills() {
     start_mock_gateway("1").await.check_retention().await.unwrap();
     let error = start_mock_gateway("3").await.check_retention().await.unwrap_err();
     assert!(error.to_string().contains("below height 3"), "{error}");
+}
+
+#[tokio::test]
+async fn selects_only_a_gateway_of_the_chain_with_every_fill() {
+    let urls = [start_mock_gateway("3").await, start_mock_gateway("1").await]
+        .map(|gateway| gateway.get_url().to_owned());
+    let gateways = GatewayClient::new(&urls).unwrap();
+    for _ in 0..2 {
+        gateways.select_gateway("").await.unwrap();
+        assert_eq!(gateways.get_url(), urls[1]);
+    }
+    let error = gateways.select_gateway("other").await.unwrap_err();
+    assert!(error.to_string().contains("expected other"), "{error}");
 }

@@ -116,6 +116,16 @@ impl Database {
         self.records.range(start..=end).map(|entry| decode_value(&entry.value()?))
     }
 
+    pub fn iter_all_records(&self) -> impl Iterator<Item = ApiResult<OrderRecord>> + use<> {
+        self.records.iter().map(|entry| decode_value(&entry.value()?))
+    }
+
+    #[cfg(test)]
+    pub fn count_entries(&self) -> [usize; 4] {
+        [&self.records, &self.names, &self.native_keys, &self.trades]
+            .map(|table| table.len().unwrap())
+    }
+
     pub fn start_batch(&self) -> Batch<'_> {
         Batch { tables: self, writes: self.database.batch() }
     }
@@ -149,9 +159,13 @@ impl Batch<'_> {
             (true, false) => writes.remove(&tables.open_keys, key),
             _ => {}
         }
+        let previous_name = previous.and_then(|it| it.terms.as_ref()).map(|terms| &terms.name);
         if let Some(terms) = &record.terms
-            && previous.is_none_or(|previous| previous.terms.is_none())
+            && previous_name != Some(&terms.name)
         {
+            // An amend renames only an open order, which is the last one with its name.
+            previous_name
+                .inspect(|name| writes.remove(&tables.names, encode_name(record.key.0, name)));
             let name = encode_name(record.key.0, &terms.name);
             writes.insert(&tables.names, name, encode_value(&record.key));
         }
@@ -159,6 +173,30 @@ impl Batch<'_> {
             let native_key = encode_key(record.get_native_key());
             writes.insert(&tables.native_keys, native_key, encode_value(&record.key.1));
         }
+    }
+
+    /// Removes a closed record, and the index entries that lead to it.
+    pub fn remove_record(&mut self, record: &OrderRecord) -> ApiResult<()> {
+        let (Self { tables, writes }, (market, order_id)) = (self, record.key);
+        writes.remove(&tables.records, encode_key(record.key));
+        if let Some(name) = record.terms.as_ref().map(|terms| encode_name(market, &terms.name))
+            && read_value(&tables.names, &name)? == Some(record.key)
+        {
+            writes.remove(&tables.names, name);
+        }
+        let native_key = encode_key(record.get_native_key());
+        if read_value(&tables.native_keys, &native_key)? == Some(order_id) {
+            writes.remove(&tables.native_keys, native_key);
+        }
+        let Some((first_id, last_id)) = record.totals.trade_ids else { return Ok(()) };
+        let [start, end] = [first_id, last_id].map(|trade_id| encode_key((market, trade_id)));
+        for entry in tables.trades.range(start..=end) {
+            let (key, value) = entry.into_inner()?;
+            if decode_value::<u64>(&value)? == order_id {
+                writes.remove(&tables.trades, key);
+            }
+        }
+        Ok(())
     }
 
     pub fn set_trade_order(&mut self, (market, order_id): OrderKey, trade_id: u64) {

@@ -8,6 +8,7 @@ use crate::history::is_settled;
 #[derive(Clone, Debug)]
 pub enum Execution {
     New,
+    Amended { previous_name: String },
     Trade(Fill),
     Closed,
 }
@@ -19,7 +20,7 @@ pub struct OrderEvent {
     pub record: OrderRecord,
 }
 
-/// An order's events are `New`, its settled trades, and `Closed` unless it was filled.
+/// An order's events are `New`, its amends and settled trades, and `Closed` unless it was filled.
 pub fn list_events(
     previous: &OrderRecord,
     record: &OrderRecord,
@@ -37,6 +38,16 @@ pub fn list_events(
             execution: Execution::New,
             status: record.get_fill_status(),
             record,
+        });
+    }
+    if let (Some(old), Some(new), false) = (&previous.terms, &record.terms, is_new)
+        && (old.price_ticks, old.quantity_lots) != (new.price_ticks, new.quantity_lots)
+    {
+        let execution = Execution::Amended { previous_name: old.name.clone() };
+        events.push(OrderEvent {
+            execution,
+            status: record.get_fill_status(),
+            record: record.clone(),
         });
     }
     if let Some(fill) = fill.filter(|fill| is_settled(fill)) {

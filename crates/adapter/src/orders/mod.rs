@@ -4,6 +4,7 @@ mod database;
 mod events;
 mod record;
 mod reports;
+mod retention;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -12,5 +13,6 @@ mod tracker;
 pub use events::{Execution, OrderEvent};
 pub use record::*;
 pub use reports::OwnFill;
+pub use retention::prune_repeatedly;
 pub use store::{OrderStore, Placement};
 pub use tracker::{follow_account, read_new_fills};

@@ -53,6 +53,9 @@ pub struct OrderTerms {
     pub prevention_mode: PreventionMode,
     pub price_ticks: u64,
     pub quantity_lots: u64,
+    /// The `quoteOrderQty` from which `quantity_lots` was computed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quote_quantity: Option<String>,
 }
 
 /// What is known of the order in the matchers.
@@ -89,6 +92,9 @@ pub struct OrderRecord {
     pub shadowed_order_id: Option<u64>,
     /// The `newClientOrderId` of the last cancel.
     pub cancel_name: Option<String>,
+    /// The quantity of an amend that has no ack yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub amended_lots: Option<u64>,
     /// `None` while only fills of another client's order are known.
     pub terms: Option<OrderTerms>,
     /// Whether this adapter placed it.
@@ -172,6 +178,7 @@ impl OrderTerms {
             },
             price_ticks: view.price_ticks.0,
             quantity_lots: view.quantity_lots.0,
+            quote_quantity: None,
         }
     }
 }
@@ -190,6 +197,11 @@ impl OrderRecord {
         self.terms.as_ref().is_some_and(|terms| {
             terms.order_type == OrderType::Market || terms.time_in_force != TimeInForce::Gtc
         })
+    }
+
+    /// Whether this adapter placed it, and it rests or still may.
+    pub fn is_own_quote(&self) -> bool {
+        self.is_own && self.is_open() && !self.is_off_book() && !self.is_immediate()
     }
 
     pub fn is_off_book(&self) -> bool {

@@ -82,7 +82,8 @@ impl OrderRecord {
             "origQty": listing.format_quantity(terms.quantity_lots),
             "executedQty": listing.format_quantity(self.totals.settled_lots),
             "cummulativeQuoteQty": listing.format_quote_amount(self.totals.settled_tick_lots),
-            "origQuoteOrderQty": "0", "status": self.get_status(), "timeInForce": terms.time_in_force,
+            "origQuoteOrderQty": terms.quote_quantity.as_deref().unwrap_or("0"),
+            "status": self.get_status(), "timeInForce": terms.time_in_force,
             "type": terms.order_type, "side": terms.side, "workingTime": unit.convert_time(self.created_us),
             "selfTradePreventionMode": terms.prevention_mode,
         });
@@ -128,11 +129,12 @@ impl OrderEvent {
             "g": -1, "X": status, "r": "NONE", "i": record.key.1, "z": order["executedQty"],
             "Z": order["cummulativeQuoteQty"], "l": "0", "L": "0", "Y": "0", "n": "0", "N": null,
             "t": -1, "I": 0, "w": record.book_state == BookState::Resting, "m": false, "M": false,
-            "O": created, "W": created, "Q": "0",
+            "O": created, "W": created, "Q": order["origQuoteOrderQty"],
             "V": order["selfTradePreventionMode"],
         });
         let fields = match execution {
             Execution::New => json!({ "x": "NEW", "T": created }),
+            Execution::Amended { previous_name } => json!({ "x": "REPLACED", "C": previous_name }),
             Execution::Closed if *status == OrderStatus::Canceled => {
                 let cancellation = record.format_cancellation(listing, unit);
                 json!({ "x": status, "c": cancellation["clientOrderId"], "C": order["clientOrderId"] })

@@ -4,12 +4,16 @@
 //! Only `clientOrderId` and `type` cannot be read again from the gateway; `sync_to_disk` saves them
 //! before an order is sent.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    path::Path,
+};
 
 use bexley_api::{Fill, FillId, Order, OrderList};
 use bexley_types::BookGeneration;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{broadcast, watch};
 
 use super::{
@@ -18,7 +22,7 @@ use super::{
 };
 use crate::{
     error::{ApiError, ApiResult, Code},
-    history::get_trade_id,
+    history::{get_trade_id, is_settled},
     time::{MIN_MICROSECOND_TIME, get_time_us},
 };
 
@@ -52,12 +56,17 @@ struct Summary {
     fill_cursor: Option<FillCursor>,
     last_order_id: u64,
     last_change_us: u64,
+    own_quote_keys: BTreeSet<OrderKey>,
+    /// The records created since the start.
+    created_count: usize,
+    /// Signals the next change of each record that a call waits for.
+    watchers: BTreeMap<OrderKey, watch::Sender<()>>,
 }
 
 pub struct OrderStore {
     account: u32,
     opened_us: u64,
-    database: Database,
+    pub(super) database: Database,
     /// Its lock serializes every change.
     summary: Mutex<Summary>,
     pub events: broadcast::Sender<OrderEvent>,
@@ -71,6 +80,9 @@ impl OrderStore {
         let mut summary = Summary { fill_cursor, ..Summary::default() };
         for key in database.list_open_keys()? {
             let record = database.find_record(key)?;
+            summary
+                .own_quote_keys
+                .extend(record.as_ref().is_some_and(OrderRecord::is_own_quote).then_some(key));
             summary.open_ids.extend(record.map(|record| (record.get_native_key(), key.1)));
         }
         Ok(Self {
@@ -95,6 +107,51 @@ impl OrderStore {
     /// Returns 0 if no order has changed since the start.
     pub fn get_last_change_us(&self) -> u64 {
         self.summary.lock().last_change_us
+    }
+
+    pub fn has_own_quotes(&self) -> bool {
+        !self.summary.lock().own_quote_keys.is_empty()
+    }
+
+    pub(super) fn get_created_count(&self) -> usize {
+        self.summary.lock().created_count
+    }
+
+    pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> ApiResult<Option<T>> {
+        self.database.find_metadata(name)
+    }
+
+    pub fn set_metadata(&self, name: &str, value: &impl Serialize) -> ApiResult<()> {
+        let mut batch = self.database.start_batch();
+        batch.set_metadata(name, value);
+        batch.commit()
+    }
+
+    /// Returns a recent record and, if it is open, a signal of its next change.
+    pub fn watch_record(
+        &self,
+        key: OrderKey,
+    ) -> ApiResult<(OrderRecord, Option<watch::Receiver<()>>)> {
+        let mut summary = self.summary.lock();
+        let record = self.get_recent_record(key)?;
+        let changes =
+            record.is_open().then(|| summary.watchers.entry(key).or_default().subscribe());
+        Ok((record, changes))
+    }
+
+    fn get_recent_record(&self, key: OrderKey) -> ApiResult<OrderRecord> {
+        let create_error = || ApiError::new(Code::Unknown, format!("Order {} was deleted.", key.1));
+        self.database.find_record(key)?.ok_or_else(create_error)
+    }
+
+    /// Deletes the record unless it is open, or has changed after `updated_us`.
+    pub(super) fn delete_record(&self, key: OrderKey, updated_us: u64) -> ApiResult<()> {
+        let _summary = self.summary.lock();
+        let (record, mut batch) = (self.get_recent_record(key)?, self.database.start_batch());
+        if !record.is_open() && record.updated_us == updated_us {
+            batch.remove_record(&record)?;
+        }
+        batch.commit()
     }
 
     /// Also finds another client's order by its native ID.
@@ -170,7 +227,7 @@ impl OrderStore {
         update: impl FnOnce(&mut OrderRecord),
     ) -> ApiResult<()> {
         let mut summary = self.summary.lock();
-        let previous = self.database.find_record(key)?.expect("a record is never deleted");
+        let previous = self.get_recent_record(key)?;
         let mut record = previous.clone();
         update(&mut record);
         self.commit_change(&mut summary, Some(&previous), &record, None)
@@ -179,9 +236,7 @@ impl OrderStore {
     /// `is_snapshot` means that the orders changed at unknown times before `list.time_us`.
     pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
         list.orders.iter().try_for_each(|view| self.apply_view(view, list, is_snapshot))?;
-        let mut batch = self.database.start_batch();
-        batch.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0);
-        batch.commit()
+        self.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0)
     }
 
     fn apply_view(&self, view: &Order, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
@@ -259,7 +314,7 @@ impl OrderStore {
             let height = fill.height.unwrap_or_default().0;
             let cursor = FillCursor { id: fill.id, height, time_us: fill.time_us.0 };
             batch.set_metadata(FILL_CURSOR_KEY, &cursor);
-            if record.native_id != record.key.1 {
+            if record.native_id != record.key.1 && is_settled(fill) {
                 batch.set_trade_order(record.key, get_trade_id(fill));
             }
             cursor
@@ -272,6 +327,14 @@ impl OrderStore {
         } else {
             summary.open_ids.remove(&ids)
         };
+        _ = if record.is_own_quote() {
+            summary.own_quote_keys.insert(record.key)
+        } else {
+            summary.own_quote_keys.remove(&record.key)
+        };
+        summary.created_count += usize::from(previous.is_none());
+        // Dropping the sender wakes its receivers.
+        summary.watchers.remove(&record.key);
         for event in list_events(previous.unwrap_or(&OrderRecord::default()), record, fill) {
             summary.last_change_us = summary.last_change_us.max(record.updated_us);
             _ = self.events.send(event);

@@ -20,6 +20,7 @@ fn create_terms() -> OrderTerms {
         prevention_mode: PreventionMode::ExpireMaker,
         price_ticks: 100,
         quantity_lots: 5,
+        quote_quantity: None,
     }
 }
 
@@ -277,4 +278,25 @@ fn format_1_is_upgraded() {
         assert_eq!(store.find_named_record(0, "b").unwrap(), Some(open_record));
         assert_eq!(store.iter_records(0, 0..=u64::MAX).count(), 3);
     }
+}
+
+#[test]
+fn pruning_removes_the_oldest_closed_orders_with_their_index_entries() {
+    let fixture = Fixture::new();
+    let store = &fixture.store;
+    fixture.apply_view("filled", 5, 1);
+    store.apply_final_fill(&create_fill(NATIVE_ID, 1, 5, "settled")).unwrap();
+    let keys = [BookState::Cancelled, BookState::Cancelled, BookState::Resting].map(|state| {
+        let key = store.insert_order(create_placement()).unwrap().key;
+        store.update_record(key, |record| record.advance_state(state, 0, 1)).unwrap();
+        key
+    });
+    assert_eq!(store.database.count_entries(), [4, 2, 1, 1]);
+    // Only the other client's order is old enough.
+    store.prune_records(0, crate::time::get_time_us()).unwrap();
+    assert_eq!(store.database.count_entries(), [3, 1, 0, 0]);
+    store.prune_records(1, u64::MAX).unwrap();
+    assert_eq!(keys.map(|key| store.find_record(key).unwrap().is_some()), [false, true, true]);
+    store.prune_records(0, u64::MAX).unwrap();
+    assert_eq!(store.find_named_record(0, "a").unwrap().unwrap().key, keys[2]);
 }

@@ -3,12 +3,14 @@
 //! Order changes come from the WebSocket. Fills come only from the REST pages after the stored
 //! cursor; a `fill` message merely triggers that read.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration,
+};
 
 use bexley_api::{FillPage, FillStatus, MessageBody, OrderList, OrderLookup, Status};
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{BookState, OrderRecord};
@@ -24,11 +26,18 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const RECONCILE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn follow_account(state: SharedState) {
+    let chain_id = state.client.get_chain_id().to_string();
     loop {
+        let retry_at = Instant::now() + RECONNECT_DELAY;
         let Err(error) = follow_connection(&state).await;
         state.is_synced.send_replace(false);
-        tracing::warn!(%error, "cannot follow the account; reconnecting to the gateway");
-        sleep(RECONNECT_DELAY).await;
+        let gateway = state.gateway.get_url();
+        tracing::warn!(%error, gateway, "cannot follow the account; selecting the next gateway");
+        sleep_until(retry_at).await;
+        while let Err(error) = state.gateway.select_gateway(&chain_id).await {
+            tracing::warn!(%error, "no gateway is usable");
+            sleep(RECONNECT_DELAY).await;
+        }
     }
 }
 
@@ -131,6 +140,7 @@ pub async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
 /// from the ambiguous failure of the next order.
 async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
     let status = state.gateway.get_status().await?;
+    state.log_time_us.fetch_max(status.log_time_us.0, Relaxed);
     if status.book_generation > state.client.get_book_generation().0 {
         state.refresh_catalog().await?;
     }

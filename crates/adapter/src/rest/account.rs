@@ -1,13 +1,16 @@
 //! Signed reads: balances, orders and the account's trades.
 
 use axum::{Json, extract::State};
-use bexley_types::FEE_RATE_DENOMINATOR;
+use bexley_types::FeeRates;
 use serde_json::json;
 
-use super::{JsonResult, market_data::select_listings};
+use super::{
+    JsonResult,
+    fees::{format_rates, get_account_rates},
+    market_data::select_listings,
+};
 use crate::{
     balances::BalanceSheet,
-    catalog::format_ratio,
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
     lock::can_trade,
@@ -17,7 +20,7 @@ use crate::{
     time::TimeUnit,
 };
 
-const PPM_PER_BASIS_POINT: u32 = 100;
+const PPM_PER_BASIS_POINT: i32 = 100;
 
 /// Fees differ by market, so it reports the highest rates.
 pub async fn get_account(
@@ -32,16 +35,17 @@ pub async fn get_account(
     let is_zero = |text: &str| text.trim_matches(['0', '.']).is_empty();
     balances.retain(|balance| !(omits_zeros && is_zero(&balance.free) && is_zero(&balance.locked)));
     let catalog = state.get_catalog();
-    let rates = catalog.listings.values().map(|listing| listing.market.fee_rates);
-    let rates_ppm = rates.fold([0, 0], |[maker, taker], rates| {
-        [rates.maker_ppm.max(0).unsigned_abs().max(maker), rates.taker_ppm.max(taker)]
+    let rates = catalog.listings.values().map(|listing| get_account_rates(listing, &account));
+    let highest = rates.reduce(|left, right| FeeRates {
+        maker_ppm: left.maker_ppm.max(right.maker_ppm),
+        taker_ppm: left.taker_ppm.max(right.taker_ppm),
     });
-    let [maker, taker] =
-        rates_ppm.map(|ppm| format_ratio(ppm.into(), FEE_RATE_DENOMINATOR.into(), 8));
-    let [maker_bps, taker_bps] = rates_ppm.map(|ppm| ppm.div_ceil(PPM_PER_BASIS_POINT));
+    let highest = highest.unwrap_or_default();
+    let [maker_bps, taker_bps] = [highest.maker_ppm, highest.taker_ppm.cast_signed()]
+        .map(|ppm| -(-ppm).div_euclid(PPM_PER_BASIS_POINT));
     Ok(Json(json!({
         "makerCommission": maker_bps, "takerCommission": taker_bps, "buyerCommission": 0, "sellerCommission": 0,
-        "commissionRates": { "maker": maker, "taker": taker, "buyer": "0", "seller": "0" },
+        "commissionRates": format_rates(highest),
         "canTrade": can_trade, "canWithdraw": false, "canDeposit": false, "brokered": false,
         "requireSelfTradePrevention": true, "updateTime": unit.convert_time(updated_us), "preventSor": false,
         "accountType": "SPOT",
@@ -53,7 +57,7 @@ pub async fn get_account(
 pub struct OrderSelector {
     market: u16,
     order_id: Option<u64>,
-    name: Option<String>,
+    pub name: Option<String>,
 }
 
 impl OrderSelector {

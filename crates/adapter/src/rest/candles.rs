@@ -17,9 +17,10 @@ use crate::{
     history::TradeQuery,
     parameters::Parameters,
     state::SharedState,
-    time::TimeUnit,
+    time::{TimeUnit, get_time_us},
 };
 
+pub const AVERAGE_PRICE_MINUTES: u64 = 5;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `1w` and `1M` are absent: they do not start at multiples of their length in Unix time.
@@ -55,7 +56,7 @@ impl Statistics {
         Self { prices_ticks: [ticks; 4], lots: 0, tick_lots: 0, fill_count: 0 }
     }
 
-    fn format_kline(&self, listing: &Listing, [start_time, end_time]: [u64; 2]) -> Value {
+    pub fn format_kline(&self, listing: &Listing, [start_time, end_time]: [u64; 2]) -> Value {
         let [open, high, low, close] = self.prices_ticks.map(|ticks| listing.format_price(ticks));
         let (volume, turnover) =
             (listing.format_quantity(self.lots), listing.format_quote_amount(self.tick_lots));
@@ -137,6 +138,31 @@ pub async fn list_candles(
     Ok(Json(klines.collect()))
 }
 
+/// The mean price of the settled fills of the last five minutes, by volume, or else the last price.
+pub async fn get_average_price(
+    State(state): State<SharedState>,
+    unit: TimeUnit,
+    mut parameters: Parameters,
+) -> JsonResult {
+    let listing = state.take_listing(&mut parameters)?;
+    parameters.finish()?;
+    let second_count = AVERAGE_PRICE_MINUTES * 60;
+    let start_index = (get_time_us() / SECOND_US).saturating_sub(second_count - 1);
+    let candles = read_candles(&state, listing.id, SECOND_US, start_index, second_count).await?;
+    let query = TradeQuery { market: listing.id, limit: 1, ..Default::default() };
+    let last_fill = find_fill(&state, query).await?;
+    let (last_ticks, time_us) =
+        last_fill.map_or((0, 0), |fill| (fill.price_ticks.0, fill.time_us.0));
+    let totals = candles.values().map(|candle| (candle.tick_lots, candle.lots));
+    let (tick_lots, lots) = totals
+        .reduce(|left, right| (left.0 + right.0, left.1 + right.1))
+        .unwrap_or((last_ticks.into(), 1));
+    Ok(Json(json!({
+        "mins": AVERAGE_PRICE_MINUTES, "price": listing.format_average_price(tick_lots, lots),
+        "closeTime": unit.convert_time(time_us),
+    })))
+}
+
 /// Returns the first interval that can still get a fill. It waits briefly for the ended ones.
 async fn find_open_index(state: &SharedState, interval_us: u64) -> ApiResult<u64> {
     let get_open_index = |status: &Status| status.candles_closed_before_us.0 / interval_us;
@@ -150,7 +176,7 @@ async fn find_open_index(state: &SharedState, interval_us: u64) -> ApiResult<u64
     Ok(get_open_index(&state.gateway.wait_for_status(is_done).await?))
 }
 
-fn parse_interval_us(text: &str) -> ApiResult<u64> {
+pub fn parse_interval_us(text: &str) -> ApiResult<u64> {
     let entry = INTERVALS_S.iter().find(|(name, _)| *name == text);
     entry
         .map(|(_, seconds)| seconds * SECOND_US)
@@ -162,7 +188,7 @@ async fn find_fill(state: &SharedState, query: TradeQuery) -> ApiResult<Option<F
 }
 
 /// Returns the intervals that have a trade, by index.
-async fn read_candles(
+pub async fn read_candles(
     state: &SharedState,
     market: u16,
     interval_us: u64,

@@ -3,13 +3,15 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
-use bexley_api::{BookSnapshot, Fill, Side};
-use bexley_types::MarketStatus;
+use bexley_api::{BookSnapshot, Fill, PriceBands, Side};
+use bexley_types::{
+    AccountId, FEE_RATE_DENOMINATOR, MarketId, MarketStatus, client_protocol::AccountSelector,
+};
 use serde_json::{Value, json};
 
-use super::JsonResult;
+use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES};
 use crate::{
-    catalog::{Catalog, Listing},
+    catalog::{Catalog, Listing, format_atoms, format_ratio},
     error::{ApiError, ApiResult, Code},
     history::{TradeQuery, get_trade_id},
     orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
@@ -51,7 +53,8 @@ pub async fn get_exchange_info(
     unit: TimeUnit,
     mut parameters: Parameters,
 ) -> JsonResult {
-    let mut listings = select_listings(&*state.refresh_catalog().await?, &mut parameters)?;
+    let catalog = state.refresh_catalog().await?;
+    let mut listings = select_listings(&catalog, &mut parameters)?;
     if let Some(status) = parameters.take_enum("symbolStatus", Code::InvalidSymbolStatus)? {
         listings.retain(|listing| get_symbol_status(listing) == status);
     }
@@ -62,11 +65,18 @@ pub async fn get_exchange_info(
     }
     let shows_permission_sets = parameters.take("showPermissionSets")?.unwrap_or(true);
     parameters.finish()?;
-    let max_order_count = state.client.get_genesis().parameters.max_open_orders_per_account;
+    let account = state.client.get_account(AccountSelector::Id(AccountId(state.account))).await?;
+    let mut keys = account.iter().flat_map(|account| &account.trading_keys);
+    let key = keys.find(|key| key.public_key == state.signer.get_public_key());
+    let symbols = listings.iter().map(|listing| {
+        let key_lots = key.map_or(u64::MAX, |key| key.get_max_quantity_lots(MarketId(listing.id)));
+        let filters = format_filters(listing, key_lots, listing.get_band_ppm(state.is_owner_key));
+        format_symbol(listing, filters, shows_permission_sets)
+    });
     Ok(Json(json!({
         "timezone": "UTC", "serverTime": unit.get_current_time(), "rateLimits": [],
-        "exchangeFilters": [{ "filterType": "EXCHANGE_MAX_NUM_ORDERS", "maxNumOrders": max_order_count }],
-        "symbols": Value::from_iter(listings.iter().map(|listing| format_symbol(listing, shows_permission_sets))),
+        "exchangeFilters": [{ "filterType": "EXCHANGE_MAX_NUM_ORDERS", "maxNumOrders": catalog.max_open_order_count }],
+        "symbols": Value::from_iter(symbols),
     })))
 }
 
@@ -78,12 +88,17 @@ fn get_symbol_status(listing: &Listing) -> SymbolStatus {
     }
 }
 
-fn format_filters(listing: &Listing) -> Value {
+/// `key_lots` and `band_ppm` are the limits of the adapter's key.
+fn format_filters(listing: &Listing, key_lots: u64, band_ppm: Option<u32>) -> Value {
     let market = &listing.market;
     let max_tick_lots = u128::from(market.max_price_ticks) * u128::from(market.max_quantity_lots);
-    let max_quantity = listing.format_quantity(market.max_quantity_lots);
+    let max_quantity = listing.format_quantity(market.max_quantity_lots.min(key_lots));
+    let min_notional = listing
+        .limits
+        .map_or(0, |limits| limits.min_notional.0)
+        .max(market.quote_atoms_per_tick_lot);
     let (tick_size, lot_size) = (listing.format_price(1), listing.format_quantity(1u8));
-    json!([
+    let filters = json!([
         {
             "filterType": "PRICE_FILTER", "minPrice": tick_size, "tickSize": tick_size,
             "maxPrice": listing.format_price(market.max_price_ticks),
@@ -91,31 +106,60 @@ fn format_filters(listing: &Listing) -> Value {
         { "filterType": "LOT_SIZE", "minQty": lot_size, "stepSize": lot_size, "maxQty": max_quantity },
         { "filterType": "MARKET_LOT_SIZE", "minQty": lot_size, "stepSize": lot_size, "maxQty": max_quantity },
         {
-            "filterType": "NOTIONAL", "minNotional": listing.format_quote_amount(1),
+            "filterType": "NOTIONAL", "minNotional": format_atoms(min_notional, &listing.quote),
             "maxNotional": listing.format_quote_amount(max_tick_lots),
-            "applyMinToMarket": false, "applyMaxToMarket": false, "avgPriceMins": 0,
+            "applyMinToMarket": true, "applyMaxToMarket": false, "avgPriceMins": 0,
         },
-    ])
+    ]);
+    let band_filter = band_ppm.map(|band_ppm| {
+        let (one, factor) = (
+            u64::from(FEE_RATE_DENOMINATOR),
+            u64::from(FEE_RATE_DENOMINATOR) + u64::from(band_ppm),
+        );
+        json!({
+            "filterType": "PERCENT_PRICE_BY_SIDE", "avgPriceMins": AVERAGE_PRICE_MINUTES,
+            "bidMultiplierUp": format_ratio(factor.into(), one.into(), 8), "bidMultiplierDown": "0",
+            "askMultiplierUp": market.max_price_ticks.to_string(),
+            "askMultiplierDown": format_ratio(one.into(), factor.into(), 8),
+        })
+    });
+    filters.as_array().into_iter().flatten().cloned().chain(band_filter).collect()
 }
 
-fn format_symbol(listing: &Listing, shows_permission_sets: bool) -> Value {
+fn format_symbol(listing: &Listing, filters: Value, shows_permission_sets: bool) -> Value {
     let Listing { base, quote, .. } = listing;
     let permission_sets = Vec::from_iter(shows_permission_sets.then_some(["SPOT"]));
     json!({
-        "symbol": listing.symbol, "status": get_symbol_status(listing), "filters": format_filters(listing),
+        "symbol": listing.symbol, "status": get_symbol_status(listing), "filters": filters,
         "baseAsset": base.symbol, "baseAssetPrecision": base.decimals,
         "quoteAsset": quote.symbol, "quotePrecision": quote.decimals, "quoteAssetPrecision": quote.decimals,
         "baseCommissionPrecision": base.decimals, "quoteCommissionPrecision": quote.decimals,
         "orderTypes": [OrderType::Limit, OrderType::LimitMaker, OrderType::Market],
         "icebergAllowed": false, "ocoAllowed": false, "otoAllowed": false,
-        "quoteOrderQtyMarketAllowed": false, "allowTrailingStop": false,
-        "cancelReplaceAllowed": true, "amendAllowed": false,
+        "quoteOrderQtyMarketAllowed": true, "allowTrailingStop": false,
+        "cancelReplaceAllowed": true, "amendAllowed": listing.limits.is_some(),
         "isSpotTradingAllowed": true, "isMarginTradingAllowed": false,
         "permissions": ["SPOT"], "permissionSets": permission_sets,
         "defaultSelfTradePreventionMode": PreventionMode::ExpireMaker,
         "allowedSelfTradePreventionModes":
             [PreventionMode::ExpireMaker, PreventionMode::ExpireTaker, PreventionMode::ExpireBoth],
     })
+}
+
+/// The center of `PERCENT_PRICE_BY_SIDE`.
+pub async fn get_reference_price(
+    State(state): State<SharedState>,
+    unit: TimeUnit,
+    mut parameters: Parameters,
+) -> JsonResult {
+    let listing = state.take_listing(&mut parameters)?;
+    parameters.finish()?;
+    let bands: PriceBands =
+        state.gateway.get_json(&format!("/markets/{}/price-bands", listing.id)).await?;
+    let price = bands.reference_price_ticks.map(|ticks| listing.format_price(ticks.0));
+    Ok(Json(
+        json!({ "symbol": listing.symbol, "referencePrice": price, "timestamp": unit.get_current_time() }),
+    ))
 }
 
 pub async fn get_depth(State(state): State<SharedState>, mut parameters: Parameters) -> JsonResult {

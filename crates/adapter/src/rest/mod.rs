@@ -1,24 +1,37 @@
-//! The REST API under `/api/v3`.
+//! The REST API.
 
 mod account;
+mod amend;
 mod candles;
+mod fees;
+mod listen_key;
 mod market_data;
+mod market_order;
 mod new_order;
 mod tickers;
 mod trading;
 
 use axum::{
     Json, Router,
-    routing::{get, post},
+    routing::{get, post, put},
 };
+pub use candles::{Statistics, parse_interval_us, read_candles};
 pub use market_data::format_aggregate_trade;
 use serde_json::{Value, json};
+pub use tickers::format_day_ticker;
 
 use crate::{error::ApiResult, state::SharedState, time::TimeUnit};
 
 type JsonResult = ApiResult<Json<Value>>;
 
 pub fn create_router() -> Router<SharedState> {
+    Router::new()
+        .nest("/api/v3", create_spot_router())
+        .route("/sapi/v1/asset/tradeFee", get(fees::list_trade_fees))
+        .route("/fapi/v1/countdownCancelAll", post(trading::set_cancel_countdown))
+}
+
+fn create_spot_router() -> Router<SharedState> {
     Router::new()
         .route("/ping", get(async || Json(json!({}))))
         .route("/time", get(get_server_time))
@@ -39,6 +52,14 @@ pub fn create_router() -> Router<SharedState> {
             "/order",
             get(account::get_order).post(trading::create_order).delete(trading::cancel_order),
         )
+        .route("/avgPrice", get(candles::get_average_price))
+        .route("/referencePrice", get(market_data::get_reference_price))
+        .route("/account/commission", get(fees::get_commission))
+        .route(
+            "/userDataStream",
+            post(listen_key::create_key).put(listen_key::renew_key).delete(listen_key::delete_key),
+        )
+        .route("/order/amend/keepPriority", put(amend::amend_order))
         .route("/order/test", post(trading::test_order))
         .route("/order/cancelReplace", post(trading::replace_order))
 }

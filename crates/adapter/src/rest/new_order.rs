@@ -3,30 +3,31 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_client::ClientError;
-use bexley_types::{Action, ActionEffect, ActionError, MarketId, OrderEffect};
+use bexley_types::{Action, ActionEffect, ActionError, OrderEffect};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::account::take_order_name;
+use super::{account::take_order_name, market_order::resolve_market_order};
 use crate::{
+    cancel_switch::renew_switch,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
     orders::*,
     parameters::Parameters,
     sequencer::Slot,
-    state::AdapterState,
+    state::{AdapterState, SharedState},
     time::{TimeUnit, get_time_us},
 };
 
 /// How long a response waits for fills to become final.
 pub const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
-const BASIS_POINTS_PER_UNIT: u128 = 10_000;
 
 pub struct OrderRequest {
     pub listing: Arc<Listing>,
-    /// A `MARKET` order has no price until it is placed.
+    /// A `MARKET` order has no price until it is placed, and with `quote_tick_lots` no quantity.
     terms: OrderTerms,
+    quote_tick_lots: Option<u128>,
     response_type: ResponseType,
 }
 
@@ -35,14 +36,14 @@ impl OrderRequest {
         let listing = state.take_listing(parameters)?;
         let side = parameters.require_enum("side", Code::InvalidSide)?;
         let order_type = parameters.require_enum("type", Code::InvalidOrderType)?;
-        if parameters.0.contains_key("quoteOrderQty") {
-            let message = "Quote order qty market orders are not support for this symbol.";
-            return Err(ApiError::new(Code::NewOrderRejected, message));
-        }
         refuse_unneeded_parameters(parameters, order_type)?;
         let name = take_order_name(parameters, "newClientOrderId")?
             .unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+        let quote_quantity: Option<String> = parameters.take("quoteOrderQty")?;
+        let quote_tick_lots =
+            quote_quantity.as_ref().map(|text| listing.parse_quote_quantity(text)).transpose()?;
         let terms = OrderTerms {
+            quote_quantity,
             name,
             side,
             order_type,
@@ -55,7 +56,10 @@ impl OrderRequest {
             prevention_mode: parameters
                 .take_enum("selfTradePreventionMode", Code::InvalidParameter)?
                 .unwrap_or(PreventionMode::ExpireMaker),
-            quantity_lots: listing.parse_quantity(&parameters.require::<String>("quantity")?)?,
+            quantity_lots: match quote_tick_lots {
+                Some(_) => 0,
+                None => listing.parse_quantity(&parameters.require::<String>("quantity")?)?,
+            },
             price_ticks: match order_type {
                 OrderType::Market => 0,
                 _ => listing.parse_price(&parameters.require::<String>("price")?)?,
@@ -69,13 +73,17 @@ impl OrderRequest {
         let response_type = parameters
             .take_enum("newOrderRespType", Code::InvalidParameter)?
             .unwrap_or(default_type);
-        Ok(Self { listing, terms, response_type })
+        Ok(Self { listing, terms, quote_tick_lots, response_type })
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.terms.name
     }
 
     /// Returns the order's key and the lots that it matched at once.
     pub async fn place_order(
         &self,
-        state: &AdapterState,
+        state: &SharedState,
         slot: Slot,
         expires_at_us: u64,
         replaced_key: Option<OrderKey>,
@@ -84,8 +92,9 @@ impl OrderRequest {
         let mut terms = self.terms.clone();
         if terms.order_type == OrderType::Market {
             let lifetime = Duration::from_micros(expires_at_us.saturating_sub(get_time_us()));
-            let price_cap = timeout(lifetime, compute_price_cap(state, &self.listing, terms.side));
-            terms.price_ticks = price_cap.await.map_err(|_| ApiError::for_receive_window())??;
+            let resolve =
+                resolve_market_order(state, &self.listing, &mut terms, self.quote_tick_lots);
+            timeout(lifetime, resolve).await.map_err(|_| ApiError::for_receive_window())??;
         }
         let (market, book_generation) = (self.listing.id, state.client.get_book_generation());
         let placement = Placement {
@@ -98,11 +107,12 @@ impl OrderRequest {
         let key = state.orders.insert_order(placement)?.key;
         state.orders.sync_to_disk().await?;
         slot.wait_for_predecessors().await;
+        renew_switch(state)?;
         let outcome = state.submit_action(Action::Place(terms.to_new_order(key)), expires_at_us);
         drop(slot);
         let (book_state, matched_lots, log_height) = match outcome.await {
             Ok((log_height, ActionEffect::Order(effect))) => {
-                (self.get_book_state(effect), effect.filled_lots, log_height)
+                (get_book_state(effect, terms.quantity_lots), effect.filled_lots, log_height)
             }
             Ok(_) => return Err(ClientError::UnexpectedResponse { expected: "an order" }.into()),
             // Binance reports this as an expired order.
@@ -113,14 +123,6 @@ impl OrderRequest {
             record.advance_state(book_state, matched_lots, log_height)
         })?;
         Ok((key, matched_lots))
-    }
-
-    fn get_book_state(&self, effect: OrderEffect) -> BookState {
-        match effect.resting_lots {
-            1.. => BookState::Resting,
-            0 if effect.filled_lots == self.terms.quantity_lots => BookState::Ended,
-            0 => BookState::Cancelled,
-        }
     }
 
     pub async fn create_response(
@@ -166,8 +168,11 @@ impl OrderRequest {
 
 fn refuse_unneeded_parameters(parameters: &Parameters, order_type: OrderType) -> ApiResult<()> {
     let names: &[&str] = match order_type {
-        OrderType::Limit => &[],
-        OrderType::LimitMaker => &["timeInForce"],
+        OrderType::Limit => &["quoteOrderQty"],
+        OrderType::LimitMaker => &["timeInForce", "quoteOrderQty"],
+        OrderType::Market if parameters.0.contains_key("quantity") => {
+            &["timeInForce", "price", "quoteOrderQty"]
+        }
         OrderType::Market => &["timeInForce", "price"],
     };
     names.iter().find(|name| parameters.0.contains_key(**name)).map_or(Ok(()), |name| {
@@ -185,27 +190,12 @@ fn record_failure(state: &AdapterState, key: OrderKey, error: ApiError) -> ApiEr
     state.orders.update_record(key, update).err().unwrap_or(error)
 }
 
-async fn compute_price_cap(
-    state: &AdapterState,
-    listing: &Listing,
-    side: OrderSide,
-) -> ApiResult<u64> {
-    let (_, book) = state.client.get_order_book(MarketId(listing.id), 1).await?;
-    let level = book.and_then(|book| {
-        if side == OrderSide::Buy { book.asks } else { book.bids }.first().copied()
-    });
-    let best_ticks = level
-        .ok_or_else(|| ApiError::new(Code::NoDepth, "No orders on book for symbol."))?
-        .price_ticks;
-    let slippage =
-        u128::from(best_ticks) * u128::from(state.max_slippage_bps) / BASIS_POINTS_PER_UNIT;
-    let slippage_ticks = u64::try_from(slippage).unwrap_or(u64::MAX);
-    Ok(match side {
-        OrderSide::Buy => {
-            best_ticks.saturating_add(slippage_ticks).min(listing.market.max_price_ticks)
-        }
-        OrderSide::Sell => best_ticks.saturating_sub(slippage_ticks).max(1),
-    })
+fn get_book_state(effect: OrderEffect, quantity_lots: u64) -> BookState {
+    match effect.resting_lots {
+        1.. => BookState::Resting,
+        0 if effect.filled_lots == quantity_lots => BookState::Ended,
+        0 => BookState::Cancelled,
+    }
 }
 
 /// Returns the record once it is ready or final, or as it is at `deadline`.
@@ -215,13 +205,10 @@ pub async fn wait_for_record(
     deadline: Instant,
     is_ready: impl Fn(&OrderRecord) -> bool,
 ) -> ApiResult<OrderRecord> {
-    let mut changes = state.orders.changes.subscribe();
     loop {
-        let record = state.orders.find_record(key)?.expect("a record is never deleted");
-        if is_ready(&record)
-            || !record.is_open()
-            || timeout_at(deadline, changes.changed()).await.is_err()
-        {
+        let (record, changes) = state.orders.watch_record(key)?;
+        let Some(mut changes) = changes.filter(|_| !is_ready(&record)) else { return Ok(record) };
+        if timeout_at(deadline, changes.changed()).await.is_err() {
             return Ok(record);
         }
     }

@@ -87,7 +87,7 @@ fn format_book_ticker(ticker: &Ticker, listing: &Listing) -> Value {
     json!({ "symbol": listing.symbol, "bidPrice": bid[0], "bidQty": bid[1], "askPrice": ask[0], "askQty": ask[1] })
 }
 
-fn format_day_ticker(ticker: &Ticker, listing: &Listing, unit: TimeUnit) -> Value {
+pub fn format_day_ticker(ticker: &Ticker, listing: &Listing, unit: TimeUnit) -> Value {
     let last_ticks = ticker.last_price_ticks.unwrap_or_default().0;
     let day = ticker.day.as_ref().map_or(Statistics::for_price(last_ticks), Statistics::from);
     let [open, high, low, close] = day.prices_ticks.map(|ticks| listing.format_price(ticks));

@@ -6,7 +6,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use bexley_types::{Action, ActionEffect, ClientOrderId, MarketId};
+use bexley_types::{Action, ActionEffect, ClientOrderId, MILLISECOND_US, MarketId};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -16,6 +16,7 @@ use super::{
     new_order::{OrderRequest, SETTLEMENT_TIMEOUT, wait_for_record},
 };
 use crate::{
+    cancel_switch::set_countdown,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     orders::{BookState, OrderKey, OrderRecord, OrderStatus, ReplaceMode},
@@ -32,7 +33,8 @@ pub async fn create_order(
 ) -> JsonResult {
     let request = OrderRequest::take_parameters(&state, &mut parameters)?;
     parameters.finish()?;
-    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
+    let (slot, expires_at_us) =
+        (state.sequencer.reserve_slot(Some(request.get_name()))?, compute_expiry_us(deadline_us));
     let placement = request.place_order(&state, slot, expires_at_us, None).await?;
     request.create_response(&state, placement, unit).await.map(Json)
 }
@@ -54,12 +56,26 @@ pub async fn cancel_order(
     let keys = ["orderId", "origClientOrderId", "newClientOrderId"];
     let request = CancelRequest::take_parameters(listing.id, &mut parameters, keys)?;
     parameters.finish()?;
-    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
-    let (key, action) = request.prepare_action(&state, &slot).await?;
+    let (slot, expires_at_us) =
+        (state.sequencer.reserve_slot(None)?, compute_expiry_us(deadline_us));
+    slot.wait_for_predecessors().await;
+    let (key, action) = request.prepare_action(&state)?;
     let outcome = state.submit_action(action, expires_at_us);
     drop(slot);
     outcome.await?;
     report_cancel(&state, &listing, key, unit).await.map(Json)
+}
+
+/// Like the call of Binance's futures, but for every symbol.
+pub async fn set_cancel_countdown(
+    State(state): State<SharedState>,
+    Signed { mut parameters, .. }: Signed,
+) -> JsonResult {
+    let duration_ms: u32 = parameters.require("countdownTime")?;
+    parameters.finish()?;
+    set_countdown(&state, (duration_ms > 0).then(|| u64::from(duration_ms) * MILLISECOND_US))
+        .await?;
+    Ok(Json(json!({ "countdownTime": duration_ms.to_string() })))
 }
 
 pub async fn cancel_open_orders(
@@ -69,12 +85,22 @@ pub async fn cancel_open_orders(
 ) -> JsonResult {
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
-    let (slot, expires_at_us) = (state.sequencer.reserve_slot()?, compute_expiry_us(deadline_us));
-    let mut records = state.orders.list_open_records()?;
-    records.retain(|record| {
-        record.key.0 == listing.id && !record.is_off_book() && !record.is_immediate()
-    });
+    let (slot, expires_at_us) =
+        (state.sequencer.reserve_slot(None)?, compute_expiry_us(deadline_us));
     slot.wait_for_predecessors().await;
+    // Each earlier call has stored its order by now. So may a later one, whose order is not sent.
+    let mut records = state.orders.list_open_records()?;
+    let unsent_names = state.sequencer.list_unsent_names();
+    let is_unsent = |record: &OrderRecord| {
+        record.book_state == BookState::Unknown
+            && record.terms.as_ref().is_some_and(|terms| unsent_names.contains(&terms.name))
+    };
+    records.retain(|record| {
+        record.key.0 == listing.id
+            && !record.is_off_book()
+            && !record.is_immediate()
+            && !is_unsent(record)
+    });
     let outcome = state
         .submit_action(Action::CancelAll { market: Some(MarketId(listing.id)) }, expires_at_us);
     drop(slot);
@@ -96,30 +122,37 @@ pub async fn cancel_open_orders(
 pub async fn replace_order(
     State(state): State<SharedState>,
     unit: TimeUnit,
-    call: Signed,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> ApiResult<Response> {
-    let slot = state.sequencer.reserve_slot()?;
-    let task = tokio::spawn(async move { run_replacement(&state, slot, unit, call).await });
+    state.check_synced()?;
+    let order = OrderRequest::take_parameters(&state, &mut parameters)?;
+    let mode = parameters.require_enum("cancelReplaceMode", Code::InvalidParameter)?;
+    let keys = ["cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"];
+    let cancel = CancelRequest::take_parameters(order.listing.id, &mut parameters, keys)?;
+    parameters.finish()?;
+    let slot = state.sequencer.reserve_slot(Some(order.get_name()))?;
+    let expires_at_us = compute_expiry_us(deadline_us);
+    let task = tokio::spawn(async move {
+        run_replacement(&state, slot, unit, (cancel, order, mode), expires_at_us).await
+    });
     task.await.map_err(|error| ApiError::new(Code::Unknown, error))?
 }
 
 /// The actions of one request succeed or fail separately, so this sends two requests.
 async fn run_replacement(
-    state: &AdapterState,
+    state: &SharedState,
     slot: Slot,
     unit: TimeUnit,
-    Signed { mut parameters, deadline_us }: Signed,
+    (cancel, order, mode): (CancelRequest, OrderRequest, ReplaceMode),
+    expires_at_us: u64,
 ) -> ApiResult<Response> {
-    state.check_synced()?;
-    let order = OrderRequest::take_parameters(state, &mut parameters)?;
-    let mode: ReplaceMode = parameters.require_enum("cancelReplaceMode", Code::InvalidParameter)?;
-    let keys = ["cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"];
-    let cancel = CancelRequest::take_parameters(order.listing.id, &mut parameters, keys)?;
-    parameters.finish()?;
-    let expires_at_us = compute_expiry_us(deadline_us);
+    slot.wait_for_barriers(cancel.selector.name.as_deref()).await;
+    let submission = (cancel.prepare_action(state))
+        .map(|(key, action)| (key, state.submit_action(action, expires_at_us)));
+    slot.let_cancels_pass();
     let submit_cancel = async {
-        let (key, action) = cancel.prepare_action(state, &slot).await?;
-        state.submit_action(action, expires_at_us).await?;
+        let (key, outcome) = submission?;
+        outcome.await?;
         Ok(key)
     };
     let cancelled_key = raise_ambiguous(submit_cancel.await)?;
@@ -186,18 +219,16 @@ impl CancelRequest {
         Ok(Self { selector, name: take_order_name(parameters, cancel_name_key)? })
     }
 
-    /// Finds the order after the earlier calls have submitted, because one of them may place it.
-    async fn prepare_action(
-        self,
-        state: &AdapterState,
-        slot: &Slot,
-    ) -> ApiResult<(OrderKey, Action)> {
-        slot.wait_for_predecessors().await;
+    /// Call it after any earlier call that may place the order has submitted.
+    fn prepare_action(self, state: &AdapterState) -> ApiResult<(OrderKey, Action)> {
         let record = self.selector.find_record(state)?;
         // Another client may have reused the native ID of an order that is off the book.
         let record = record.filter(|record| record.is_open() && !record.is_off_book());
-        let OrderRecord { key, native_id, .. } = record.ok_or_else(ApiError::for_unknown_order)?;
-        state.orders.update_record(key, |record| record.cancel_name = self.name)?;
+        let OrderRecord { key, native_id, cancel_name, .. } =
+            record.ok_or_else(ApiError::for_unknown_order)?;
+        if cancel_name != self.name {
+            state.orders.update_record(key, |record| record.cancel_name = self.name)?;
+        }
         let (client_order_id, market) = (ClientOrderId(native_id), MarketId(key.0));
         Ok((key, Action::Cancel { client_order_id, market }))
     }

@@ -13,22 +13,43 @@ use axum::{
     extract::{Path, State, WebSocketUpgrade, ws::WebSocket},
     response::Response,
 };
-use bexley_api::MessageBody;
+use bexley_api::{Level, MessageBody};
+use futures_util::{
+    StreamExt,
+    stream::{AbortHandle, BoxStream, SelectAll, abortable},
+};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
-use super::{Call, limit_message_size, receive_call, send_json};
+use super::{
+    Call,
+    best_prices::BookCopy,
+    limit_message_size,
+    polled::{PolledKind, stream_polled_events},
+    receive_call, send_json,
+    user::stream_listen_key,
+};
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayStream,
     history::{get_trade_id, is_settled},
     parameters::Parameters,
-    rest::format_aggregate_trade,
+    rest::{format_aggregate_trade, parse_interval_us},
     state::SharedState,
     time::TimeUnit,
 };
 
 const AGGREGATE_SUFFIX: &str = "@aggTrade";
+const BOOK_TICKER_SUFFIX: &str = "@bookTicker";
+/// As on Binance.
+const MAX_STREAM_COUNT: usize = 1024;
+
+enum Source {
+    Topic { key: String, listing: Arc<Listing> },
+    Polled { kind: PolledKind, listing: Arc<Listing> },
+    ListenKey,
+}
 
 /// One topic of the gateway, and the streams that it feeds.
 struct Topic {
@@ -38,12 +59,18 @@ struct Topic {
     is_active: bool,
     /// For a book: the last update ID that was sent, or the snapshot's.
     update_id: u64,
+    book: BookCopy,
 }
 
 struct Session {
     state: SharedState,
     upstream: GatewayStream,
     topics: BTreeMap<String, Topic>,
+    /// The streams that no topic feeds, by name, and their events with that name.
+    handles: BTreeMap<String, AbortHandle>,
+    events: SelectAll<BoxStream<'static, (String, ApiResult<Value>)>>,
+    /// It changes when the adapter selects a gateway, which may be behind `upstream`.
+    gateway_selection: watch::Receiver<usize>,
     is_combined: bool,
     unit: TimeUnit,
     /// Messages for the client. It is emptied after each call or gateway message.
@@ -80,9 +107,19 @@ async fn open_session(
 ) -> ApiResult<Response> {
     let unit = parameters.take_time_unit()?;
     parameters.finish()?;
+    let gateway_selection = state.gateway.selection.subscribe();
     let upstream = state.gateway.open_stream().await?;
-    let mut session =
-        Session { state, upstream, topics: BTreeMap::new(), is_combined, unit, output: Vec::new() };
+    let mut session = Session {
+        state,
+        upstream,
+        topics: BTreeMap::new(),
+        handles: BTreeMap::new(),
+        events: SelectAll::new(),
+        gateway_selection,
+        is_combined,
+        unit,
+        output: Vec::new(),
+    };
     for name in names.iter().flat_map(|names| names.split('/')) {
         session.subscribe_stream(name).await?;
     }
@@ -100,17 +137,24 @@ impl Session {
                 send_json(socket, message).await?;
             }
             tokio::select! {
-                call = receive_call(socket) => self.handle_call(call?).await?,
-                message = self.upstream.receive_message() => self.handle_message(message?)?,
+                biased;
+                _ = self.gateway_selection.changed() => return Err(ApiError::for_gateway("it was replaced")),
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
                 _ = is_synced.changed() => self.state.check_synced()?,
+                Some((name, event)) = self.events.next() => self.output.push(wrap_event(self.is_combined, &name, event?)),
+                call = receive_call(socket) => self.handle_call(call?).await?,
+                message = self.upstream.receive_message() => self.handle_message(message?)?,
             }
         }
     }
 
     async fn handle_call(&mut self, Call { id, method, parameters }: Call) -> ApiResult<()> {
         let names = serde_json::from_value::<Vec<String>>(parameters).ok();
-        let names = names.filter(|names| names.iter().all(|name| self.parse_name(name).is_ok()));
+        let names = names.filter(|names| {
+            names
+                .iter()
+                .all(|name| self.handles.contains_key(name) || self.parse_name(name).is_ok())
+        });
         let mut result = Value::Null;
         match (method.as_str(), names) {
             ("SUBSCRIBE", Some(names)) => {
@@ -120,71 +164,125 @@ impl Session {
             }
             ("UNSUBSCRIBE", Some(names)) => {
                 for name in names {
-                    self.unsubscribe_stream(&name)?
+                    self.unsubscribe_stream(&name)
                 }
             }
             ("LIST_SUBSCRIPTIONS", _) => {
-                result = self.topics.values().flat_map(|topic| topic.names.clone()).collect();
+                result = self.iter_names().cloned().collect();
             }
             _ => {
                 let message = "Invalid request: expected LIST_SUBSCRIPTIONS, or SUBSCRIBE or UNSUBSCRIBE \
-                    with SYMBOL@depth, SYMBOL@trade or SYMBOL@aggTrade of a listed symbol";
+                    with a listenKey, or with a listed symbol and @depth, @trade, @aggTrade, @bookTicker, \
+                    @ticker, @miniTicker or @kline_INTERVAL";
                 self.output.push(json!({ "id": id, "error": { "code": 2, "msg": message } }));
                 return Ok(());
             }
         }
-        self.output.push(json!({ "id": id, "result": result }));
+        // The answer precedes the new streams' first events.
+        self.output.insert(0, json!({ "id": id, "result": result }));
         Ok(())
     }
 
-    /// Returns the gateway's topic for the stream `name`.
-    fn parse_name(&self, name: &str) -> ApiResult<(String, Arc<Listing>)> {
-        let (symbol, kind) = name.split_once('@').unwrap_or_default();
-        let prefix = match kind {
-            "depth" | "depth@100ms" | "depth@1000ms" => "book",
-            "trade" | "aggTrade" => "trades",
+    fn iter_names(&self) -> impl Iterator<Item = &String> {
+        self.topics.values().flat_map(|topic| &topic.names).chain(self.handles.keys())
+    }
+
+    fn parse_name(&self, name: &str) -> ApiResult<Source> {
+        let Some((symbol, kind)) = name.split_once('@') else {
+            return self.state.listen_key.check_key(name).map(|()| Source::ListenKey);
+        };
+        let listing = self.state.get_catalog().find_listing(&symbol.to_uppercase())?;
+        let id = listing.id;
+        Ok(match (kind, kind.strip_prefix("kline_")) {
+            ("depth" | "depth@100ms" | "depth@1000ms" | "bookTicker", _) => {
+                Source::Topic { key: format!("book:{id}"), listing }
+            }
+            ("trade" | "aggTrade", _) => Source::Topic { key: format!("trades:{id}"), listing },
+            ("ticker" | "miniTicker", _) => {
+                Source::Polled { kind: PolledKind::Ticker { is_mini: kind != "ticker" }, listing }
+            }
+            (_, Some(name)) => {
+                let kind =
+                    PolledKind::Kline { name: name.into(), interval_us: parse_interval_us(name)? };
+                Source::Polled { kind, listing }
+            }
             _ => {
                 return Err(ApiError::new(
                     Code::InvalidParameter,
                     format!("Stream '{name}' is not supported."),
                 ));
             }
-        };
-        let listing = self.state.get_catalog().find_listing(&symbol.to_uppercase())?;
-        Ok((format!("{prefix}:{}", listing.id), listing))
+        })
     }
 
     async fn subscribe_stream(&mut self, name: &str) -> ApiResult<()> {
-        let (key, listing) = self.parse_name(name)?;
+        if self.iter_names().any(|subscribed| subscribed == name) {
+            return Ok(());
+        }
+        if self.iter_names().count() >= MAX_STREAM_COUNT {
+            let message = format!("A connection has at most {MAX_STREAM_COUNT} streams.");
+            return Err(ApiError::new(Code::InvalidParameter, message));
+        }
+        let (state, unit, name) = (self.state.clone(), self.unit, name.to_owned());
+        let (events, handle) = abortable(match self.parse_name(&name)? {
+            Source::Topic { key, listing } => {
+                return self.subscribe_topic(name, key, listing).await;
+            }
+            Source::Polled { kind, listing } => {
+                stream_polled_events(state, listing, kind, unit).boxed()
+            }
+            Source::ListenKey => stream_listen_key(state, name.clone(), unit).boxed(),
+        });
+        self.handles.insert(name.clone(), handle);
+        self.events.push(events.map(move |event| (name.clone(), event)).boxed());
+        Ok(())
+    }
+
+    async fn subscribe_topic(
+        &mut self,
+        name: String,
+        key: String,
+        listing: Arc<Listing>,
+    ) -> ApiResult<()> {
         if !self.topics.contains_key(&key) {
             self.upstream.subscribe_topic(&key, None).await?;
+            let (names, book) = Default::default();
+            self.topics.insert(
+                key.clone(),
+                Topic { listing, names, is_active: false, update_id: 0, book },
+            );
         }
-        let topic = Topic { listing, names: BTreeSet::new(), is_active: false, update_id: 0 };
-        self.topics.entry(key.clone()).or_insert(topic).names.insert(name.to_owned());
         while !self.topics[&key].is_active {
             let message = self.upstream.receive_message().await?;
             self.handle_message(message)?;
         }
+        let topic = self.topics.get_mut(&key).expect("it was inserted above");
+        if name.ends_with(BOOK_TICKER_SUFFIX) {
+            self.output.push(wrap_event(
+                self.is_combined,
+                &name,
+                topic.format_book_ticker(topic.update_id),
+            ));
+        }
+        topic.names.insert(name);
         Ok(())
     }
 
     /// The gateway's topic stays subscribed, so no message of it can be in flight at a resubscription.
-    fn unsubscribe_stream(&mut self, name: &str) -> ApiResult<()> {
-        let (key, _) = self.parse_name(name)?;
-        self.topics.entry(key).and_modify(|topic| _ = topic.names.remove(name));
-        Ok(())
+    fn unsubscribe_stream(&mut self, name: &str) {
+        self.handles.remove(name).inspect(AbortHandle::abort);
+        self.topics.values_mut().for_each(|topic| _ = topic.names.remove(name));
     }
 
     fn handle_message(&mut self, (key, body): (String, MessageBody)) -> ApiResult<()> {
         let Some(topic) = self.topics.get_mut(&key) else { return Ok(()) };
-        for name in &topic.names {
+        let has_new_best = topic.book.apply_message(&body);
+        for name in
+            topic.names.iter().filter(|name| has_new_best || !name.ends_with(BOOK_TICKER_SUFFIX))
+        {
             if let Some(mut event) = topic.format_event(name, &body, self.unit) {
                 event["s"] = json!(topic.listing.symbol);
-                self.output.push(if self.is_combined {
-                    json!({ "stream": name, "data": event })
-                } else {
-                    event
-                });
+                self.output.push(wrap_event(self.is_combined, name, event));
             }
         }
         match body {
@@ -204,10 +302,23 @@ impl Session {
     }
 }
 
+fn wrap_event(is_combined: bool, name: &str, event: Value) -> Value {
+    if is_combined { json!({ "stream": name, "data": event }) } else { event }
+}
+
 impl Topic {
+    fn format_book_ticker(&self, update_id: u64) -> Value {
+        let [bid, ask] = (self.book.get_best_levels())
+            .map(|(ticks, lots)| self.listing.format_level(Level::new(ticks, lots)));
+        json!({ "u": update_id, "s": self.listing.symbol, "b": bid[0], "B": bid[1], "a": ask[0], "A": ask[1] })
+    }
+
     fn format_event(&self, name: &str, body: &MessageBody, unit: TimeUnit) -> Option<Value> {
         let listing = &self.listing;
         match body {
+            MessageBody::BookUpdate(update) if name.ends_with(BOOK_TICKER_SUFFIX) => {
+                Some(self.format_book_ticker(update.sequence.0))
+            }
             MessageBody::BookUpdate(update) => Some(json!({
                 "e": "depthUpdate", "E": unit.convert_time(update.time_us.0),
                 "U": self.update_id.saturating_add(1), "u": update.sequence.0,

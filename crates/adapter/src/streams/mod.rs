@@ -1,6 +1,8 @@
 //! The WebSocket endpoints. A stream never continues past a gap: its connection is closed instead.
 
+mod best_prices;
 mod market;
+mod polled;
 mod user;
 
 use std::time::Duration;

@@ -22,6 +22,7 @@ use crate::{
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock or an unlock changes no order, so balances are also polled.
 const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
+const LISTEN_KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn open_user_stream(
     State(state): State<SharedState>,
@@ -36,7 +37,7 @@ pub async fn open_user_stream(
 }
 
 async fn serve_socket(
-    state: &AdapterState,
+    state: &SharedState,
     socket: &mut WebSocket,
     unit: TimeUnit,
 ) -> ApiResult<Infallible> {
@@ -49,7 +50,7 @@ async fn serve_socket(
                     "ping" => Ok(json!({})),
                     "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
                     "userDataStream.subscribe.signature" => verify_call(state, parameters).map(|()| {
-                        events = stream::select(stream_reports(state, unit), stream_balances(state, unit)).boxed();
+                        events = stream_user_events(state.clone(), unit).boxed();
                         json!({ "subscriptionId": 0 })
                     }),
                     "userDataStream.unsubscribe" => {
@@ -92,38 +93,63 @@ fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
     parameters.finish()
 }
 
+fn stream_user_events(state: SharedState, unit: TimeUnit) -> impl Stream<Item = ApiResult<Value>> {
+    stream::select(stream_reports(state.clone(), unit), stream_balances(state, unit))
+}
+
+/// Ends with `listenKeyExpired` once `key` has expired or is deleted.
+pub fn stream_listen_key(
+    state: SharedState,
+    key: String,
+    unit: TimeUnit,
+) -> impl Stream<Item = ApiResult<Value>> {
+    let expiry = json!({ "e": "listenKeyExpired", "listenKey": key });
+    let events = stream_user_events(state.clone(), unit).take_until(async move {
+        while state.listen_key.check_key(&key).is_ok() {
+            sleep(LISTEN_KEY_CHECK_INTERVAL).await;
+        }
+    });
+    events.chain(stream::iter([expiry]).map(move |mut event| {
+        event["E"] = json!(unit.get_current_time());
+        Ok(event)
+    }))
+}
+
 fn stream_reports(
-    state: &AdapterState,
+    state: SharedState,
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> + Send {
-    stream::unfold(state.orders.events.subscribe(), move |mut events| async move {
-        let report = loop {
-            let event = match events.recv().await {
-                Ok(event) => event,
-                Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
-            };
-            let (market, mut catalog) = (event.record.key.0, state.get_catalog());
-            if usize::from(market) >= catalog.market_count {
-                catalog = match state.refresh_catalog().await {
-                    Ok(catalog) => catalog,
-                    Err(error) => break Err(error),
+    stream::unfold(
+        (state.orders.events.subscribe(), state),
+        move |(mut events, state)| async move {
+            let report = loop {
+                let event = match events.recv().await {
+                    Ok(event) => event,
+                    Err(error) => break Err(ApiError::new(Code::Disconnected, error)),
                 };
-            }
-            if let Some(listing) = catalog.listings.get(&market) {
-                break Ok(event.format_execution_report(listing, state.account, unit));
-            }
-        };
-        Some((report, events))
-    })
+                let (market, mut catalog) = (event.record.key.0, state.get_catalog());
+                if usize::from(market) >= catalog.market_count {
+                    catalog = match state.refresh_catalog().await {
+                        Ok(catalog) => catalog,
+                        Err(error) => break Err(error),
+                    };
+                }
+                if let Some(listing) = catalog.listings.get(&market) {
+                    break Ok(event.format_execution_report(listing, state.account, unit));
+                }
+            };
+            Some((report, (events, state)))
+        },
+    )
 }
 
 /// The first event holds every asset, and each later one the assets that changed.
 fn stream_balances(
-    state: &AdapterState,
+    state: SharedState,
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> + Send {
-    let initial = (state.orders.changes.subscribe(), Vec::<Balance>::new());
-    stream::unfold(initial, move |(mut changes, previous)| async move {
+    let initial = (state.orders.changes.subscribe(), Vec::<Balance>::new(), state);
+    stream::unfold(initial, move |(mut changes, previous, state)| async move {
         loop {
             sleep(MIN_BALANCE_INTERVAL).await;
             changes.mark_unchanged();
@@ -139,7 +165,7 @@ fn stream_balances(
                 let (now, updated) = (unit.get_current_time(), unit.convert_time(updated_us));
                 let event =
                     json!({ "e": "outboundAccountPosition", "E": now, "u": updated, "B": entries });
-                return Some((Ok(event), (changes, balances)));
+                return Some((Ok(event), (changes, balances, state)));
             }
             _ = timeout(MAX_BALANCE_INTERVAL, changes.changed()).await;
         }

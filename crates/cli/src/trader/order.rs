@@ -1,7 +1,9 @@
 //! `bexley order`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
-use bexley_client::get_wall_time;
+use bexley_client::{Trader, get_wall_time};
 use bexley_terminal::output::Output;
 use bexley_types::{
     ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
@@ -42,6 +44,15 @@ enum OrderAction {
         /// The market's ID [default: every market]
         #[arg(long)]
         market: Option<MarketId>,
+    },
+    /// The dead-man's switch: cancel all of the account's orders later, unless this is repeated
+    ScheduleCancelAll {
+        /// The time from now. It replaces the previous schedule, and 0 removes it
+        #[arg(long)]
+        after_s: u32,
+        /// Keep running and repeat it, so that the orders go once this process or its machine does
+        #[arg(long)]
+        renew: bool,
     },
     /// Look up a resting or recently closed order
     Show {
@@ -164,6 +175,9 @@ impl OrderCommand {
                     })?;
                 return output.print_result(&order, format_orders(&[order]));
             }
+            OrderAction::ScheduleCancelAll { after_s, renew } => {
+                return schedule_cancel_all(&trader.await?, after_s, renew, output).await;
+            }
             OrderAction::Cancel(order) => {
                 trader.await?.cancel_order(order.client_order_id, order.market).await.map(|()| 1)?
             }
@@ -173,6 +187,34 @@ impl OrderCommand {
             &json!({ "order_count": order_count }),
             format!("Orders cancelled: {order_count}"),
         )
+    }
+}
+
+async fn schedule_cancel_all(
+    trader: &Trader,
+    after_s: u32,
+    renews: bool,
+    output: Output,
+) -> Result<()> {
+    const RENEWALS_PER_TIMEOUT: u32 = 4;
+    ensure!(after_s > 0 || !renews, "--renew needs --after-s above 0");
+    let compute_trigger =
+        || (after_s > 0).then(|| get_wall_time().add_us(u64::from(after_s) * SECOND_US));
+    let trigger_at = compute_trigger();
+    trader.schedule_cancel_all(trigger_at).await?;
+    let text = match after_s {
+        0 => "Removed the schedule".into(),
+        _ => format!("All orders are cancelled {after_s} s after the last renewal"),
+    };
+    output.print_result(&json!({ "trigger_at": trigger_at }), text)?;
+    if !renews {
+        return Ok(());
+    }
+    loop {
+        tokio::time::sleep(Duration::from_secs(after_s.into()) / RENEWALS_PER_TIMEOUT).await;
+        if let Err(error) = trader.schedule_cancel_all(compute_trigger()).await {
+            eprintln!("warning: cannot renew the schedule: {error}");
+        }
     }
 }
 

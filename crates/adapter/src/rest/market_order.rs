@@ -1,0 +1,91 @@
+//! Turns a `MARKET` order into an `ioc` with a price cap and a quantity.
+
+use bexley_types::{MarketId, Side, client_protocol::PriceLevelView, compute_band_edge};
+
+use crate::{
+    catalog::Listing,
+    error::{ApiError, ApiResult, Code},
+    orders::{OrderSide, OrderTerms},
+    state::AdapterState,
+};
+
+const BASIS_POINTS_PER_UNIT: u128 = 10_000;
+/// The depth that an order by `quoteOrderQty` can reach.
+const MAX_LEVEL_COUNT: u32 = 1_000;
+
+/// Sets the price of `terms`, and with `quote_tick_lots` its quantity.
+pub async fn resolve_market_order(
+    state: &AdapterState,
+    listing: &Listing,
+    terms: &mut OrderTerms,
+    quote_tick_lots: Option<u128>,
+) -> ApiResult<()> {
+    let level_count = if quote_tick_lots.is_some() { MAX_LEVEL_COUNT } else { 1 };
+    let (_, book) = state.client.get_order_book(MarketId(listing.id), level_count).await?;
+    let create_error = || ApiError::new(Code::NoDepth, "No orders on book for symbol.");
+    let book = book.ok_or_else(create_error)?;
+    let (side, levels) = match terms.side {
+        OrderSide::Buy => (Side::Buy, &book.asks),
+        OrderSide::Sell => (Side::Sell, &book.bids),
+    };
+    let best_ticks = levels.first().ok_or_else(create_error)?.price_ticks;
+    let slippage =
+        u128::from(best_ticks) * u128::from(state.max_slippage_bps) / BASIS_POINTS_PER_UNIT;
+    let slippage_ticks = u64::try_from(slippage).unwrap_or(u64::MAX);
+    // A best price past the band stays the cap, so that the matchers name the band as the cause.
+    let edge_ticks = (book.reference_price_ticks.zip(listing.get_band_ppm(state.is_owner_key)))
+        .map(|(reference_ticks, band_ppm)| compute_band_edge(reference_ticks, band_ppm, side));
+    terms.price_ticks = match side {
+        Side::Buy => (best_ticks.saturating_add(slippage_ticks)).min(
+            edge_ticks.unwrap_or(u64::MAX).min(listing.market.max_price_ticks).max(best_ticks),
+        ),
+        Side::Sell => {
+            best_ticks.saturating_sub(slippage_ticks).max(edge_ticks.unwrap_or(1).min(best_ticks))
+        }
+    };
+    if let Some(tick_lots) = quote_tick_lots {
+        (terms.price_ticks, terms.quantity_lots) =
+            size_order(side, levels, terms.price_ticks, tick_lots);
+        if !(1..=listing.market.max_quantity_lots).contains(&terms.quantity_lots) {
+            let quantity = listing.format_quantity(terms.quantity_lots);
+            return Err(ApiError::for_filter(
+                "MARKET_LOT_SIZE",
+                format!("quoteOrderQty trades a quantity of {quantity}"),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the cap and the lots of an order worth `tick_lots`. A buy is sized at its cap, which is
+/// the last level that it needs, so it cannot spend more however the book changes.
+fn size_order(
+    side: Side,
+    levels: &[PriceLevelView],
+    cap_ticks: u64,
+    tick_lots: u128,
+) -> (u64, u64) {
+    let is_reachable = |level: &&PriceLevelView| match side {
+        Side::Buy => level.price_ticks <= cap_ticks,
+        Side::Sell => level.price_ticks >= cap_ticks,
+    };
+    let (mut last_ticks, mut lots, mut remainder) = (cap_ticks, 0, tick_lots);
+    for level in levels.iter().take_while(is_reachable) {
+        let price_ticks = u128::from(level.price_ticks);
+        if remainder < price_ticks {
+            break;
+        }
+        let level_lots = (remainder / price_ticks).min(level.quantity_lots.into());
+        (last_ticks, lots) = (level.price_ticks, lots + level_lots);
+        remainder -= level_lots * price_ticks;
+        if level_lots < u128::from(level.quantity_lots) {
+            break;
+        }
+    }
+    let (price_ticks, lots) = match side {
+        Side::Buy => (last_ticks, tick_lots / u128::from(last_ticks)),
+        // What the book cannot take expires.
+        Side::Sell => (cap_ticks, lots + remainder / u128::from(last_ticks)),
+    };
+    (price_ticks, u64::try_from(lots).unwrap_or(u64::MAX))
+}
