@@ -51,7 +51,10 @@ impl GridRouter {
         let view = simplex.get_view();
         let certificate = simplex.get_chain().get_highest_certificate().cloned();
         let content = Broadcast::NullifyRequest { view, certificate };
-        self.collector.send_content(context, simplex, content, Vec::new());
+        // Voters wait only briefly for a leader that did not sign. If a live one is left out, those
+        // behind its dead relays nullify while the others notarize, and neither has a quorum.
+        let routes = Vec::from_iter(simplex.find_successor(1).map(|leader| (leader, Hop::Direct)));
+        self.collector.send_content(context, simplex, content, routes);
     }
 }
 
