@@ -61,6 +61,7 @@ impl Consensus {
             }
             Input::MessageReceived { .. } | Input::LinkChanged { .. } => {}
             Input::BlockBuilt(block) => self.simplex.handle_built_block(context, block),
+            Input::BlockLogged(block) => self.simplex.handle_logged_block(context, block),
             Input::BlockVerified { block, is_valid } => {
                 self.simplex.handle_verdict(context, block, is_valid);
             }

@@ -45,6 +45,9 @@ pub enum Input {
     LinkChanged { member: MemberIndex, is_connected: bool },
     /// Answers [`Output::BuildBlock`]. The block is valid and appended to the vote log.
     BlockBuilt(Block),
+    /// May precede [`Input::BlockVerified`]. The block and its payloads are appended to the vote
+    /// log, so the vote is logged and synced during the verification, and waits for its verdict.
+    BlockLogged(BlockReference),
     /// Answers [`Output::VerifyBlock`]. A valid block and its payloads are appended to the vote
     /// log, so the sync of the vote covers them.
     BlockVerified { block: BlockReference, is_valid: bool },
@@ -98,4 +101,6 @@ pub enum VoteRecord {
     MissingVote(View),
     /// A peer showed a signature of this node that the log lacks, below a vote that it holds.
     Gap,
+    /// Precedes the notarize vote of this view, whose block may be invalid. A restart withholds it.
+    UnverifiedBlock(View),
 }

@@ -84,7 +84,7 @@ impl Simplex {
         // The last votes may be needed for a quorum. They are persisted again, because a record
         // can survive a crash of the process without being durable.
         for vote in simplex.voter.list_last_votes() {
-            if simplex.is_in_window(vote.get_view()) {
+            if simplex.is_in_window(vote.get_view()) && !simplex.voter.is_unverified(&vote) {
                 simplex.persist_vote(context, vote, None);
             }
         }
@@ -359,7 +359,9 @@ impl Simplex {
             self.next_proposal_at = context.now.add_us(context.config.min_block_interval_us);
             self.proposals.insert_proposal(block.clone(), header.proposer, context.now, true);
             self.view_state.reviewed_block = Some(block.get_reference());
-            self.cast_vote(context, Vote::Notarize(block.get_reference()), Some(block));
+            let vote = Vote::Notarize(block.get_reference());
+            self.cast_vote(context, vote, Some(block));
+            self.voter.approve_vote(vote);
         }
     }
 
@@ -461,6 +463,22 @@ impl Simplex {
         context.outputs.push(Output::VerifyBlock(block));
     }
 
+    /// Logs the notarize vote for `block`. Only a valid verdict releases it.
+    pub fn handle_logged_block(&mut self, context: &mut Context, block: BlockReference) {
+        if let Some(stored) = self.find_reviewed_block(block).filter(|_| self.can_notarize()) {
+            self.voter.mark_unverified(context, block.view);
+            self.cast_vote(context, Vote::Notarize(block), Some(stored));
+        }
+    }
+
+    /// Returns `block` if it is the proposal under review, and still extends the tip.
+    fn find_reviewed_block(&self, block: BlockReference) -> Option<Block> {
+        let stored = &self.proposals.find_proposal(&block.digest)?.block;
+        (self.view_state.reviewed_block == Some(block)
+            && self.is_current_block(stored.get_header()))
+        .then(|| stored.clone())
+    }
+
     pub fn handle_verdict(&mut self, context: &mut Context, block: BlockReference, is_valid: bool) {
         if self.view_state.reviewed_block != Some(block) {
             return;
@@ -468,12 +486,11 @@ impl Simplex {
         if !is_valid {
             return self.abandon_view();
         }
-        if let Some(stored) = self.proposals.find_proposal(&block.digest)
-            && self.can_notarize()
-            && self.is_current_block(stored.block.get_header())
-        {
-            self.cast_vote(context, Vote::Notarize(block), Some(stored.block.clone()));
+        let Some(stored) = self.find_reviewed_block(block) else { return };
+        if self.can_notarize() {
+            self.cast_vote(context, Vote::Notarize(block), Some(stored));
         }
+        self.voter.approve_vote(Vote::Notarize(block));
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! `record_vote` admits every vote, new or replayed. A vote leaves the node, and counts toward a
 //! certificate, only after the log is synced up to its record.
+//!
+//! A notarize vote may be logged before its block is verified. To the rules it is then cast, like a
+//! vote whose message is delayed or lost. It leaves only after `approve_vote`.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -30,6 +33,9 @@ pub(super) struct Voter {
     synced_count: u64,
     /// Of the last vote whose sync this instance has seen, or 0.
     durable_view: View,
+    /// Notarize votes up to this view are withheld, or 0. A crash can keep a view's mark and lose
+    /// its vote, and the vote before it may be unverified too.
+    unverified_view: View,
 }
 
 impl Voter {
@@ -43,6 +49,7 @@ impl Voter {
             persisted_count: 0,
             synced_count: 0,
             durable_view: View(0),
+            unverified_view: View(0),
         };
         if context.config.is_first_start {
             voter.rules.skip_recovery();
@@ -53,6 +60,9 @@ impl Voter {
                 VoteRecord::Floor(floor) => voter.rules.record_binding_floor(*floor),
                 VoteRecord::MissingVote(view) => voter.rules.record_missing_vote(*view),
                 VoteRecord::Gap => voter.rules.record_gap(View(0)),
+                VoteRecord::UnverifiedBlock(view) => {
+                    voter.unverified_view = voter.unverified_view.max(*view);
+                }
                 VoteRecord::Certificate(_) | VoteRecord::Header(_) => {}
             }
         }
@@ -73,7 +83,34 @@ impl Voter {
             VoteRecord::Floor(self.rules.get_binding_floor()),
             VoteRecord::MissingVote(self.rules.get_missing_vote_view()),
         ];
-        floors.into_iter().chain(self.rules.has_gap().then_some(VoteRecord::Gap))
+        let unverified = (self.unverified_view > View(0))
+            .then_some(VoteRecord::UnverifiedBlock(self.unverified_view));
+        floors.into_iter().chain(self.rules.has_gap().then_some(VoteRecord::Gap)).chain(unverified)
+    }
+
+    /// Withholds the notarize vote of `view`, which the caller casts next.
+    pub fn mark_unverified(&mut self, context: &mut Context, view: View) {
+        self.unverified_view = view;
+        self.persist_record(context, VoteRecord::UnverifiedBlock(view));
+    }
+
+    pub fn is_unverified(&self, vote: &Vote) -> bool {
+        is_notarize_vote_up_to(vote, self.unverified_view)
+    }
+
+    /// The block of `vote` is valid. A node that has stopped voting since keeps withholding it.
+    pub fn approve_vote(&mut self, vote: Vote) {
+        if self.pending_votes.back().is_some_and(|pending| pending.vote == vote)
+            && self.rules.is_voting()
+        {
+            self.unverified_view = View(0);
+        }
+    }
+
+    /// A later vote makes the withheld one useless, and must not wait behind it.
+    fn discard_unverified_vote(&mut self) {
+        let view = self.unverified_view;
+        self.pending_votes.retain(|pending| !is_notarize_vote_up_to(&pending.vote, view));
     }
 
     pub fn record_certificate(&mut self, view: View) {
@@ -102,6 +139,7 @@ impl Voter {
     /// Logs the newest vote of its kind, and queues it for signing and sending.
     pub fn persist_vote(&mut self, context: &mut Context, vote: Vote, proposal: Option<Block>) {
         assert_eq!(self.last_votes.get(&(&vote).into()), Some(&vote), "the vote is not recorded");
+        self.discard_unverified_vote();
         self.persist_record(context, VoteRecord::Vote(vote));
         let record_count = self.persisted_count;
         self.pending_votes.push_back(PendingVote { vote, record_count, signature: None, proposal });
@@ -144,10 +182,13 @@ impl Voter {
         pending.proposal.take_if(|block| block.get_header().view <= max_view)
     }
 
-    /// Returns the oldest pending vote if it is signed and durable.
+    /// Returns the oldest pending vote if it is signed, durable and not withheld.
     pub fn take_durable_vote(&mut self) -> Option<SignedVote> {
         let PendingVote { vote, record_count, signature, .. } = *self.pending_votes.front()?;
         let signature = signature.filter(|_| record_count <= self.synced_count)?;
+        if self.is_unverified(&vote) {
+            return None;
+        }
         self.pending_votes.pop_front();
         Some(SignedVote { vote, signature })
     }
@@ -197,6 +238,10 @@ impl Voter {
             self.persist_record(context, VoteRecord::Floor(floor));
         }
     }
+}
+
+fn is_notarize_vote_up_to(vote: &Vote, view: View) -> bool {
+    matches!(vote, Vote::Notarize(block) if block.view <= view)
 }
 
 /// Votes never decrease in view, and within a view only a notarize vote has a successor.

@@ -319,6 +319,72 @@ fn wrong_consensus_data_is_nullified_at_once() {
     assert_eq!(subject.list_votes(), [Vote::Nullify(View(1))]);
 }
 
+fn list_sent_votes(outputs: &[Output]) -> Vec<Vote> {
+    let find_vote = |output: &Output| match output {
+        Output::Send { message: Message::Vote(signed), .. } => Some(signed.vote),
+        _ => None,
+    };
+    outputs.iter().filter_map(find_vote).collect()
+}
+
+/// Returns a node whose notarize vote for the returned block is durable and lacks a verdict.
+fn create_subject_with_logged_vote() -> (Subject, Block) {
+    let mut subject = Subject::new();
+    let block = subject.create_block(View(1));
+    subject.receive_proposal(&block);
+    subject.apply_input(Input::BlockLogged(block.get_reference()));
+    assert_eq!(subject.list_votes(), [Vote::Notarize(block.get_reference())]);
+    subject.synced_count = subject.records.len() as u64;
+    assert_eq!(list_sent_votes(&subject.poll_node()), []);
+    (subject, block)
+}
+
+#[test]
+fn logged_vote_leaves_with_the_verdict_and_needs_no_further_sync() {
+    let (mut subject, block) = create_subject_with_logged_vote();
+    let outputs = subject.approve_block(&block);
+    assert_eq!(list_sent_votes(&outputs), [Vote::Notarize(block.get_reference())]);
+    assert_eq!(subject.records.len() as u64, subject.synced_count);
+}
+
+#[test]
+fn logged_vote_for_an_invalid_block_never_leaves_and_delays_no_nullify_vote() {
+    let (mut subject, block) = create_subject_with_logged_vote();
+    subject.apply_input(Input::BlockVerified { block: block.get_reference(), is_valid: false });
+    subject.synced_count = subject.records.len() as u64;
+    assert_eq!(list_sent_votes(&subject.poll_node()), [Vote::Nullify(View(1))]);
+    assert_eq!(list_sent_votes(&subject.approve_block(&block)), []);
+}
+
+#[test]
+fn restart_withholds_a_logged_vote_without_a_verdict_also_after_compaction() {
+    for (is_compacted, is_approved) in [(false, false), (true, false), (true, true)] {
+        let (mut subject, block) = create_subject_with_logged_vote();
+        if is_approved {
+            subject.approve_block(&block);
+        }
+        if is_compacted {
+            subject.records = subject.consensus.export_records();
+        }
+        let record_count = subject.records.len();
+        subject.restart_node();
+        subject.synced_count = (subject.records.len() - record_count) as u64;
+        let sent_votes = list_sent_votes(&subject.poll_node());
+        assert_eq!(sent_votes.contains(&Vote::Notarize(block.get_reference())), is_approved);
+    }
+}
+
+#[test]
+fn restart_withholds_an_unverified_vote_if_the_log_ends_with_the_next_mark() {
+    let (mut subject, _) = create_subject_with_logged_vote();
+    subject.records.push(VoteRecord::UnverifiedBlock(View(2)));
+    let record_count = subject.records.len();
+    subject.restart_node();
+    subject.synced_count = (subject.records.len() - record_count) as u64;
+    let sent_votes = list_sent_votes(&subject.poll_node());
+    assert!(!sent_votes.iter().any(|vote| matches!(vote, Vote::Notarize(_))));
+}
+
 #[test]
 fn view_that_is_notarized_and_nullified_gets_no_finalize_vote_after_nullify() {
     let mut subject = Subject::new();

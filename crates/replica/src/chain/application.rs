@@ -41,6 +41,8 @@ pub(crate) enum Verdict {
     Invalid(String),
     /// The check is repeated at each poll.
     Pending,
+    /// Like `Pending`, for a block within the size limits that the executor is checking.
+    Executing,
 }
 
 pub(crate) enum Build<P> {

@@ -8,7 +8,7 @@ use super::{
     server::ServedData,
     state::Lifecycle,
     sync::{Announcement, ReceivedHistory, SyncEvent},
-    voter::VoterEvent,
+    voter::{Voter, VoterEvent},
 };
 use crate::{ChainMessage, ProvenBlock, context::Context};
 
@@ -185,15 +185,17 @@ impl<A: Application> Chain<A> {
         let Some(view) = self.voter.get_view().filter(|_| self.accepts_blocks()) else { return };
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
         let inputs = ProposalInputs { state, checkpoints, backlog, application };
-        let events = match proposer.poll_verification(context, inputs, view) {
-            Some(Ok(proposal)) => {
+        if let Some(review) = proposer.poll_verification(context, inputs, view) {
+            if let Some(proposal) = review.unlogged {
                 backlog.add_logged_block(proposal.block.clone(), &proposal.payloads);
-                voter.accept_block(context, proposal)
+                Voter::<A>::append_block(context, proposal);
             }
-            Some(Err(block)) => voter.reject_block(context, block),
-            None => Vec::new(),
-        };
-        self.handle_voter_events(context, application, events);
+            let events = match review.is_valid {
+                Some(is_valid) => voter.handle_verdict(context, review.block, is_valid),
+                None => voter.log_vote(context, review.block),
+            };
+            self.handle_voter_events(context, application, events);
+        }
 
         let Self { state, checkpoints, backlog, voter, proposer, .. } = self;
         let inputs = ProposalInputs { state, checkpoints, backlog, application };

@@ -28,6 +28,15 @@ pub(super) struct VerificationRequest {
     pub received_at: Timestamp,
 }
 
+/// A step in the verification of a proposal.
+pub(super) struct Review<P> {
+    pub block: BlockReference,
+    /// Present once for each block that is or may be valid. It belongs in the vote log.
+    pub unlogged: Option<CompleteBlock<P>>,
+    /// `None` while the executor checks the block.
+    pub is_valid: Option<bool>,
+}
+
 /// What a proposal is built from and checked against.
 pub(super) struct ProposalInputs<'a, A: Application> {
     pub state: &'a ChainState,
@@ -45,6 +54,8 @@ pub(super) struct Proposer {
     /// When the last proposal was begun.
     proposed_at: MonotonicTime,
     verification_request: Option<VerificationRequest>,
+    /// Whether a `Review` has held the requested block.
+    is_request_logged: bool,
 }
 
 impl Proposer {
@@ -53,7 +64,7 @@ impl Proposer {
     }
 
     pub fn request_verification(&mut self, request: VerificationRequest) {
-        self.verification_request = Some(request);
+        (self.verification_request, self.is_request_logged) = (Some(request), false);
     }
 
     pub fn cancel_requests(&mut self) {
@@ -91,30 +102,34 @@ impl Proposer {
         None
     }
 
-    /// Returns the requested block once it is known to be valid, or its reference if it is invalid.
+    /// Returns a step when the requested block's execution starts, and one with its verdict.
     pub fn poll_verification<A: Application>(
         &mut self,
         context: &mut Context<'_>,
         mut inputs: ProposalInputs<'_, A>,
         current_view: View,
-    ) -> Option<Result<CompleteBlock<A::Payload>, BlockReference>> {
+    ) -> Option<Review<A::Payload>> {
         self.verification_request.take_if(|request| request.block.get_header().view < current_view);
         let request = self.verification_request.as_ref()?;
-        let result = match inputs.verify_proposal(context, request) {
+        let is_valid = match inputs.verify_proposal(context, request) {
             Verdict::Pending => return None,
-            Verdict::Valid => Ok(inputs.backlog.complete_proposal(
-                inputs.state,
-                inputs.application,
-                &request.block,
-            )?),
+            Verdict::Executing if self.is_request_logged => return None,
+            Verdict::Executing => None,
+            Verdict::Valid => Some(true),
             Verdict::Invalid(reason) => {
                 let BlockHeader { view, proposer, .. } = request.block.get_header();
                 tracing::warn!(tier = ?A::TIER, %view, %proposer, reason, "invalid proposal");
-                Err(request.block.get_reference())
+                Some(false)
             }
         };
-        self.verification_request = None;
-        Some(result)
+        let (block, mut unlogged) = (request.block.get_reference(), None);
+        if is_valid != Some(false) && !self.is_request_logged {
+            let ProposalInputs { state, backlog, application, .. } = inputs;
+            unlogged = Some(backlog.complete_proposal(state, application, &request.block)?);
+            self.is_request_logged = true;
+        }
+        self.verification_request.take_if(|_| is_valid.is_some());
+        Some(Review { block, unlogged, is_valid })
     }
 }
 

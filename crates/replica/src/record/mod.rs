@@ -55,7 +55,9 @@ pub(crate) fn decode_record(bytes: &[u8]) -> Result<Record, DecodeError> {
             VoteRecord::Vote(vote) => vote.get_view(),
             VoteRecord::Certificate(certificate) => certificate.vote.get_view(),
             VoteRecord::Header(header) => header.view,
-            VoteRecord::Floor(view) | VoteRecord::MissingVote(view) => *view,
+            VoteRecord::Floor(view)
+            | VoteRecord::MissingVote(view)
+            | VoteRecord::UnverifiedBlock(view) => *view,
             VoteRecord::Gap => View(0),
         };
         if view > MAX_VIEW {

@@ -6,8 +6,9 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    ArchiveNode, Block, BlockHeader, Digest, Epoch, GenesisHeader, MatcherSet, NodeKey, Payload,
-    ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier, client_protocol::EpochView,
+    ArchiveNode, Block, BlockHeader, Digest, Epoch, GenesisHeader, MAX_BLOCK_BATCH_BYTES,
+    MatcherSet, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier,
+    client_protocol::EpochView,
 };
 
 use super::{
@@ -454,7 +455,8 @@ impl Application for SettlementApplication {
             );
         }
         self.start_execution(context, &branch.ancestors, Some(proposal));
-        Verdict::Pending
+        let batch_bytes: usize = proposal.payloads.iter().map(Payload::count_bytes).sum();
+        if batch_bytes <= MAX_BLOCK_BATCH_BYTES { Verdict::Executing } else { Verdict::Pending }
     }
 
     fn commit_block(

@@ -204,6 +204,9 @@ impl Cluster {
                 // It is fixed for each member, as its machine is.
                 let Range { start, end } = self.verification_delay_us;
                 let delay_us = start + index as u64 * 7_919_993 % (end - start);
+                if self.keys.committee.get_tier() == Tier::Settlement {
+                    self.schedule_input(index, 0, Input::BlockLogged(block.get_reference()));
+                }
                 let is_valid = Some(block.get_header().proposer) != self.invalid_proposer;
                 self.schedule_input(
                     index,

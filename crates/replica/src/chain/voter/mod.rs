@@ -234,23 +234,23 @@ impl<A: Application> Voter<A> {
         self.handle_input(context, Some(input))
     }
 
-    /// Appends `proposal` to the vote log, and then votes for it. The vote's sync covers both.
-    pub fn accept_block(
-        &mut self,
-        context: &mut Context<'_>,
-        proposal: CompleteBlock<A::Payload>,
-    ) -> Vec<VoterEvent> {
-        let block = proposal.block.get_reference();
-        Self::append_block(context, proposal);
-        self.handle_input(context, Some(Input::BlockVerified { block, is_valid: true }))
-    }
-
-    pub fn reject_block(
+    /// Logs this node's vote for `block`, which is in the vote log and still being verified.
+    pub fn log_vote(
         &mut self,
         context: &mut Context<'_>,
         block: BlockReference,
     ) -> Vec<VoterEvent> {
-        self.handle_input(context, Some(Input::BlockVerified { block, is_valid: false }))
+        self.handle_input(context, Some(Input::BlockLogged(block)))
+    }
+
+    /// A valid `block` is in the vote log, so the vote's sync covers it.
+    pub fn handle_verdict(
+        &mut self,
+        context: &mut Context<'_>,
+        block: BlockReference,
+        is_valid: bool,
+    ) -> Vec<VoterEvent> {
+        self.handle_input(context, Some(Input::BlockVerified { block, is_valid }))
     }
 
     pub fn append_block(context: &mut Context<'_>, complete: CompleteBlock<A::Payload>) {

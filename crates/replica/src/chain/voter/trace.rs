@@ -42,6 +42,7 @@ pub(super) fn describe_input(input: &Input) -> String {
             let header = block.get_header();
             format!("built {} payloads={}", header.view, header.payload_digests.len())
         }
+        Input::BlockLogged(block) => format!("logged {}", block.view),
         Input::BlockVerified { block, is_valid } => format!("verified {} {is_valid}", block.view),
         Input::CertificateVerified { certificate, is_valid } => {
             format!("checked {} {is_valid}", describe_vote(&certificate.vote))
