@@ -8,7 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bexley_types::{BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote};
+use bexley_types::{
+    BlockHeader, BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View, Vote,
+};
 
 use super::relay_table::RelayTable;
 use crate::{
@@ -169,6 +171,13 @@ impl Collector {
             > timeouts.get_view_duration_us()
         {
             self.relay_table.reset_routes();
+        }
+        if let Broadcast::Proposal(proposal) = &content
+            && let BlockHeader { view, parent_view, .. } = *proposal.block.get_header()
+            && view > parent_view.next()
+        {
+            // The nullification's signers are live, whichever root collected them.
+            self.relay_table.replace_silent_relays(&context.grid, &context.peers, View(view.0 - 1));
         }
         let silence_limit =
             MonotonicTime(now.0.saturating_sub(2 * timeouts.get_widening_delay_us()));

@@ -3,7 +3,7 @@
 //! The default is the root's column, to which it has persistent links. A relay that is
 //! unreachable, absent, silent or repeatedly wrong is replaced by the next member of its row.
 
-use bexley_types::{MemberIndex, MonotonicTime};
+use bexley_types::{MemberIndex, MonotonicTime, View};
 
 use crate::{Grid, peers::Peers};
 
@@ -89,6 +89,21 @@ impl RelayTable {
             None => self.replace_relay(grid, peers, row_index),
         };
         (0..grid.list_rows().len()).map(select_relay).collect()
+    }
+
+    /// Replaces each relay that has a request outstanding and did not vote in `view` by a member
+    /// that did.
+    pub fn replace_silent_relays(&mut self, grid: &Grid, peers: &Peers, view: View) {
+        let has_voted = |member: &MemberIndex| peers.get_voted_view(*member) >= view;
+        for row_index in 0..self.routes.len() {
+            if self.routes[row_index]
+                .is_some_and(|route| route.unanswered_since.is_some() && !has_voted(&route.relay))
+                && let Some(relay) =
+                    self.list_substitutes(grid, peers, row_index).into_iter().find(has_voted)
+            {
+                self.set_relay(row_index, relay);
+            }
+        }
     }
 
     /// Notes that every relay was asked for a sum.
