@@ -1,6 +1,6 @@
 //! What this node has observed of each member. It affects only routing and reputation.
 
-use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, View};
+use bexley_types::{MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, View};
 
 use crate::SignedVote;
 
@@ -12,6 +12,13 @@ const INITIAL_PRESENCE_VIEWS: u64 = 6;
 /// The limit on one sender's requests per view or per `REQUEST_WINDOW_US`, whichever ends first.
 const MAX_REQUESTS_PER_WINDOW: u8 = 16;
 const REQUEST_WINDOW_US: u64 = 100 * MILLISECOND_US;
+/// A member's share of the recent certificates, if it signed them all.
+const FULL_SHARE: u16 = 1 << 15;
+/// Each certificate has the inverse of this weight in a share.
+const SHARE_SAMPLE_COUNT: u16 = 32;
+/// Of the mean share. Leaders below it took a sixth longer than the others for a block
+/// (journal/slow-leaders.md).
+const SLOW_SHARE_PERCENT: u64 = 80;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Liveness {
@@ -33,6 +40,8 @@ struct Peer {
     absent_from: u64,
     /// The highest view in which the member is known to have voted. Unverified.
     voted_view: View,
+    /// A moving average of whether the member is among a certificate's signers.
+    signed_share: u16,
     request_window: u64,
     request_count: u8,
     /// Unverified.
@@ -46,18 +55,25 @@ pub(crate) struct Peers {
     /// Whether the active members barely form a quorum. Nearly every live member is then in each
     /// certificate, so the others are taken to have failed.
     has_few_voters: bool,
+    /// The sum of all `signed_share` values.
+    total_signed_share: u64,
     /// The member with the highest unverified claim of a current view, and that view.
     highest_claim: Option<(MemberIndex, View)>,
 }
 
 impl Peers {
     pub fn new(member_count: usize, quorum_size: usize) -> Self {
-        let peer = Peer { absent_from: INITIAL_PRESENCE_VIEWS, ..Peer::default() };
+        let peer = Peer {
+            absent_from: INITIAL_PRESENCE_VIEWS,
+            signed_share: FULL_SHARE,
+            ..Peer::default()
+        };
         Self {
             peers: vec![peer; member_count],
             entered_view_count: 0,
             quorum_size,
             has_few_voters: false,
+            total_signed_share: u64::from(FULL_SHARE) * member_count as u64,
             highest_claim: None,
         }
     }
@@ -89,6 +105,23 @@ impl Peers {
         let absent_from = self.entered_view_count + PRESENCE_WINDOW_VIEWS;
         let peer = self.get_peer_mut(member);
         (peer.absent_from, peer.voted_view) = (absent_from, view.max(peer.voted_view));
+    }
+
+    /// A root cuts a certificate at the quorum, so its `signers` are the members that voted first.
+    pub fn record_first_voters(&mut self, signers: &SignerBitmap) {
+        for peer in &mut self.peers {
+            peer.signed_share -= peer.signed_share / SHARE_SAMPLE_COUNT;
+        }
+        for member in signers.iter() {
+            self.get_peer_mut(member).signed_share += FULL_SHARE / SHARE_SAMPLE_COUNT;
+        }
+        self.total_signed_share = self.peers.iter().map(|it| u64::from(it.signed_share)).sum();
+    }
+
+    /// Returns whether `member` is among the first voters much less often than the others.
+    pub fn is_slow(&self, member: MemberIndex) -> bool {
+        let share = u64::from(self.get_peer(member).signed_share);
+        100 * share * (self.peers.len() as u64) < SLOW_SHARE_PERCENT * self.total_signed_share
     }
 
     pub fn get_voted_view(&self, member: MemberIndex) -> View {

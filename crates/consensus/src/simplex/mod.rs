@@ -342,7 +342,7 @@ impl Simplex {
 
     pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
         self.view_state.has_requested_block = true;
-        let is_absent = |member| !context.peers.is_present(member);
+        let is_absent = |member| !context.peers.is_present(member) || context.peers.is_slow(member);
         let consensus_data =
             self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
         let (view, parent) = (self.get_view(), self.chain.get_tip());

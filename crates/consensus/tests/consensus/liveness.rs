@@ -287,6 +287,23 @@ fn slow_leader_ends_its_term_without_losing_a_view() {
 
 /// The first estimate of a round exceeds the idle interval, so the first leaders wait longer.
 #[test]
+fn members_that_vote_late_do_not_lead() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 36, 1);
+    cluster.verification_delay_us = 1_000..60_001;
+    cluster.wait_for_blocks(64);
+    let (height, mut members) = (cluster.get_height(), Vec::from_iter(0..36));
+    cluster.wait_for_blocks(800);
+    members.sort_by_key(|member| cluster.get_verification_delay_us(*member));
+    let has_led = |member: &&usize| {
+        let mut blocks = cluster.checker.chain[height + 32..].iter();
+        blocks.any(|(header, _)| usize::from(header.proposer.0) == **member)
+    };
+    assert_eq!(members[30..].iter().filter(has_led).count(), 0);
+    assert!(members[..24].iter().filter(has_led).count() >= 18);
+    assert_eq!(cluster.count_lost_views(height), 0);
+}
+
+#[test]
 fn wait_for_a_proposal_does_not_count_as_a_round() {
     let mut cluster = Cluster::create_stopped(Tier::Settlement, 400, 8);
     cluster.is_idle = true;

@@ -114,6 +114,7 @@ impl Router for GridRouter {
         simplex: &Simplex,
         certificate: &VoteCertificate,
     ) {
+        context.peers.record_first_voters(certificate.signature.get_signers());
         if let Vote::Finalize(block) = certificate.vote
             && let Some(stored) = simplex.get_proposals().find_proposal(&block.digest)
         {

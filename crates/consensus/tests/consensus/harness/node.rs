@@ -88,6 +88,12 @@ impl Cluster {
         height.checked_sub(1).map_or(&self.keys.anchor, |index| &self.checker.chain[index].0)
     }
 
+    /// It is fixed for each member, as its machine is.
+    pub fn get_verification_delay_us(&self, index: usize) -> u64 {
+        let Range { start, end } = self.verification_delay_us;
+        start + index as u64 * 7_919_993 % (end - start)
+    }
+
     pub fn create_config(&mut self, index: usize) -> ConsensusConfig {
         let node = &self.nodes[index];
         let member = usize::from(node.member.0);
@@ -201,9 +207,7 @@ impl Cluster {
             }
             Output::BlockReceived(_) => {}
             Output::VerifyBlock(block) => {
-                // It is fixed for each member, as its machine is.
-                let Range { start, end } = self.verification_delay_us;
-                let delay_us = start + index as u64 * 7_919_993 % (end - start);
+                let delay_us = self.get_verification_delay_us(index);
                 if self.keys.committee.get_tier() == Tier::Settlement {
                     self.schedule_input(index, 0, Input::BlockLogged(block.get_reference()));
                 }
