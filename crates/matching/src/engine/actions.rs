@@ -145,7 +145,9 @@ impl MatchingEngine {
         let clearing = &mut self.clearing;
         clearing.funds.add_pending(((account, asset), amount.0));
         let body = ReceiptBody::Unlock { account, asset, atoms: amount.0 };
-        let receipt_sequence = clearing.batcher.append_unlock(&clearing.template, body);
+        let rules_version = clearing.ledger.get_rules_version();
+        let receipt_sequence =
+            clearing.batcher.append_unlock((&clearing.template, rules_version), body);
         Ok(ActionEffect::UnlockIssued { receipt_sequence })
     }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
     BatchBody, BatchHeader, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES, MAX_FILLS_PER_RECEIPT,
-    MarketId, Payload, Receipt, ReceiptBatch, ReceiptBody, Timestamp,
+    MarketId, Payload, Receipt, ReceiptBatch, ReceiptBody, RulesVersion, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,6 +20,9 @@ use crate::encoding::append_encoding;
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
 /// They hold at most 12 MiB.
 const MAX_SPARE_FILL_LIST_COUNT: usize = 512;
+/// From rules version 2 on. One matcher sends a batch to each grid row, and one validator to its
+/// row, so a longer batch would occupy their links for tens of milliseconds.
+const FULL_BATCH_BYTES: usize = 48 << 10;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct MarketCursor {
@@ -136,13 +139,13 @@ impl Batcher {
     /// Returns the fill's sequence. `template` heads a batch that becomes full.
     pub fn append_fill(
         &mut self,
-        template: &BatchHeader,
+        (template, rules_version): (&BatchHeader, RulesVersion),
         market: MarketId,
         fee_rates: FeeRates,
         fill: Fill,
     ) -> u64 {
         let fill_byte_count = count_fill_bytes(&fill);
-        self.close_batch_if_full(template, fill_byte_count);
+        self.close_batch_if_full((template, rules_version), fill_byte_count);
         self.cursor.open_byte_count += fill_byte_count as u32;
         let cursor = &mut self.cursor.markets[usize::from(market.0)];
         let fill_sequence = cursor.next_fill_sequence;
@@ -169,8 +172,12 @@ impl Batcher {
     }
 
     /// Returns the receipt's sequence.
-    pub fn append_unlock(&mut self, template: &BatchHeader, body: ReceiptBody) -> u64 {
-        self.close_batch_if_full(template, 0);
+    pub fn append_unlock(
+        &mut self,
+        (template, rules_version): (&BatchHeader, RulesVersion),
+        body: ReceiptBody,
+    ) -> u64 {
+        self.close_batch_if_full((template, rules_version), 0);
         let sequence = self.cursor.next_unlock_sequence;
         self.cursor.next_unlock_sequence += 1;
         self.open_receipt(Receipt { market: MarketId::UNLOCK, sequence, body });
@@ -182,9 +189,15 @@ impl Batcher {
         self.open_receipts.push(receipt);
     }
 
-    fn close_batch_if_full(&mut self, template: &BatchHeader, fill_byte_count: usize) {
+    fn close_batch_if_full(
+        &mut self,
+        (template, rules_version): (&BatchHeader, RulesVersion),
+        fill_byte_count: usize,
+    ) {
+        let max_byte_count =
+            if rules_version < RulesVersion::V2 { MAX_BATCH_BODY_BYTES } else { FULL_BATCH_BYTES };
         let added_byte_count = MAX_RECEIPT_OVERHEAD_BYTES + fill_byte_count;
-        if self.cursor.open_byte_count as usize + added_byte_count > MAX_BATCH_BODY_BYTES {
+        if self.cursor.open_byte_count as usize + added_byte_count > max_byte_count {
             self.close_batch(template);
         }
     }

@@ -162,7 +162,9 @@ impl BookListener for Clearing {
             compute_fill_debits(&listing, &fill).expect("admission checked both orders");
         self.funds.add_pending(taker_debit);
         let fee_rates = self.ledger.get_fee_tiers().select_fill_rates(listing.fee_rates, &fill);
-        let fill_sequence = self.batcher.append_fill(&self.template, market, fee_rates, fill);
+        let rules_version = self.ledger.get_rules_version();
+        let fill_sequence =
+            self.batcher.append_fill((&self.template, rules_version), market, fee_rates, fill);
         self.seed_reference_price(market, fill.price_ticks);
         self.block_fill_count += 1;
         self.usage.record_fill(&self.ledger, &listing, fee_rates, &fill);

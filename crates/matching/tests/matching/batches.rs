@@ -95,24 +95,29 @@ fn new_engine_continues_the_ledger_sequences() {
 
 #[test]
 fn sweep_spans_full_batches_that_resolve_separately() {
-    const FILL_COUNT: u64 = 30_000;
-    let mut exchange =
-        Exchange::with_config(|config| config.parameters.max_open_orders_per_account = u32::MAX);
+    check_sweep(RulesVersion::V1, 30_000, MAX_BATCH_BODY_BYTES);
+    check_sweep(RulesVersion::V2, 5_000, 48 << 10);
+}
+
+fn check_sweep(version: RulesVersion, fill_count: u64, full_batch_bytes: usize) {
+    let mut exchange = Exchange::with_config(|config| {
+        (config.rules_version, config.parameters.max_open_orders_per_account) = (version, u32::MAX);
+    });
     // The largest IDs have the longest encoding.
-    exchange.submit_actions(ALICE, (0..FILL_COUNT).map(|index| create_ask(!index, 100, 1)));
-    let effect = exchange.enter_order(BOB, create_bid(u64::MAX, 100, FILL_COUNT));
-    assert_eq!(u64::from(effect.fill_count), FILL_COUNT);
+    exchange.submit_actions(ALICE, (0..fill_count).map(|index| create_ask(!index, 100, 1)));
+    let effect = exchange.enter_order(BOB, create_bid(u64::MAX, 100, fill_count));
+    assert_eq!(u64::from(effect.fill_count), fill_count);
     exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
     let batches = exchange.unsubmitted_batches.clone();
     assert_eq!(batches.len(), 3);
-    assert!(batches[0].count_bytes() > MAX_BATCH_BODY_BYTES * 99 / 100);
+    assert!(batches[0].count_bytes().abs_diff(full_batch_bytes) < full_batch_bytes / 100);
     let receipts = list_receipts(&batches);
     assert!(
         receipts
             .iter()
             .flat_map(Receipt::iter_fills)
             .map(|(sequence, _)| sequence)
-            .eq(1..=FILL_COUNT)
+            .eq(1..=fill_count)
     );
 
     assert!(exchange.settle_batches(1).iter().all(|outcome| *outcome == ReceiptOutcome::Settled));
