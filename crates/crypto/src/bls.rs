@@ -11,7 +11,7 @@ use blst::{
 
 use crate::{
     BlsKeySet, BlsSigner, SecretSeed,
-    pairing::{negate_key, sum_keys, verify_equation},
+    pairing::{negate_key, sign_message, sum_keys, verify_equation},
 };
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -35,7 +35,8 @@ impl BlsSigner for Signer {
     }
 
     fn sign_message(&self, message: &SigningMessage) -> BlsShare {
-        BlsShare(self.secret_key.sign(message.as_bytes(), SIGNATURE_TAG, &[]).serialize())
+        let point = sign_message((&self.secret_key).into(), SIGNATURE_TAG, message.as_bytes());
+        BlsShare(Signature::from(point).serialize())
     }
 
     fn prove_possession(&self, message: &SigningMessage) -> BlsSignature {

@@ -5,13 +5,18 @@
 
 #![allow(unsafe_code)]
 
-use std::{ptr, sync::LazyLock};
+use std::{
+    collections::VecDeque,
+    ptr,
+    sync::{LazyLock, Mutex},
+};
 
 use blst::{
     MultiPoint, blst_fp, blst_fp_add, blst_fp_cneg, blst_fp_mul, blst_fp2_cneg, blst_fp6,
     blst_fp12, blst_fp12_is_one, blst_fp12_mul_by_xy00z0, blst_fp12_sqr, blst_hash_to_g1, blst_p1,
-    blst_p1_affine, blst_p1_to_affine, blst_p2_affine, blst_p2_affine_generator, blst_p2_to_affine,
-    blst_precompute_lines,
+    blst_p1_affine, blst_p1_from_affine, blst_p1_to_affine, blst_p2_affine,
+    blst_p2_affine_generator, blst_p2_to_affine, blst_precompute_lines, blst_scalar,
+    blst_sign_pk2_in_g2,
 };
 
 const LINE_COUNT: usize = 68;
@@ -25,6 +30,41 @@ static GENERATOR_LINES: LazyLock<Lines> = LazyLock::new(|| {
     compute_lines(unsafe { &*blst_p2_affine_generator() })
 });
 
+const RECENT_HASH_COUNT: usize = 16;
+
+/// A tag, a message and its hash.
+type HashEntry = (&'static [u8], Vec<u8>, blst_p1_affine);
+
+/// The messages that this process signed last, oldest first. A node signs a vote or a batch shortly
+/// before it checks its certificate, and hashing is a tenth of that check.
+static RECENT_HASHES: Mutex<VecDeque<HashEntry>> = Mutex::new(VecDeque::new());
+
+pub fn sign_message(
+    secret_key: &blst_scalar,
+    tag: &'static [u8],
+    message: &[u8],
+) -> blst_p1_affine {
+    let hash = hash_message(tag, message);
+    let mut entries = RECENT_HASHES.lock().expect("no holder of the lock panics");
+    if entries.len() == RECENT_HASH_COUNT {
+        entries.pop_front();
+    }
+    entries.push_back((tag, message.to_vec(), hash));
+    drop(entries);
+    let (mut point, mut signature) = (blst_p1::default(), blst_p1_affine::default());
+    // SAFETY: blst skips the null output, and the other arguments are valid references.
+    unsafe {
+        blst_p1_from_affine(&mut point, &hash);
+        blst_sign_pk2_in_g2(ptr::null_mut(), &mut signature, &point, secret_key);
+    }
+    signature
+}
+
+fn find_recent_hash(tag: &[u8], message: &[u8]) -> Option<blst_p1_affine> {
+    let entries = RECENT_HASHES.lock().expect("no holder of the lock panics");
+    entries.iter().rfind(|entry| (entry.0, &entry.1[..]) == (tag, message)).map(|entry| entry.2)
+}
+
 /// Returns whether `e(signature, generator) = e(hash(message), sum(keys))`, and that sum is not at
 /// infinity. The caller has checked that all points are in their subgroups, and that `signature` is
 /// not at infinity.
@@ -34,7 +74,7 @@ pub fn verify_equation(
     message: &[u8],
     signature: &blst_p1_affine,
 ) -> bool {
-    let hash = hash_message(tag, message);
+    let hash = find_recent_hash(tag, message).unwrap_or_else(|| hash_message(tag, message));
     #[cfg(target_arch = "x86_64")]
     if crate::pairing_ifma::verify_equation(keys, &hash, signature) {
         return true;
@@ -132,4 +172,23 @@ fn multiply_by_line(product: *mut blst_fp12, mut line: blst_fp6, factors: &[blst
     }
     // SAFETY: as above.
     unsafe { blst_fp12_mul_by_xy00z0(product, product, &line) };
+}
+
+#[cfg(test)]
+mod tests {
+    use blst::min_sig::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_recent_hash_serves_only_its_own_tag_and_message() {
+        let secret_key = SecretKey::key_gen(&[1; 32], b"").unwrap();
+        let keys = [secret_key.sk_to_pk().into()];
+        let signature = sign_message((&secret_key).into(), b"tag", b"message");
+        assert_eq!(signature, secret_key.sign(b"message", b"tag", &[]).into());
+        assert!(verify_equation(&keys, b"tag", b"message", &signature));
+        assert!(!verify_equation(&keys, b"other", b"message", &signature));
+        assert!(!verify_equation(&keys, b"tag", b"other", &signature));
+        assert!(!verify_equation(&keys, b"tagm", b"essage", &signature));
+    }
 }
