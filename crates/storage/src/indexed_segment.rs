@@ -3,14 +3,14 @@
 //! The layout is `SegmentStart`, the entries, and, once sealed, `Index` and `SegmentEnd`. The key
 //! of `SegmentEnd` is the offset of `Index`. The index is redundant, and a scan can rebuild it.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use bexley_types::encode_value;
 
 use crate::{
     StorageError,
     error::{Result, allow_data_loss},
-    files::DiskFile,
+    files::{DiskFile, PAGE_BYTES},
     record::{
         HEADER_BYTES, RecordEncoder, RecordKind, read_header, read_record, read_value, scan_records,
     },
@@ -27,7 +27,8 @@ pub(crate) struct SegmentWriter {
     pub first_key: u64,
     encoder: RecordEncoder,
     offsets: Vec<u64>,
-    writeback_offset: u64,
+    /// The range whose writeback starts once it is written.
+    writeback_range: Range<u64>,
     buffer: Vec<u8>,
 }
 
@@ -42,7 +43,17 @@ impl SegmentWriter {
 
     pub fn resume_segment(index: SegmentIndex, encoder: RecordEncoder) -> Self {
         let SegmentIndex { file, first_key, offsets } = index;
-        Self { file, first_key, encoder, offsets, writeback_offset: 0, buffer: Vec::new() }
+        // Every node stores the same blocks. The random salt keeps their writebacks from coinciding,
+        // which would delay the vote syncs of a whole quorum.
+        let first_bytes = (encoder.salt % WRITEBACK_BYTES + 1).next_multiple_of(PAGE_BYTES as u64);
+        Self {
+            file,
+            first_key,
+            encoder,
+            offsets,
+            writeback_range: 0..first_bytes,
+            buffer: Vec::new(),
+        }
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -61,10 +72,10 @@ impl SegmentWriter {
     pub fn append_entry(&mut self, payload: &[u8]) -> Result<u64> {
         let offset = self.write_record(RecordKind::Entry, self.get_end_key(), payload)?;
         self.offsets.push(offset);
-        while self.encoder.offset >= self.writeback_offset + WRITEBACK_BYTES {
-            let start = self.writeback_offset;
-            self.writeback_offset += WRITEBACK_BYTES;
-            self.file.write_back_range(start..self.writeback_offset)?;
+        while self.encoder.offset >= self.writeback_range.end {
+            let end = self.writeback_range.end;
+            let range = std::mem::replace(&mut self.writeback_range, end..end + WRITEBACK_BYTES);
+            self.file.write_back_range(range)?;
         }
         Ok(offset)
     }

@@ -3,6 +3,8 @@
 use std::{
     path::{Path, PathBuf},
     sync::mpsc::{Receiver, Sender, channel},
+    thread,
+    time::{Duration, Instant},
 };
 
 use super::{
@@ -23,11 +25,11 @@ pub(crate) enum AllocatorCommand {
     PrepareSegment {
         number: u64,
         capacity_bytes: u64,
+        /// The rate at which a new file is filled with zeros.
+        fill_bytes_per_second: u64,
     },
     /// Frees the segments below `end_number`.
-    FreeSegments {
-        end_number: u64,
-    },
+    FreeSegments { end_number: u64 },
 }
 
 pub(crate) struct SegmentAllocator {
@@ -48,8 +50,13 @@ impl SegmentAllocator {
     pub fn run_commands(mut self, commands: &Receiver<AllocatorCommand>) -> Result<()> {
         for command in commands {
             match command {
-                AllocatorCommand::PrepareSegment { number, capacity_bytes } => {
-                    let segment = self.prepare_segment(number, capacity_bytes)?;
+                AllocatorCommand::PrepareSegment {
+                    number,
+                    capacity_bytes,
+                    fill_bytes_per_second,
+                } => {
+                    let segment =
+                        self.prepare_segment(number, capacity_bytes, fill_bytes_per_second)?;
                     // At shutdown the committer is gone, and the next start replaces the segment.
                     let _ = self.spare_segments.send(segment);
                 }
@@ -60,7 +67,12 @@ impl SegmentAllocator {
     }
 
     /// Recycles a free file of about `capacity_bytes`, and deletes those of another size.
-    fn prepare_segment(&mut self, number: u64, capacity_bytes: u64) -> Result<VoteSegment> {
+    fn prepare_segment(
+        &mut self,
+        number: u64,
+        capacity_bytes: u64,
+        fill_bytes_per_second: u64,
+    ) -> Result<VoteSegment> {
         while let Some(free_number) = self.free_numbers.pop() {
             let path = get_segment_path(&self.directory, free_number);
             let file = DiskFile::open_for_direct_writing(&path)?;
@@ -69,7 +81,11 @@ impl SegmentAllocator {
             }
             remove_path(&path)?;
         }
-        VoteSegment::create_segment(&self.directory, number, capacity_bytes)
+        let started_at = Instant::now();
+        VoteSegment::create_segment(&self.directory, number, capacity_bytes, |offset| {
+            let due_after = Duration::from_secs_f64(offset as f64 / fill_bytes_per_second as f64);
+            thread::sleep(due_after.saturating_sub(started_at.elapsed()));
+        })
     }
 
     fn free_segments(&mut self, end_number: u64) -> Result<()> {

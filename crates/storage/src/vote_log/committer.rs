@@ -25,6 +25,11 @@ use crate::{
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// Segments are sized to last about this long at the current rate.
 const TARGET_SEGMENT_DURATION: Duration = Duration::from_secs(4);
+/// A rise in load makes all nodes create segments at once. At this multiple of the log's own rate,
+/// one of twice the size is ready just in time, and its zeros are no burst that syncs wait behind.
+const FILL_RATE_FACTOR: f64 = 3.0;
+/// Covers a rise in load that the rate does not show yet.
+const MIN_FILL_BYTES_PER_SECOND: u64 = 4 << 20;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Committer {
@@ -119,9 +124,12 @@ impl Committer {
         self.is_spare_requested = true;
         let bytes_per_second = used_bytes as f64 / self.segment_start_time.elapsed().as_secs_f64();
         // Growth is gradual, so that one burst does not allocate the largest size.
-        let max_bytes = (4 * self.segment.capacity_bytes.max(used_bytes)).min(MAX_SEGMENT_BYTES);
+        let max_bytes = (2 * self.segment.capacity_bytes.max(used_bytes)).min(MAX_SEGMENT_BYTES);
         let target_bytes = (bytes_per_second * TARGET_SEGMENT_DURATION.as_secs_f64()) as u64;
         let capacity_bytes = target_bytes.clamp(MIN_SEGMENT_BYTES, max_bytes).next_power_of_two();
-        Some(AllocatorCommand::PrepareSegment { number: self.segment.number + 1, capacity_bytes })
+        let fill_bytes_per_second =
+            ((FILL_RATE_FACTOR * bytes_per_second) as u64).max(MIN_FILL_BYTES_PER_SECOND);
+        let number = self.segment.number + 1;
+        Some(AllocatorCommand::PrepareSegment { number, capacity_bytes, fill_bytes_per_second })
     }
 }

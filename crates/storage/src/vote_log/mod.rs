@@ -84,7 +84,7 @@ fn replace_log(data_directory: &Path) -> Result<()> {
     let new_directory = directory.with_added_extension("tmp");
     remove_path(&new_directory)?;
     create_directory(&new_directory)?;
-    VoteSegment::create_segment(&new_directory, 0, PAGE_BYTES as u64)?;
+    VoteSegment::create_segment(&new_directory, 0, PAGE_BYTES as u64, drop)?;
     write_value_file(&new_directory.join(FIRST_SEGMENT_FILE), &0u64)?;
     rename_path(&new_directory, &directory)
 }

@@ -111,7 +111,7 @@ impl LogScan {
             DiskFile::open_for_writing(&path)?.sync_data()?;
         }
         let segment =
-            VoteSegment::create_segment(directory, self.last_number + 1, MIN_SEGMENT_BYTES)?;
+            VoteSegment::create_segment(directory, self.last_number + 1, MIN_SEGMENT_BYTES, drop)?;
         let SegmentScan { salt, end_offset, .. } = self.last_segment;
         let mut record = Vec::new();
         let mut encoder = RecordEncoder { salt, offset: end_offset };

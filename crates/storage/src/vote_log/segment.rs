@@ -37,7 +37,13 @@ pub(super) struct VoteSegment {
 }
 
 impl VoteSegment {
-    pub fn create_segment(directory: &Path, number: u64, capacity_bytes: u64) -> Result<Self> {
+    /// Calls `wait_before_write` with the offset of each write of zeros.
+    pub fn create_segment(
+        directory: &Path,
+        number: u64,
+        capacity_bytes: u64,
+        wait_before_write: impl Fn(u64),
+    ) -> Result<Self> {
         let path = directory.join("segment.tmp");
         DiskFile::create_empty(&path)?;
         let file = DiskFile::open_for_direct_writing(&path)?;
@@ -45,6 +51,7 @@ impl VoteSegment {
         let start = align_buffer(&mut zeros, ZERO_FILL_BYTES);
         zeros.resize(start + ZERO_FILL_BYTES, 0);
         for offset in (0..capacity_bytes).step_by(ZERO_FILL_BYTES) {
+            wait_before_write(offset);
             let byte_count = ZERO_FILL_BYTES.min((capacity_bytes - offset) as usize);
             file.write_bytes(offset, &zeros[start..][..byte_count])?;
         }
