@@ -125,15 +125,19 @@ impl LeaderSchedule {
         self.add_to_index(order_index as u16, view.0.wrapping_mul(RANK_STRIDE)).into()
     }
 
+    /// Slow members take at most half of the credit, so that the rest is left for absent ones.
     pub(crate) fn create_consensus_data(
         &self,
         term: Term,
         is_last_block: bool,
         is_absent: impl Fn(MemberIndex) -> bool,
+        is_slow: impl Fn(MemberIndex) -> bool,
     ) -> Vec<u8> {
-        let absent_bits =
-            (0..u32::BITS).filter(|bit| is_absent(self.get_member_after(&term, bit + 1)));
-        let absent_mask = absent_bits.map(|bit| 1 << bit).sum();
+        let members = (0..u32::BITS).map(|bit| (1 << bit, self.get_member_after(&term, bit + 1)));
+        let (absent, present): (Vec<_>, Vec<_>) = members.partition(|(_, it)| is_absent(*it));
+        let slow_count = (self.max_credit_count / 2).saturating_sub(term.used_credit_count);
+        let slow = present.into_iter().filter(|(_, it)| is_slow(*it)).take(slow_count.into());
+        let absent_mask = absent.into_iter().chain(slow).map(|(mask, _)| mask).sum();
         encode_value(&Term { is_last_block, absent_mask, ..term })
     }
 

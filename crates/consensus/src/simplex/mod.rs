@@ -342,9 +342,10 @@ impl Simplex {
 
     pub fn request_block(&mut self, context: &mut Context, is_last_block: bool) {
         self.view_state.has_requested_block = true;
-        let is_absent = |member| !context.peers.is_present(member) || context.peers.is_slow(member);
+        let is_absent = |member| !context.peers.is_present(member);
+        let is_slow = |member| context.peers.is_slow(member);
         let consensus_data =
-            self.schedule.create_consensus_data(self.term, is_last_block, is_absent);
+            self.schedule.create_consensus_data(self.term, is_last_block, is_absent, is_slow);
         let (view, parent) = (self.get_view(), self.chain.get_tip());
         let max_wait_us = self.view_state.proposal_due_at.get_us_since(context.now);
         context.outputs.push(Output::BuildBlock { view, parent, consensus_data, max_wait_us });
