@@ -13,6 +13,17 @@ const MAX_DEFERRED_CHECK_COUNT: usize = 1;
 /// does not vote on new blocks ahead of applying final ones.
 const MAX_DEFERRED_VIEW_COUNT: u64 = 2;
 
+/// The least view timeout, divided by this, bounds a postponement. It exceeds a finalize round.
+const POSTPONEMENT_DIVISOR: u64 = 3;
+
+/// A notarization that arrived before this node had verified its block. A quorum is faster, so the
+/// finalization normally replaces it, and a node that is short of CPU saves a check and a vote.
+struct PostponedCheck {
+    sender: MemberIndex,
+    certificate: VoteCertificate,
+    due_at: MonotonicTime,
+}
+
 struct DelegatedCheck {
     sender: MemberIndex,
     certificate: VoteCertificate,
@@ -32,11 +43,17 @@ pub(crate) struct CertificateVerifier {
     is_relaying: bool,
     queue: CertificateQueue,
     checks: Vec<DelegatedCheck>,
+    postponed: Option<PostponedCheck>,
 }
 
 impl CertificateVerifier {
     pub fn new(is_relaying: bool) -> Self {
-        Self { is_relaying, queue: CertificateQueue::default(), checks: Vec::new() }
+        Self {
+            is_relaying,
+            queue: CertificateQueue::default(),
+            checks: Vec::new(),
+            postponed: None,
+        }
     }
 
     /// Returns `false`, and bans `sender`, if `certificate` is malformed.
@@ -51,10 +68,34 @@ impl CertificateVerifier {
             context.peers.ban_member(sender);
             return false;
         }
-        if is_needed(context, simplex, certificate) {
-            self.queue.push(sender, certificate.clone());
+        let is_postponed = self.postponed.as_ref().is_some_and(|it| it.certificate == *certificate);
+        if is_postponed || !is_needed(context, simplex, certificate) {
+            return true;
+        }
+        let certificate = certificate.clone();
+        if self.is_relaying
+            && self.postponed.is_none()
+            && simplex.is_verifying_block_of(&certificate.vote)
+            && !shows_missing_vote(context, simplex, &certificate)
+        {
+            let delay_us = context.config.min_view_timeout_us / POSTPONEMENT_DIVISOR;
+            let due_at = context.now.add_us(delay_us);
+            self.postponed = Some(PostponedCheck { sender, certificate, due_at });
+        } else {
+            self.queue.push(sender, certificate);
         }
         true
+    }
+
+    /// Queues the postponed notarization once it is due, or its block is no longer being verified.
+    pub fn end_postponement(&mut self, context: &Context, simplex: &Simplex) {
+        let has_ended = |check: &mut PostponedCheck| {
+            context.now >= check.due_at || !simplex.is_verifying_block_of(&check.certificate.vote)
+        };
+        if let Some(PostponedCheck { sender, certificate, .. }) = self.postponed.take_if(has_ended)
+        {
+            self.queue.push(sender, certificate);
+        }
     }
 
     /// Returns whether a certificate of a sender that is not throttled awaits its check.
@@ -68,10 +109,8 @@ impl CertificateVerifier {
     }
 
     pub fn get_deadline(&self) -> MonotonicTime {
-        match self.has_check_capacity(true) {
-            true => self.queue.get_deadline(),
-            false => MonotonicTime::MAX,
-        }
+        let due_at = self.postponed.as_ref().map_or(MonotonicTime::MAX, |check| check.due_at);
+        if self.has_check_capacity(true) { self.queue.get_deadline().min(due_at) } else { due_at }
     }
 
     pub fn verify_next(&mut self, context: &mut Context, simplex: &Simplex) -> CertificateVerdict {

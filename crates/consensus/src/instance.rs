@@ -290,7 +290,8 @@ impl Consensus {
 
     fn run_protocol_steps(&mut self) {
         self.dispatch_events();
-        let Self { context, simplex, router, .. } = self;
+        let Self { context, simplex, router, verifier, .. } = self;
+        verifier.end_postponement(context, simplex);
         simplex.cast_finalize_vote(context);
         simplex.review_proposals(context);
         if context.now >= simplex.get_proposal_deadline(context) {

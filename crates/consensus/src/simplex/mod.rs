@@ -166,6 +166,12 @@ impl Simplex {
             && view.0.abs_diff(self.get_view().0) <= self.view_window
     }
 
+    /// Returns whether `vote` notarizes the block that this node is still verifying.
+    pub fn is_verifying_block_of(&self, vote: &Vote) -> bool {
+        let ViewState { reviewed_block, has_verdict, is_abandoned, .. } = self.view_state;
+        reviewed_block.map(Vote::Notarize) == Some(*vote) && !has_verdict && !is_abandoned
+    }
+
     pub fn get_deadline(&self, context: &Context) -> MonotonicTime {
         match self.voter.has_unsigned_vote() {
             true => MonotonicTime(0),
@@ -360,6 +366,7 @@ impl Simplex {
             self.next_proposal_at = context.now.add_us(context.config.min_block_interval_us);
             self.proposals.insert_proposal(block.clone(), header.proposer, context.now, true);
             self.view_state.reviewed_block = Some(block.get_reference());
+            self.view_state.has_verdict = true;
             let vote = Vote::Notarize(block.get_reference());
             self.cast_vote(context, vote, Some(block));
             self.voter.approve_vote(vote);
@@ -450,6 +457,7 @@ impl Simplex {
             });
         let Some(block) = from_leader.cloned() else { return };
         self.view_state.reviewed_block = Some(block.get_reference());
+        self.view_state.has_verdict = false;
         if !self.is_current_block(block.get_header()) {
             return self.abandon_view();
         }
@@ -484,6 +492,7 @@ impl Simplex {
         if self.view_state.reviewed_block != Some(block) {
             return;
         }
+        self.view_state.has_verdict = true;
         if !is_valid {
             return self.abandon_view();
         }

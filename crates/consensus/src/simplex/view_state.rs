@@ -20,6 +20,8 @@ pub(crate) struct ViewState {
     pub is_abandoned: bool,
     /// The child of the tip that was passed on for verification.
     pub reviewed_block: Option<BlockReference>,
+    /// Whether the verification of `reviewed_block` has ended.
+    pub has_verdict: bool,
     /// Whether a child of the tip was requested.
     pub has_requested_block: bool,
 }
@@ -37,6 +39,7 @@ impl ViewState {
             is_shortened: false,
             is_abandoned: false,
             reviewed_block: None,
+            has_verdict: false,
             has_requested_block: false,
         }
     }

@@ -1,7 +1,8 @@
 //! Progress and its cost, without faults and with crash faults. All times are simulated.
 
+use bexley_consensus::{Message, SignedVote};
 use bexley_crypto::NativeCrypto;
-use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, compute_fault_limit};
+use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, Vote, compute_fault_limit};
 
 use crate::harness::Cluster;
 
@@ -300,6 +301,28 @@ fn members_that_vote_late_do_not_lead() {
     };
     assert_eq!(members[30..].iter().filter(has_led).count(), 0);
     assert!(members[..24].iter().filter(has_led).count() >= 18);
+    assert_eq!(cluster.count_lost_views(height), 0);
+}
+
+#[test]
+fn member_that_is_still_verifying_skips_the_notarization_unless_its_vote_is_needed() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 36, 1);
+    let late_members = cluster.select_members(9);
+    cluster.stalled_verifiers.clone_from(&late_members);
+    cluster.wait_for_blocks(3);
+    let (height, pairing_count) = (cluster.get_height(), cluster.keys.get_pairing_count());
+    cluster.wait_for_blocks(20);
+    let pairings_per_block = (cluster.keys.get_pairing_count() - pairing_count) as f64 / 20.0;
+    assert!(pairings_per_block < 2.0 * 36.0 - 6.0, "{pairings_per_block} pairings per block");
+
+    // Five prompt members withhold their finalize votes, so the quorum of 25 needs the late ones.
+    let prompt_members = (0..36).filter(|member| !late_members.contains(member));
+    let withholders: Vec<_> = prompt_members.take(5).map(|it| MemberIndex(it as u16)).collect();
+    cluster.filter = Box::new(move |sender, _, message| {
+        !withholders.contains(&sender)
+            || !matches!(message, Message::Vote(SignedVote { vote: Vote::Finalize(_), .. }))
+    });
+    cluster.wait_for_blocks(20);
     assert_eq!(cluster.count_lost_views(height), 0);
 }
 

@@ -81,6 +81,9 @@ pub(crate) struct SettlementApplication {
 
 /// A replay can commit more blocks than this; the matcher fetches the dropped ones if it needs them.
 const MAX_EVENT_COUNT: usize = 1_024;
+/// With more final blocks in the executor, a proposal waits for them. It is then often final too,
+/// and is applied without a certificate check or a vote, so a node that is short of CPU catches up.
+const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 1;
 
 impl SettlementApplication {
     pub fn new(
@@ -453,6 +456,10 @@ impl Application for SettlementApplication {
                 |error| Verdict::Invalid(error.to_string()),
                 |()| epoch_end::verify_handover(self.tracker.get_history(), &proposal.block),
             );
+        }
+        let committed_height = parent.height.0 - branch.ancestors.len() as u64;
+        if committed_height > self.executor.get_finalized_height().0 + MAX_UNAPPLIED_BLOCK_COUNT {
+            return Verdict::Pending;
         }
         self.start_execution(context, &branch.ancestors, Some(proposal));
         let batch_bytes: usize = proposal.payloads.iter().map(Payload::count_bytes).sum();

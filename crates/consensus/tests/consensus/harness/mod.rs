@@ -49,6 +49,8 @@ pub struct Cluster {
     pub reports_sync_early: bool,
     pub build_delay_us: u64,
     pub verification_delay_us: Range<u64>,
+    /// The nodes whose verifications never end.
+    pub stalled_verifiers: Vec<usize>,
     /// Makes each leader wait as long as it may, and propose an empty block.
     pub is_idle: bool,
     /// The member whose blocks fail verification.
@@ -90,6 +92,7 @@ impl Cluster {
             reports_sync_early: false,
             build_delay_us: 200,
             verification_delay_us: 100..101,
+            stalled_verifiers: Vec::new(),
             is_idle: false,
             invalid_proposer: None,
             forced_absent_mask: None,

@@ -206,6 +206,7 @@ impl Cluster {
                 self.schedule_input(index, wait_us + self.build_delay_us, Input::BlockBuilt(block));
             }
             Output::BlockReceived(_) => {}
+            Output::VerifyBlock(_) if self.stalled_verifiers.contains(&index) => {}
             Output::VerifyBlock(block) => {
                 let delay_us = self.get_verification_delay_us(index);
                 if self.keys.committee.get_tier() == Tier::Settlement {
