@@ -8,18 +8,11 @@ use blst::{blst_fp2, blst_p2_affine};
 use super::{
     field::{LANE_COUNT, Lanes},
     fp2::{Fp2, create_constant},
-    iter_parameter_bits,
 };
 
 /// One point, with `X`, `Y` and `Z` in the first three lanes.
 #[derive(Clone, Copy)]
 pub struct Point(Fp2);
-
-/// The line `a + b x + c y`, with its coefficients in the first three lanes.
-pub struct Line {
-    pub coefficients: Fp2,
-    pub is_tangent: bool,
-}
 
 /// One point in each lane, as `X`, `Y` and `Z`.
 struct Points([Fp2; 3]);
@@ -86,23 +79,14 @@ impl Point {
         sums.get_first()
     }
 
-    /// The point at infinity has a zero line.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn compute_lines(&self) -> Vec<Line> {
-        let (mut multiple, mut lines) = (*self, Vec::with_capacity(68));
-        for is_set in iter_parameter_bits() {
-            lines.push(Line { coefficients: multiple.double_point(), is_tangent: true });
-            if is_set {
-                lines.push(Line { coefficients: multiple.add_point(self), is_tangent: false });
-            }
-        }
-        lines
-    }
-
-    /// Returns the tangent. With `E = 3 b Z^2`, it is `Y^2 - E - 3 X^2 x + 2 Y Z y`, and the double is
+    /// Doubles the point, and evaluates its tangent. With `E = 3 b Z^2`, that is
+    /// `Y^2 - E - 3 X^2 x + 2 Y Z y`, and the double is
     /// `(2 X Y (Y^2 - 3 E), (Y^2 + E)(Y^2 - 3 E) + 8 E Y^2, 8 Y^3 Z)`.
+    ///
+    /// Lanes 4 to 7 of `arguments` hold `x`, `y` and the factors of lanes 6 and 7 of `other_line`.
+    /// The result has the tangent's terms in lanes 3 to 5, and those two products in lanes 6 and 7.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn double_point(&mut self) -> Fp2 {
+    pub fn double_point(&mut self, other_line: &Fp2, arguments: &Fp2) -> Fp2 {
         let point = self.0.to_factor();
         // Y^2, X^2, Y Z, X Y and Z^2.
         let products = Fp2::sum_products(&[(
@@ -110,22 +94,39 @@ impl Point {
             &point.select_lanes(&point, [1, 0, 2, 1, 2, 0, 0, 0]),
         )]);
         let e = multiply_by_3b(&products.permute_lanes([4; _]));
-        let left = products.permute_lanes([3, 0, 2, 0, 0, 0, 0, 0]).scale([2, 1, 8, 0, 0, 0, 0, 0]);
-        let left = left.add(&e.scale([0, 1, 0, 8, 0, 0, 0, 0]));
-        let right = products.permute_lanes([0; _]).add(&e.scale([-3, -3, 0, 0, 0, 0, 0, 0]));
-        let terms = left.multiply(&right);
+        let left = products.select_lanes(other_line, [3, 0, 2, 0, 1, 2, 14, 15]);
+        let left = left.scale([2, 1, 8, 0, -3, 2, 1, 1]).add(&e.scale([0, 1, 0, 8, 0, 0, 0, 0]));
+        let right = products.select_lanes(arguments, [0, 0, 0, 0, 12, 13, 14, 15]);
+        let terms = left.multiply(&right.add(&e.scale([-3, -3, 0, 0, 0, 0, 0, 0])));
         self.0 = terms.add(&terms.permute_lanes([3; _]).scale([0, 1, 0, 0, 0, 0, 0, 0]));
-        products.scale([1, -3, 2, 0, 0, 0, 0, 0]).add(&e.scale([-1, 0, 0, 0, 0, 0, 0, 0]))
+        products.subtract(&e).select_lanes(&terms, [0, 0, 0, 0, 12, 13, 14, 15])
     }
 
-    /// Returns the line through both points, which is their cross product.
+    /// Like [`Self::double_point`], for the sum with `other` and the line through both points, which
+    /// is their cross product. The point at infinity has a zero line.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn add_point(&mut self, other: &Self) -> Fp2 {
+    pub fn add_point(&mut self, other: &Self, other_line: &Fp2, arguments: &Fp2) -> Fp2 {
         let left = self.0.permute_lanes([0, 1, 2, 1, 2, 0, 0, 0]);
-        let products = left.multiply(&other.0.permute_lanes([1, 2, 0, 0, 1, 2, 0, 0]));
-        let broadcast =
-            |point: &Self| Points([0, 1, 2].map(|axis| point.0.permute_lanes([axis; _])));
-        *self = broadcast(self).add(&broadcast(other)).get_first();
-        products.subtract(&products.permute_lanes([3, 4, 5, 0, 0, 0, 0, 0]))
+        let mixed = left.multiply(&other.0.permute_lanes([1, 2, 0, 0, 1, 2, 0, 0]));
+        let swapped = mixed.permute_lanes([3, 4, 5, 0, 0, 0, 0, 0]);
+        let (line, sums) = (mixed.subtract(&swapped), mixed.add(&swapped));
+        let left = self.0.select_lanes(&line, [0, 1, 2, 0, 9, 10, 0, 0]);
+        let left = left.select_lanes(other_line, [0, 1, 2, 0, 4, 5, 14, 15]);
+        // The names are those of `Points::add`: xx, yy and zz, and in `sums` xy, yz and xz.
+        let terms = left.multiply(&other.0.select_lanes(arguments, [0, 1, 2, 0, 12, 13, 14, 15]));
+        let scaled = multiply_by_3b(&terms.select_lanes(&sums, [2, 10, 0, 0, 0, 0, 0, 0]));
+        let (yy, zz) = (terms.permute_lanes([1; _]), scaled.permute_lanes([0; _]));
+        // The difference, the difference and the sum, times xy, the sum and yz.
+        let first = yy.add(&zz.scale([-1, -1, 1, 0, 0, 0, 0, 0]));
+        let second = sums.select_lanes(&first, [0, 10, 1, 0, 0, 0, 0, 0]);
+        // -yz, 3 xx and 3 xx, times xz, xz and xy.
+        let third = sums.select_lanes(&terms, [1, 8, 8, 0, 0, 0, 0, 0]);
+        let third = third.scale([-1, 3, 3, 0, 0, 0, 0, 0]);
+        let fourth = scaled.select_lanes(&sums, [1, 1, 8, 0, 0, 0, 0, 0]);
+        self.0 = Fp2::sum_products(&[
+            (&first.to_factor(), &second.to_factor()),
+            (&third.to_factor(), &fourth.to_factor()),
+        ]);
+        line.select_lanes(&terms, [0, 0, 0, 0, 12, 13, 14, 15])
     }
 }

@@ -60,15 +60,21 @@ impl Fp12 {
         ]))
     }
 
-    /// Multiplies by `a + b w^2 + c w^3`, whose coefficients are in `lines` from `first_lane`.
+    /// Multiplies by `a + b w^2 + c w^3` and `1 + d w^2 + e w^3`, whose coefficients are in lanes 3
+    /// to 7 of `lines`.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn multiply_by_line(&self, lines: &Factor, first_lane: i64) -> Self {
+    pub fn multiply_by_lines(&self, lines: &Factor) -> Self {
         let left = Multiplicand::new(self);
-        Self(Fp2::sum_products(&[
-            (&left.0, &lines.broadcast_lane(first_lane)),
-            (&left.shift_coefficients::<2>(), &lines.broadcast_lane(first_lane | 1)),
-            (&left.shift_coefficients::<3>(), &lines.broadcast_lane(first_lane | 2)),
-        ]))
+        let product = Self(Fp2::sum_products(&[
+            (&left.0, &lines.broadcast_lane(3)),
+            (&left.shift_coefficients::<2>(), &lines.broadcast_lane(4)),
+            (&left.shift_coefficients::<3>(), &lines.broadcast_lane(5)),
+        ]));
+        let left = Multiplicand::new(&product);
+        Self(product.0.add(&Fp2::sum_products(&[
+            (&left.shift_coefficients::<2>(), &lines.broadcast_lane(6)),
+            (&left.shift_coefficients::<3>(), &lines.broadcast_lane(7)),
+        ])))
     }
 
     /// With `self = a + b w`, the square is `(a + b)(a + b w^2) - a b - a b w^2 + 2 a b w`. The even

@@ -18,12 +18,12 @@ mod tests;
 use std::sync::OnceLock;
 
 use blst::{
-    blst_fp, blst_fp2, blst_fp12, blst_fp12_frobenius_map, blst_fp12_inverse, blst_fp12_is_one,
-    blst_p1_affine, blst_p2_affine, blst_p2_affine_generator,
+    blst_fp, blst_fp2, blst_fp2_inverse, blst_fp12, blst_fp12_frobenius_map, blst_fp12_inverse,
+    blst_fp12_is_one, blst_p1_affine, blst_p2_affine, blst_p2_affine_generator,
 };
 
 use self::{
-    curve::{Line, Point},
+    curve::Point,
     fp2::{Fp2, create_constant},
     fp12::Fp12,
 };
@@ -31,7 +31,7 @@ use self::{
 /// The magnitude of the curve's negative parameter `z`.
 const PARAMETER: u64 = 0xd201_0000_0001_0000;
 
-static GENERATOR_LINES: OnceLock<Vec<Line>> = OnceLock::new();
+static GENERATOR_LINES: OnceLock<Vec<Fp2>> = OnceLock::new();
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
@@ -56,30 +56,52 @@ fn iter_parameter_bits() -> impl Iterator<Item = bool> {
     (0..PARAMETER.ilog2()).rev().map(|index| PARAMETER >> index & 1 == 1)
 }
 
+/// Yields whether each step of the Miller loop is a doubling, and not an addition.
+fn iter_steps() -> impl Iterator<Item = bool> {
+    iter_parameter_bits().flat_map(|is_set| [true, false].into_iter().take(1 + usize::from(is_set)))
+}
+
+/// Divides each line by its constant term, which saves a third of a multiplication by it. The other
+/// two coefficients are in lanes 6 and 7.
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn compute_generator_lines() -> Vec<Fp2> {
+    // SAFETY: blst returns a pointer to a constant.
+    let generator = Point::sum_points(&[unsafe { *blst_p2_affine_generator() }]);
+    let (mut multiple, ones) = (generator, Fp2::load_exact([&create_constant(0, 1); _]));
+    let compute_line = |is_doubling| {
+        let line = match is_doubling {
+            true => multiple.double_point(&ones, &ones),
+            false => multiple.add_point(&generator, &ones, &ones),
+        };
+        let mut inverse = blst_fp2::default();
+        // SAFETY: both arguments are valid references.
+        unsafe { blst_fp2_inverse(&mut inverse, &line.store_exact()[3]) };
+        line.permute_lanes([0, 0, 0, 0, 0, 0, 4, 5]).multiply(&Fp2::load_exact([&inverse; _]))
+    };
+    iter_steps().map(compute_line).collect()
+}
+
 #[target_feature(enable = "avx512dq,avx512ifma")]
 fn run_miller_loop(
     keys: &[blst_p2_affine],
     hash: &blst_p1_affine,
     signature: &blst_p1_affine,
 ) -> Fp12 {
-    let generator_lines = GENERATOR_LINES.get_or_init(|| {
-        // SAFETY: blst returns a pointer to a constant.
-        Point::sum_points(&[unsafe { *blst_p2_affine_generator() }]).compute_lines()
-    });
     let [a, b, c, d] = [hash.x, hash.y, signature.x, signature.y]
         .map(|coordinate| blst_fp2 { fp: [coordinate, blst_fp::default()] });
-    let one = &create_constant(0, 1);
-    let points = Fp2::load_scaled([one, &a, &b, one, one, &c, &d, one]);
-    let points = points.scale([1, 1, 1, 0, 1, 1, -1, 0]).to_factor();
-    let mut product = Fp12::load(&blst_fp12::default());
-    for (first, second) in Point::sum_points(keys).compute_lines().iter().zip(generator_lines) {
-        if first.is_tangent {
+    let arguments =
+        Fp2::load_exact([&a, &a, &a, &a, &a, &b, &c, &d]).scale([0, 0, 0, 0, 1, 1, 1, -1]);
+    let key = Point::sum_points(keys);
+    let (mut multiple, mut product) = (key, Fp12::load(&blst_fp12::default()));
+    let generator_lines = GENERATOR_LINES.get_or_init(|| compute_generator_lines());
+    for (is_doubling, generator_line) in iter_steps().zip(generator_lines) {
+        let lines = if is_doubling {
             product = product.square();
-        }
-        let lines =
-            first.coefficients.select_lanes(&second.coefficients, [0, 1, 2, 0, 8, 9, 10, 0]);
-        let values = Fp2::sum_products(&[(&lines.to_factor(), &points)]).to_factor();
-        product = product.multiply_by_line(&values, 0).multiply_by_line(&values, 4);
+            multiple.double_point(generator_line, &arguments)
+        } else {
+            multiple.add_point(&key, generator_line, &arguments)
+        };
+        product = product.multiply_by_lines(&lines.to_factor());
     }
     product
 }
