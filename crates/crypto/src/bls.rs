@@ -6,12 +6,12 @@
 use bexley_types::{BlsPublicKey, BlsShare, BlsSignature, SignerBitmap, SigningMessage};
 use blst::{
     MultiPoint, blst_p2_affine,
-    min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature},
+    min_sig::{PublicKey, SecretKey, Signature},
 };
 
 use crate::{
     BlsKeySet, BlsSigner, SecretSeed,
-    pairing::{negate_key, sign_message, sum_keys, verify_equation},
+    pairing::{compute_subset_sums, negate_key, sign_message, sum_keys, verify_equation},
 };
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -44,7 +44,10 @@ impl BlsSigner for Signer {
     }
 }
 
-/// The sum of each subset of four consecutive members' keys, indexed by their bits of a bitmap.
+/// The table then takes 2 KB per member. With 8, it would take 6 KB and save a fifth of the sum.
+const GROUP_LENGTH: usize = 6;
+
+/// The sum of each subset of a group's keys, indexed by their bits of a bitmap.
 type SubsetSums = Vec<blst_p2_affine>;
 
 pub struct KeySet {
@@ -53,24 +56,12 @@ pub struct KeySet {
     total_key: blst_p2_affine,
 }
 
-fn compute_subset_sums(keys: &[PublicKey]) -> SubsetSums {
-    let mut sums = vec![AggregatePublicKey::from_public_key(&PublicKey::default())];
-    for key in keys {
-        for index in 0..sums.len() {
-            let mut sum = sums[index];
-            sum.add_public_key(key, false).expect("the key is not validated");
-            sums.push(sum);
-        }
-    }
-    sums.iter().map(|sum| sum.to_public_key().into()).collect()
-}
-
 impl KeySet {
     /// Returns `None` if `public_keys` is empty or holds a point that is not on the curve.
     pub fn decode(public_keys: &[BlsPublicKey]) -> Option<Self> {
-        let keys = public_keys.iter().map(|key| PublicKey::uncompress(&key.0).ok());
+        let keys = public_keys.iter().map(|key| PublicKey::uncompress(&key.0).ok().map(Into::into));
         let keys = keys.collect::<Option<Vec<_>>>()?;
-        let groups: Vec<_> = keys.chunks(4).map(compute_subset_sums).collect();
+        let groups: Vec<_> = keys.chunks(GROUP_LENGTH).map(compute_subset_sums).collect();
         let group_totals: Vec<_> = groups.iter().filter_map(|sums| sums.last().copied()).collect();
         let total_key = sum_keys(&group_totals).unwrap_or_default();
         (!keys.is_empty()).then_some(Self { member_count: keys.len(), groups, total_key })
@@ -80,9 +71,13 @@ impl KeySet {
     /// absentees' negated keys if those are fewer.
     fn list_key_terms(&self, signers: &SignerBitmap) -> Vec<blst_p2_affine> {
         let select_sums = |inversion_mask: u8| {
-            let nibbles = signers.0.iter().flat_map(|byte| [*byte, byte >> 4]);
-            self.groups.iter().zip(nibbles).filter_map(move |(sums, nibble)| {
-                let subset = usize::from(nibble ^ inversion_mask) & (sums.len() - 1);
+            let get_byte =
+                move |index: usize| signers.0.get(index).copied().unwrap_or(0) ^ inversion_mask;
+            self.groups.iter().enumerate().filter_map(move |(group_index, sums)| {
+                let (byte_index, shift) =
+                    (group_index * GROUP_LENGTH / 8, group_index * GROUP_LENGTH % 8);
+                let bits = u16::from_le_bytes([get_byte(byte_index), get_byte(byte_index + 1)]);
+                let subset = usize::from(bits >> shift) & (sums.len() - 1);
                 (subset != 0).then(|| sums[subset])
             })
         };

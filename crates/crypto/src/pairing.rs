@@ -14,9 +14,9 @@ use std::{
 use blst::{
     MultiPoint, blst_fp, blst_fp_add, blst_fp_cneg, blst_fp_mul, blst_fp2_cneg, blst_fp6,
     blst_fp12, blst_fp12_is_one, blst_fp12_mul_by_xy00z0, blst_fp12_sqr, blst_hash_to_g1, blst_p1,
-    blst_p1_affine, blst_p1_from_affine, blst_p1_to_affine, blst_p2_affine,
-    blst_p2_affine_generator, blst_p2_to_affine, blst_precompute_lines, blst_scalar,
-    blst_sign_pk2_in_g2,
+    blst_p1_affine, blst_p1_from_affine, blst_p1_to_affine, blst_p2, blst_p2_add_or_double_affine,
+    blst_p2_affine, blst_p2_affine_generator, blst_p2_to_affine, blst_precompute_lines,
+    blst_scalar, blst_sign_pk2_in_g2, p2_affines,
 };
 
 const LINE_COUNT: usize = 68;
@@ -86,6 +86,20 @@ pub fn negate_key(mut key: blst_p2_affine) -> blst_p2_affine {
     // SAFETY: the pointers come from a reference, and the output may alias the input.
     unsafe { blst_fp2_cneg(&raw mut key.y, &raw const key.y, true) };
     key
+}
+
+/// Returns the sum of each subset of `keys`. Bit `i` of its index tells whether it holds key `i`.
+pub fn compute_subset_sums(keys: &[blst_p2_affine]) -> Vec<blst_p2_affine> {
+    let mut sums = vec![blst_p2::default()];
+    for key in keys {
+        for index in 0..sums.len() {
+            let mut sum = blst_p2::default();
+            // SAFETY: every argument is a valid reference.
+            unsafe { blst_p2_add_or_double_affine(&mut sum, &sums[index], key) };
+            sums.push(sum);
+        }
+    }
+    p2_affines::from(&sums).as_slice().to_vec()
 }
 
 /// Returns `None` if the sum is at infinity, which blst encodes as zeros.
@@ -179,6 +193,17 @@ mod tests {
     use blst::min_sig::SecretKey;
 
     use super::*;
+
+    #[test]
+    fn subset_sums_include_opposite_and_equal_keys() {
+        let [p, q, r] =
+            [1, 2, 3].map(|seed| SecretKey::key_gen(&[seed; 32], b"").unwrap().sk_to_pk().into());
+        let keys = [p, q, negate_key(p), q, r, negate_key(r)];
+        for (subset, sum) in compute_subset_sums(&keys).into_iter().enumerate() {
+            let members = (0..keys.len()).filter(|bit| subset >> bit & 1 == 1).map(|bit| keys[bit]);
+            assert_eq!(sum, sum_keys(&members.collect::<Vec<_>>()).unwrap_or_default(), "{subset}");
+        }
+    }
 
     #[test]
     fn a_recent_hash_serves_only_its_own_tag_and_message() {
