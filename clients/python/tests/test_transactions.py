@@ -108,6 +108,7 @@ def test_unsafe_arguments_are_not_sent(client, trader):
         (bexley.Lock(0, 1, time.time_ns() // 1000), "does not count from 1970"),
         (bexley.SetLockDeadline(time.time_ns() // 1000), "does not count from 1970"),
         (bexley.TradingKey(bytes(32), int(time.time()) + 60), "in the past"),
+        (bexley.TradingKey(bytes(32), time.time_ns()), "in nanoseconds"),
     ]:
         with pytest.raises(GatewayError, match=message):
             trader.execute_operation(operation)
@@ -186,3 +187,9 @@ def test_repetition_by_nonce_reports_the_payment_that_executed(client, trader):
     first = trader.execute_operation(WITHDRAWAL)
     assert trader.execute_operation(WITHDRAWAL, nonce=0) == first
     assert get_available(client, trader) == 900
+
+
+@pytest.mark.parametrize("create_value", [bexley.ScheduleCancelAll, bexley.GoodTillTime])
+def test_time_in_nanoseconds_is_refused(create_value):
+    with pytest.raises(bexley.CodecError, match="in nanoseconds"):
+        create_value(time.time_ns())

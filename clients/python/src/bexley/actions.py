@@ -5,6 +5,13 @@ from enum import IntEnum
 from typing import ClassVar
 
 from .codec import U16, U32, U64, Bytes32, Bytes64, UnixTime64
+from .errors import CodecError
+from .times import NANOSECOND_TIMES
+
+
+def _refuse_nanoseconds(name: str, time: int | None) -> None:
+    if isinstance(time, int) and int(time) in NANOSECOND_TIMES:
+        raise CodecError(f"{name} {time} is in nanoseconds; it is a UnixTime in microseconds")
 
 
 class Side(IntEnum):
@@ -31,6 +38,9 @@ class GoodTillTime:
 
     VARIANT_INDEX: ClassVar[int] = 1
     expires_at: UnixTime64
+
+    def __post_init__(self) -> None:
+        _refuse_nanoseconds("expires_at", self.expires_at)
 
 
 @dataclass(frozen=True)
@@ -101,6 +111,9 @@ class ScheduleCancelAll:
 
     VARIANT_INDEX: ClassVar[int] = 4
     trigger_at: UnixTime64 | None
+
+    def __post_init__(self) -> None:
+        _refuse_nanoseconds("trigger_at", self.trigger_at)
 
 
 @dataclass(frozen=True)

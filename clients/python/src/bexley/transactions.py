@@ -18,7 +18,7 @@ from .codec import (
 from .errors import GatewayError
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes
-from .times import DAY_US, UnixTime
+from .times import DAY_US, NANOSECOND_TIMES, UnixTime
 
 _KEY_LIFETIME_US = 90 * DAY_US
 _MAX_LOCK_DURATION_US = 20 * 365 * DAY_US
@@ -188,6 +188,8 @@ def check_operation(operation: OwnerOperation | ExpiringOperation, genesis: Gene
             )
         case TradingKey(_, int(expires_at)) if expires_at < now:
             message = f"expires_at {expires_at} is in the past; it is a UnixTime in microseconds"
+        case TradingKey(_, int(expires_at)) if int(expires_at) in NANOSECOND_TIMES:
+            message = f"expires_at {expires_at} is in nanoseconds; it is a UnixTime in microseconds"
         case _:
             return
     raise GatewayError("transaction_failed", message, "invalid_argument")
