@@ -4,7 +4,7 @@ import time
 from typing import Self
 
 DAY_US = 86_400_000_000
-# The years 2001 to 2128 as `time.time_ns` returns them. As microseconds they would never be reached.
+# The years 2001 to 2128 in the unit of `time.time_ns`. As microseconds, they are never reached.
 NANOSECOND_TIMES = range(10**18, 5 * 10**18)
 
 
