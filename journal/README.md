@@ -67,6 +67,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | Entry | Subject |
 |---|---|
 | [replica-design](replica-design.md) | One chain engine for matchers and validators |
+| [committee-schedules](committee-schedules.md) | Why the two tiers share a committee type, and not a schedule |
 | [executor-ownership](executor-ownership.md) | Which thread owns each chain's state |
 | [consensus-components](consensus-components.md) | How the consensus core is divided |
 | [storage-layout](storage-layout.md) | The vote log, block segments and disk syncs |

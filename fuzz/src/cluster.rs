@@ -137,7 +137,7 @@ impl Cluster {
     pub fn submit_query(&mut self, recipient: usize, query: Query) {
         self.call_count += 1;
         let caller = Caller { connection_id: 1, call_id: self.call_count };
-        self.run_node(recipient, Some(Input::QueryReceived { caller, query }), Vec::new());
+        self.run_node(recipient, Some(Input::from_call(caller, query)), Vec::new());
     }
 
     /// Delivers each node's oldest completions, including those that they cause.

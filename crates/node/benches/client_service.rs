@@ -29,7 +29,7 @@ struct EchoReplica;
 
 impl Replica for EchoReplica {
     fn handle_input(&mut self, _: Now, input: Input, outputs: &mut Vec<Output>) {
-        if let Input::QueryReceived { caller, .. } = input {
+        if let Input::RequestReceived { caller, .. } | Input::QueryReceived { caller, .. } = input {
             outputs.push(Output::Respond { caller, response: Response::BatchAccepted });
         }
     }

@@ -4,8 +4,8 @@ use std::{net::IpAddr, ops::Range, sync::Arc};
 
 use bexley_matching::BookEvent;
 use bexley_types::{
-    BlockHeight, CertifiedBatch, Checkpoint, MonotonicTime, NodeKey, SettlementBlock, Store, Tier,
-    Timestamp,
+    BlockHeight, CertifiedBatch, Checkpoint, MonotonicTime, NodeKey, SettlementBlock,
+    SignedRequest, Store, Tier, Timestamp,
     client_protocol::{LogPosition, NodeStatus, Query, Response},
 };
 use bytes::Bytes;
@@ -39,7 +39,13 @@ pub enum Input {
         /// The host at the other end, if the link is open. An IPv6 host is its /64 prefix.
         source: Option<IpAddr>,
     },
-    /// Gets exactly one `Output::Respond`.
+    /// A trader's request, which executes after `predecessor_ids`. Gets exactly one `Output::Respond`.
+    RequestReceived {
+        caller: Caller,
+        signed: SignedRequest,
+        predecessor_ids: Vec<u64>,
+    },
+    /// Any other call of a client. Gets exactly one `Output::Respond`.
     QueryReceived {
         caller: Caller,
         query: Query,
@@ -51,6 +57,21 @@ pub enum Input {
     JobCompleted(JobResult),
     /// Repeats every second while the disk of the data directory is almost full.
     DiskSpaceLow,
+}
+
+impl Input {
+    /// The client protocol sends requests and reads alike as a `Query`.
+    pub fn from_call(caller: Caller, query: Query) -> Self {
+        match query {
+            Query::SubmitRequest(signed) => {
+                Self::RequestReceived { caller, signed, predecessor_ids: Vec::new() }
+            }
+            Query::SubmitRequestAfter { signed, predecessor_ids } => {
+                Self::RequestReceived { caller, signed, predecessor_ids }
+            }
+            query => Self::QueryReceived { caller, query },
+        }
+    }
 }
 
 /// Writes take effect in the order of the outputs.

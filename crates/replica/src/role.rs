@@ -162,13 +162,7 @@ impl Replica for RoleReplica {
                 context.environment.set_link_state(&peer, is_connected, source);
                 self.role.handle_link_change(context, &peer, is_connected);
             }
-            Input::QueryReceived { caller, query: Query::SubmitRequest(signed) } => {
-                self.role.submit_request(context, caller, signed, Vec::new());
-            }
-            Input::QueryReceived {
-                caller,
-                query: Query::SubmitRequestAfter { signed, predecessor_ids },
-            } => {
+            Input::RequestReceived { caller, signed, predecessor_ids } => {
                 if predecessor_ids.len() > MAX_PREDECESSOR_COUNT {
                     let reason = format!("predecessor_ids exceeds {MAX_PREDECESSOR_COUNT} items");
                     context.send_response(caller, Response::Error(CallError::Malformed { reason }));

@@ -103,7 +103,7 @@ impl QueryRouter {
                 let call =
                     PendingCall { destination, cost, refusal_cost, received_at, acked_height };
                 let caller = pending.insert_call(connection_id, call);
-                inputs.push((Input::QueryReceived { caller, query }, cost));
+                inputs.push((Input::from_call(caller, query), cost));
             } else {
                 context.metrics.queries_overloaded.inc();
                 let refusal =

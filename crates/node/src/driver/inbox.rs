@@ -22,7 +22,7 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 struct InboxState {
     completions: Vec<Input>,
-    /// Each `Input::QueryReceived` with its cost.
+    /// The input for each call of a client, with its cost.
     queries: VecDeque<(Input, usize)>,
     stop_request: Option<Result<(), NodeError>>,
     is_sleeping: bool,

@@ -61,11 +61,16 @@ struct ScriptedReplica {
     status: NodeStatus,
 }
 
+fn is_answered_at_once(input: &Input) -> bool {
+    !matches!(input, Input::RequestReceived { signed, .. } if Some(signed) != create_trigger().get_request())
+}
+
 impl Replica for ScriptedReplica {
     fn handle_input(&mut self, _: Now, input: Input, outputs: &mut Vec<Output>) {
         match input {
-            Input::QueryReceived { caller, query }
-                if query == Query::GetStatus || query == create_trigger() =>
+            Input::QueryReceived { caller, query: Query::GetStatus }
+            | Input::RequestReceived { caller, .. }
+                if is_answered_at_once(&input) =>
             {
                 outputs.append(&mut self.outputs.lock());
                 let response = Response::Status(Box::new(self.get_status()));
@@ -194,6 +199,11 @@ impl TestNode {
     pub async fn receive_query(&mut self) -> (Caller, Query) {
         match self.receive_input().await {
             Input::QueryReceived { caller, query } => (caller, query),
+            Input::RequestReceived { caller, signed, predecessor_ids } => match predecessor_ids[..]
+            {
+                [] => (caller, Query::SubmitRequest(signed)),
+                _ => (caller, Query::SubmitRequestAfter { signed, predecessor_ids }),
+            },
             _ => panic!("expected a query"),
         }
     }

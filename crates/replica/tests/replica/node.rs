@@ -161,7 +161,7 @@ impl TestNode {
 
     pub fn send_query(&mut self, query: Query) -> Response {
         let caller = Caller { connection_id: 0, call_id: 0 };
-        self.handle_input(Input::QueryReceived { caller, query });
+        self.handle_input(Input::from_call(caller, query));
         self.response.take().expect("no execution job is pending")
     }
 

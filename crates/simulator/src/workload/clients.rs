@@ -85,7 +85,7 @@ impl Simulation {
         if let Some(node) = self.random.choose_optional(&candidates) {
             let call_id = self.checkers.calls.record_call(node, query.clone());
             let caller = Caller { connection_id: self.random.draw_integer(0..4), call_id };
-            let event = ProcessEvent::Input(Input::QueryReceived { caller, query }.into());
+            let event = ProcessEvent::Input(Input::from_call(caller, query).into());
             self.schedule_process_event(node, self.get_now_us(), event);
         }
     }
