@@ -109,7 +109,7 @@ impl Harness {
         let proxy = start_proxy(start_gateway(Some(genesis.clone()), &directory));
         let options = AdapterOptions {
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
-            gateway_url: format!("http://{proxy}"),
+            gateway_urls: vec![format!("http://{proxy}")],
             state_directory: directory.path().join("adapter"),
             max_slippage_bps: 100,
         };
