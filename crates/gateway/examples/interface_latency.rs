@@ -1,4 +1,4 @@
-//! Times the ack of the same request through the SDK, REST and the WebSocket, in turn.
+//! Times the ack of the same request through the SDK, REST and the WebSocket, in turn, and two reads.
 //!
 //! `scripts/interface-benchmark` runs it.
 
@@ -10,10 +10,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use bexley_client::{Client, Trader};
+use bexley_client::{Client, NodeConnection, Trader};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_node::read_genesis;
-use bexley_types::*;
+use bexley_types::{client_protocol::Query, *};
 use clap::Parser;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -22,6 +22,7 @@ use tokio_tungstenite::tungstenite::{self, Message, WebSocket};
 const ACCOUNT: AccountId = AccountId(0);
 /// Longer than an order log block, so that a request does not arrive at a fixed phase of one.
 const MAX_PAUSE_US: u64 = 10_000;
+const READ_COUNT: usize = 300;
 
 #[derive(Parser)]
 struct Options {
@@ -100,6 +101,32 @@ fn connect_interfaces(options: &Options) -> Result<Interfaces> {
     })
 }
 
+/// A read of an order waits for the matcher's executor, and one of its status does not.
+fn print_read_times(Interfaces { runtime, client, .. }: &Interfaces) -> Result<()> {
+    let _guard = runtime.enter();
+    let endpoint = (&client.get_matcher_set().members[0]).into();
+    let node = NodeConnection::open(endpoint, *client.get_chain_id());
+    let (client_order_id, min_log_height) = (ClientOrderId(0), BlockHeight(0));
+    let order_query = Query::GetOrder { account: ACCOUNT, client_order_id, min_log_height };
+    for (name, query) in [("Status read", Query::GetStatus), ("Order read", order_query)] {
+        let mut times_ms = Vec::new();
+        for _ in 0..READ_COUNT {
+            thread::sleep(Duration::from_micros(rand::random_range(0..MAX_PAUSE_US)));
+            let started_at = Instant::now();
+            runtime.block_on(node.query(query.clone()))?;
+            times_ms.push(started_at.elapsed().as_secs_f64() * 1e3);
+        }
+        print_percentiles(name, times_ms);
+    }
+    Ok(())
+}
+
+fn print_percentiles(label: &str, mut times_ms: Vec<f64>) {
+    times_ms.sort_by(f64::total_cmp);
+    let [p50, p99] = [50, 99].map(|percent| times_ms[times_ms.len() * percent / 100]);
+    println!("{label:>28}: p50 {p50:6.2} ms, p99 {p99:6.2} ms");
+}
+
 fn main() -> Result<()> {
     let options = Options::parse();
     let mut interfaces = connect_interfaces(&options)?;
@@ -123,11 +150,9 @@ fn main() -> Result<()> {
                 times_ms.push(started_at.elapsed().as_secs_f64() * 1e3);
             }
         }
-        for ((name, _), mut times_ms) in submitters.into_iter().zip(times_ms) {
-            times_ms.sort_by(f64::total_cmp);
-            let [p50, p99] = [50, 99].map(|percent| times_ms[times_ms.len() * percent / 100]);
-            println!("{name:<17} {order_count:>3} orders: p50 {p50:6.2} ms, p99 {p99:6.2} ms");
+        for ((name, _), times_ms) in submitters.into_iter().zip(times_ms) {
+            print_percentiles(&format!("{name:<17} {order_count:>3} orders"), times_ms);
         }
     }
-    Ok(())
+    print_read_times(&interfaces)
 }
