@@ -89,11 +89,13 @@ impl CallHandler<'_> {
                 Ok(Some(frame)) => frame,
                 outcome => break outcome,
             };
-            self.handle_frame(&frame);
+            let is_request = self.handle_frame(&frame);
             group_bytes += size_of_val(&frame) + frame.len();
-            if !reader.has_buffered_frame() {
+            // One buffer can hold thousands of other frames, and each may cause a pause.
+            if !(is_request && reader.has_buffered_frame()) {
                 self.submit_queries();
-                if std::mem::take(&mut group_bytes) >= YIELD_BYTES {
+                if group_bytes >= YIELD_BYTES {
+                    group_bytes = 0;
                     tokio::task::yield_now().await;
                 }
                 self.throttle.wait_until_readable().await;
@@ -114,16 +116,19 @@ impl CallHandler<'_> {
         context.router.submit_queries(context, self.connection_id, queries);
     }
 
-    fn handle_frame(&mut self, frame: &[u8]) {
+    /// Returns whether the frame submits a request.
+    fn handle_frame(&mut self, frame: &[u8]) -> bool {
         self.service.context.metrics.client_received_bytes.inc_by(frame.len() as u64);
         let ClientFrame { call_id, call } = match decode_value(frame) {
             Ok(frame) => frame,
             Err(error) => {
                 let call_id =
                     frame.first_chunk().map_or(UNKNOWN_CALL_ID, |id| u64::from_le_bytes(*id));
-                return self.refuse_call(call_id, CallError::Malformed { reason: error.reason });
+                self.refuse_call(call_id, CallError::Malformed { reason: error.reason });
+                return false;
             }
         };
+        let is_request = matches!(&call, Call::Query(query) if query.get_request().is_some());
         match call {
             Call::Query(query) if is_paced_read(&query) => {
                 if !self.reads.push_read(call_id, query) {
@@ -148,6 +153,7 @@ impl CallHandler<'_> {
             }
             Call::Unsubscribe => self.subscriptions.end_subscription(call_id),
         }
+        is_request
     }
 
     fn refuse_call(&self, call_id: u64, error: CallError) {
