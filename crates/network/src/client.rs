@@ -192,6 +192,10 @@ impl FrameReader {
         !self.results.is_empty()
     }
 
+    pub fn count_buffered_frames(&self) -> usize {
+        self.results.len()
+    }
+
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<()> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);

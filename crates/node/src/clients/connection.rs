@@ -18,6 +18,9 @@ use super::{
 
 /// After a group of this size, the writer and the other connections run first.
 const YIELD_BYTES: usize = 16 << 10;
+/// More than the requests of one socket read. A paused connection that holds more is closed, because
+/// a short frame takes ten times its length in memory.
+const MAX_PAUSED_FRAME_COUNT: usize = 512;
 /// Frames are copied into the TLS buffer in groups of this size.
 const FLUSH_BYTES: usize = 64 << 10;
 /// A flush gets this long, and a further microsecond per byte.
@@ -97,6 +100,12 @@ impl CallHandler<'_> {
                 if group_bytes >= YIELD_BYTES {
                     group_bytes = 0;
                     tokio::task::yield_now().await;
+                }
+                if reader.count_buffered_frames() > MAX_PAUSED_FRAME_COUNT
+                    && self.throttle.is_paused()
+                {
+                    context.metrics.record_dropped_client("flood");
+                    break Ok(None);
                 }
                 self.throttle.wait_until_readable().await;
             }

@@ -80,6 +80,10 @@ impl Throttle {
         backlog.saturating_sub(FREE_BACKLOG).min(MAX_ANSWER_DELAY)
     }
 
+    pub(super) fn is_paused(&self) -> bool {
+        *self.paused_until.lock() > Instant::now()
+    }
+
     pub(super) async fn wait_until_readable(&self) {
         let paused_until = *self.paused_until.lock();
         if paused_until > Instant::now() {
