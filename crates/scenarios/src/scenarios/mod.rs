@@ -12,11 +12,14 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use bexley_cluster::InitOptions;
-use bexley_types::MAX_VALIDATOR_COUNT;
+use bexley_types::{GovernanceOperation, MAX_VALIDATOR_COUNT, RulesVersion};
 use clap::{Args, ValueEnum, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::harness::{Deployment, Harness, Report};
+
+/// At 60,000 fills/s the load's busiest account sends 23 times the default allowance.
+const LOAD_ALLOWANCE_MULTIPLIER: u32 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Scenario {
@@ -117,6 +120,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
     let RunArguments { name, size, rate, validators, matchers, directory, keep_directory, .. } =
         arguments;
     let report = Report::new(size == Size::Full);
+    let needs_allowance = directory.is_some() && name != Scenario::Flood;
     let (deployment, account_count) = if let Some(directory) = directory {
         let is_supported = matches!(
             name,
@@ -160,7 +164,16 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
         cluster.manifest.market_count,
         cluster.directory.display()
     ));
-    Harness::start(deployment, report, account_count, rate).await
+    let harness = Harness::start(deployment, report, account_count, rate).await?;
+    if needs_allowance && harness.get_client().get_ledger().await?.rules_version >= RulesVersion::V2
+    {
+        let operation = GovernanceOperation::SetAllowance {
+            account: None,
+            multiplier: LOAD_ALLOWANCE_MULTIPLIER,
+        };
+        harness.execute_governance(operation).await?;
+    }
+    Ok(harness)
 }
 
 fn create_options(size: Size) -> InitOptions {
@@ -172,7 +185,7 @@ fn create_options(size: Size) -> InitOptions {
         archive_validators: size.select_value(2, 7),
         archive_matchers: 2,
         gateways: 0,
-        allowance_multiplier: 1_000,
+        allowance_multiplier: LOAD_ALLOWANCE_MULTIPLIER,
         reference_price_ticks: None,
         ..InitOptions::new("")
     }
