@@ -161,6 +161,9 @@ At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Cou
 the first failure came at seed 309 for the missing timestamp check, at 21 for trusting a lost vote
 log, and within the first 9 seeds for the others.
 
+At `3081e7f`, with a new kind of fault that changes every seed's schedule, the script found 24 of 25. It stops at the first failure of any
+checker, and reported `stale-preexecution` as missed. Run by itself on `d2fb382`, that bug fails its expected checker in 4 of the first 25 seeds.
+
 After the history retention fixes, all 18 were caught again. The two new ones, a false confirmation of a closed
 generation and a disabled scrub, failed first at seeds 1303 and 22.
 
