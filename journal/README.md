@@ -58,6 +58,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [retired-key-blocks](retired-key-blocks.md) | Order log blocks that retired keys forged |
 | [fixed-validator-set](fixed-validator-set.md) | Why release 0.1.0 could not change its validators |
 | [validator-changes](validator-changes.md) | How the validator set changes |
+| [address-records](address-records.md) | How a node announces a new address |
 | [restart](restart.md) | Restarting after more than f validators lose their disks |
 | [book-start-durability](book-start-durability.md) | Why a matcher stores its first books, and a sealed block, before it signs |
 | [rules-versions](rules-versions.md) | How the rules change on a running chain |

@@ -35,8 +35,19 @@ have voted, so the member also skips the recovery round, whose retry interval is
 | 6 of 2,500 | Archives that were down for two changes knew only validators that had stopped, and stranded every node that relied on them. | The leader tells archives and matchers the epoch every 2 s, and they fetch the handovers from it. |
 | 4 of 2,500 | A joining member that caught up slowly kept asking the previous set, which had stopped. | A follower whose publisher is silent asks the archives too, and an announcement of an unknown epoch makes it fetch the handovers. |
 
+## Retired keys
+
+| Question | Option | Result |
+|---|---|---|
+| When a node erases its key | When it commits its epoch's last block | A power loss can destroy every copy of that finalization, and no quorum could sign it again. |
+| | When it commits a block of the new set (chosen) | A quorum of the new set then holds the handover. |
+| What expires | Genesis too, as in CometBFT's trusting period | Every program that has only `genesis.json` would stop 30 days after launch, even on a chain whose validators never changed. |
+| | A stored anchor, 30 days after its last use (chosen) | A client that was offline for long is told to get a current anchor. A first use still trusts genesis. |
+
+A retired archive that lost its disk would find itself in the genesis set without its key, which stops a start. The empty file
+`has-erased-key` tells that case from a wrong key directory.
+
 ## Not built
 
-Anchors do not expire. An expiry would stop a client that has only `genesis.json` from ever connecting to an old chain.
 A proof of an ended epoch still trusts that epoch's keys: removing that needs an accumulator of all block digests, and
 a path to it in each proof.

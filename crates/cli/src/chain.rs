@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bexley_client::{AccountCredentials, Client, ClientOptions, Trader};
+use bexley_client::{
+    AccountCredentials, Client, ClientOptions, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS, Trader,
+};
 use bexley_cluster::{
     AnchorFile, Cluster, DIRECTORY_VARIABLE,
     keys::load_signer,
@@ -52,6 +54,9 @@ pub struct ChainOptions {
         hide_env_values = true
     )]
     directory: Option<PathBuf>,
+    /// Refuse an older anchor-*.json beside --genesis, because its validators may have retired
+    #[arg(long, global = true, value_name = "DAYS", default_value_t = DEFAULT_MAX_ANCHOR_AGE_DAYS)]
+    max_anchor_age_days: u32,
 }
 
 impl ChainOptions {
@@ -94,7 +99,11 @@ impl ChainOptions {
 
     /// A command sends one request, so it takes no ack on one matcher's word.
     pub async fn connect_client(&self) -> Result<Client> {
-        let options = ClientOptions { requires_ack_quorum: true, ..ClientOptions::default() };
+        let options = ClientOptions {
+            requires_ack_quorum: true,
+            max_anchor_age: DAY * self.max_anchor_age_days,
+            ..ClientOptions::default()
+        };
         self.open_anchor()?.connect_client(options).await
     }
 

@@ -12,6 +12,7 @@ use bexley_types::{
     decode_value,
 };
 use borsh::BorshSerialize;
+use futures_util::future::select_ok;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,11 +25,19 @@ const MAX_FRAMES_PER_FLUSH: usize = 512;
 pub struct NodeEndpoint {
     pub address: String,
     pub node_key: NodeKey,
+    /// From the node's address record. It is dialed together with `address`.
+    pub announced_address: Option<String>,
+}
+
+impl NodeEndpoint {
+    pub fn new(address: String, node_key: NodeKey) -> Self {
+        Self { address, node_key, announced_address: None }
+    }
 }
 
 impl From<&Member> for NodeEndpoint {
     fn from(member: &Member) -> Self {
-        Self { address: member.client_address.clone(), node_key: member.node_key }
+        Self::new(member.client_address.clone(), member.node_key)
     }
 }
 
@@ -68,7 +77,10 @@ async fn run_channel<Tag: Copy>(
     tag: Tag,
     incoming: &mpsc::Sender<ChannelEvent<Tag>>,
 ) -> Result<Infallible, ChannelError> {
-    let (reader, writer) = connect_to_node(&endpoint.address, &endpoint.node_key, chain_id).await?;
+    let announced = endpoint.announced_address.iter().filter(|it| **it != endpoint.address);
+    let dials = (announced.chain([&endpoint.address]))
+        .map(|address| Box::pin(connect_to_node(address, &endpoint.node_key, chain_id)));
+    let (reader, writer) = select_ok(dials.collect::<Vec<_>>()).await?.0;
     tokio::select! {
         result = read_frames(reader, tag, incoming) => result,
         result = write_frames(writer, frames) => result,

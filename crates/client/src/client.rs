@@ -28,14 +28,19 @@ impl Client {
 
     pub async fn connect_with_options(
         genesis: GenesisHeader,
-        options: ClientOptions,
+        mut options: ClientOptions,
     ) -> Result<Self, ClientError> {
+        let anchor = options.anchor.take();
+        anchor.iter().try_for_each(|anchor| anchor.check_age(options.max_anchor_age))?;
+        let (handovers, address_records) =
+            anchor.map(|anchor| (anchor.handovers, anchor.address_records)).unwrap_or_default();
         let create_directory = move || {
             let verifier = Verifier::new(&genesis)?;
-            verifier.add_handovers(&options.validator_handovers)?;
+            verifier.add_handovers(&handovers)?;
             Ok::<_, VerificationError>(Directory::new(genesis, options, verifier))
         };
         let directory = Arc::new(run_blocking(create_directory).await?);
+        directory.add_address_records(address_records).await;
         directory.read_initial_ledger().await?;
         Ok(Self { submissions: SubmissionQueue::start(directory.clone(), None), directory })
     }

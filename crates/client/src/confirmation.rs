@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Client, ClientError, NodeConnection, NodeEndpoint, directory::Directory, error::match_response,
+    Client, ClientError, NodeEndpoint, directory::Directory, error::match_response,
     options::compute_failover_delay,
 };
 
@@ -145,7 +145,7 @@ impl Directory {
     ) -> Result<Response, ClientError> {
         let node = match member_count <= MAX_CONCURRENT_READ_COUNT {
             true => self.get_connection(endpoint),
-            false => NodeConnection::open(endpoint, self.chain_id),
+            false => self.open_connection(endpoint),
         };
         let query_until_current = async {
             let mut retry_count = 0;

@@ -10,11 +10,12 @@ use std::{
     },
 };
 
+use bexley_crypto::AddressBook;
 use bexley_types::{
-    Block, BlockHeight, ChainId, GenesisHeader, MatcherSet, Member,
+    Block, BlockHeight, ChainId, GenesisHeader, MatcherSet, Member, NodeKey,
     client_protocol::{LedgerView, Query, Response},
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout_at},
@@ -43,6 +44,7 @@ pub(crate) struct Directory {
     pub log_height: SeenHeight,
     pub acked_heights: AckedHeights,
     pub verifier: Arc<Verifier>,
+    pub addresses: RwLock<AddressBook>,
     pub matcher_set: watch::Sender<Arc<MatcherSet>>,
     /// Asks `follow_ledger` to read the ledger now.
     pub refresh_signal: Notify,
@@ -55,7 +57,7 @@ pub(crate) struct Directory {
     node_offset: usize,
     /// The current index of each `NodeGroup`.
     cursors: [AtomicUsize; 4],
-    connections: Mutex<HashMap<NodeEndpoint, NodeConnection>>,
+    connections: Mutex<HashMap<NodeKey, NodeConnection>>,
 }
 
 impl Directory {
@@ -71,6 +73,7 @@ impl Directory {
             verifier: Arc::new(verifier),
             ledger_timestamp: AtomicU64::new(0),
             refresh_signal: Notify::new(),
+            addresses: RwLock::default(),
             ledger: Mutex::default(),
             recent_blocks: Mutex::default(),
             node_offset: rand::random::<u16>().into(),
@@ -114,18 +117,23 @@ impl Directory {
     pub fn get_connection(&self, endpoint: NodeEndpoint) -> NodeConnection {
         let mut connections = self.connections.lock();
         connections.retain(|_, connection| !connection.is_closed());
-        let entry = connections.entry(endpoint);
-        entry.or_insert_with_key(|key| NodeConnection::open(key.clone(), self.chain_id)).clone()
+        let entry = connections.entry(endpoint.node_key);
+        entry.or_insert_with(|| self.open_connection(endpoint)).clone()
+    }
+
+    /// Returns a connection that no other call shares.
+    pub fn open_connection(&self, endpoint: NodeEndpoint) -> NodeConnection {
+        NodeConnection::open(self.locate_node(endpoint), self.chain_id)
     }
 
     pub fn discard_connection(&self, connection: &NodeConnection) {
-        self.connections.lock().remove(connection.get_endpoint());
+        self.connections.lock().remove(&connection.get_endpoint().node_key);
     }
 
     /// Moves `group` to its next node.
     pub fn skip_node(&self, group: NodeGroup) {
         let index = self.cursors[group as usize].fetch_add(1, Relaxed);
-        self.connections.lock().remove(&self.select_node(group, index));
+        self.connections.lock().remove(&self.select_node(group, index).node_key);
     }
 
     /// Runs `attempt` on successive nodes until it succeeds or `operation_timeout` passes.

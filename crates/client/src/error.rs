@@ -82,6 +82,10 @@ pub enum ClientError {
         /// A validator's claim, which no block confirms.
         refusal: Option<TransactionError>,
     },
+    #[error(
+        "the anchor is {age_days} days old, above the limit of {max_age_days}, so its validators may have retired; get a current one from the operators"
+    )]
+    AnchorExpired { age_days: u64, max_age_days: u64 },
     #[error("{0} was not found")]
     NotFound(String),
 }

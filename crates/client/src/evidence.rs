@@ -158,7 +158,7 @@ impl Directory {
         let sample = validators.chain(matchers.choose_multiple(&mut rand::rng(), matcher_count));
         let mut reads: FuturesUnordered<_> = sample
             .map(|member| async {
-                let node = NodeConnection::open(member.into(), self.chain_id);
+                let node = self.open_connection(member.into());
                 self.read_node_ledger(node, BlockHeight(0)).await
             })
             .collect();
@@ -169,6 +169,7 @@ impl Directory {
     /// Reads the ledger, from several nodes if the first one's is old.
     pub async fn read_initial_ledger(&self) -> Result<(), ClientError> {
         self.read_ledger().await?;
+        self.refresh_addresses().await;
         self.sample_ledgers().await;
         Ok(())
     }
@@ -201,6 +202,7 @@ impl Directory {
             let previous_height = self.get_cached_ledger().height;
             match self.read_ledger().await {
                 Ok(view) if view.height > previous_height && self.is_ledger_recent() => {
+                    self.refresh_addresses().await;
                     advanced_at = Instant::now();
                 }
                 // A node that is partitioned, or that replays old headers, would hide a rotation.

@@ -3,6 +3,7 @@
 //! Blocks, transaction outcomes, final fills and proofs are verified from the genesis header.
 //! `docs/sdk.md` lists what each other answer rests on.
 
+mod anchor;
 mod channel;
 mod client;
 mod confirmation;
@@ -21,6 +22,7 @@ mod transactions;
 mod validators;
 mod verification;
 
+pub use anchor::*;
 pub use channel::NodeEndpoint;
 pub use client::Client;
 pub use confirmation::{AccountCredentials, IssuerCredentials};

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_types::{NodeKey, SignedRequest, ValidatorHandover, client_protocol::Response};
+use bexley_types::{NodeKey, SignedRequest, client_protocol::Response};
+
+use crate::{Anchor, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -27,9 +29,11 @@ pub struct ClientOptions {
     pub ledger_refresh_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
-    /// The result of an earlier `Verifier::get_handovers`. With it, the client finds the validators
-    /// after those of genesis are gone, and takes nothing new from keys that are retired.
-    pub validator_handovers: Vec<Arc<ValidatorHandover>>,
+    /// The result of an earlier `Client::get_anchor`. With `None`, the client trusts the validators
+    /// of genesis, whatever their age.
+    pub anchor: Option<Anchor>,
+    /// An older `anchor` is refused, because its validators may have retired and lost their keys.
+    pub max_anchor_age: Duration,
 }
 
 impl Default for ClientOptions {
@@ -44,7 +48,8 @@ impl Default for ClientOptions {
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
             attempt_observer: None,
-            validator_handovers: Vec::new(),
+            anchor: None,
+            max_anchor_age: DAY * DEFAULT_MAX_ANCHOR_AGE_DAYS,
         }
     }
 }

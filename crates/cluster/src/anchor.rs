@@ -1,25 +1,24 @@
-//! The anchor file: the validator handovers that commands have verified, beside `genesis.json`.
+//! The anchor file: the SDK's `Anchor`, which the commands keep beside `genesis.json`.
 //!
 //! With it, a command reaches a network whose genesis validators are gone, refuses what retired
-//! keys sign, and verifies a proof offline. It is verified on each use, so anyone may supply it.
+//! keys sign, and verifies a proof offline. It exists once the validators or an address have changed.
 
 use std::{
     io::Write,
     path::{Path, PathBuf},
-    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
-use bexley_client::{Client, ClientOptions, Verifier};
+use bexley_client::{Anchor, Client, ClientError, ClientOptions, Verifier};
 use bexley_terminal::files::{add_version, read_versioned_file};
-use bexley_types::{GenesisHeader, ValidatorHandover};
-use serde::{Deserialize, Serialize};
+use bexley_types::{GenesisHeader, SECOND_US};
 use tempfile::NamedTempFile;
 
-#[derive(Serialize, Deserialize)]
-struct AnchorContent {
-    handovers: Vec<Arc<ValidatorHandover>>,
-}
+use crate::manifest::MANIFEST_FILE;
+
+/// The least advance of `verified_at` for which the file is rewritten.
+const RENEWAL_INTERVAL_US: u64 = 3_600 * SECOND_US;
 
 pub struct AnchorFile {
     pub path: PathBuf,
@@ -33,36 +32,43 @@ impl AnchorFile {
         Self { path: directory.join(format!("anchor-{}.json", &chain_id[..8])), genesis }
     }
 
-    pub(crate) fn read_handovers(&self) -> Result<Vec<Arc<ValidatorHandover>>> {
-        match self.path.exists() {
-            true => Ok(read_versioned_file::<AnchorContent>(&self.path)?.handovers),
-            false => Ok(Vec::new()),
-        }
+    pub(crate) fn read_anchor(&self) -> Result<Option<Anchor>> {
+        self.path.exists().then(|| read_versioned_file(&self.path)).transpose()
     }
 
+    /// It takes an anchor of any age, because a proof names the epoch whose keys it trusts.
     pub fn create_verifier(&self) -> Result<Verifier> {
         let verifier = Verifier::new(&self.genesis)?;
-        (verifier.add_handovers(&self.read_handovers()?))
+        let handovers = self.read_anchor()?.map(|anchor| anchor.handovers);
+        (verifier.add_handovers(&handovers.unwrap_or_default()))
             .with_context(|| format!("{} is invalid", self.path.display()))?;
         Ok(verifier)
     }
 
-    /// Starts from the stored handovers, and stores the newer ones that the nodes prove.
-    pub async fn connect_client(&self, options: ClientOptions) -> Result<Client> {
-        let options = ClientOptions { validator_handovers: self.read_handovers()?, ..options };
-        let client = Client::connect_with_options(self.genesis.clone(), options).await;
-        let client = client.context("cannot reach the chain")?;
-        self.store_handovers(client.get_verifier());
+    /// Starts from the stored anchor, and stores the newer one that the nodes prove.
+    pub async fn connect_client(&self, mut options: ClientOptions) -> Result<Client> {
+        options.anchor = self.read_anchor()?;
+        // A generated cluster's directory holds every validator's key.
+        if self.path.with_file_name(MANIFEST_FILE).exists() {
+            options.max_anchor_age = Duration::MAX;
+        }
+        let client = match Client::connect_with_options(self.genesis.clone(), options).await {
+            Err(error @ ClientError::AnchorExpired { .. }) => {
+                Err(error).with_context(|| format!("{} has expired", self.path.display()))?
+            }
+            result => result.context("cannot reach the chain")?,
+        };
+        self.store_anchor(&client);
         Ok(client)
     }
 
-    /// Does nothing unless `verifier` has more handovers. A failure costs only a later download.
-    pub fn store_handovers(&self, verifier: &Verifier) {
-        let handovers = verifier.get_handovers();
+    /// Does nothing unless `client` knows more than the file. A failure only prints a warning.
+    pub fn store_anchor(&self, client: &Client) {
+        let anchor = client.get_anchor();
         let write_file = || -> Result<()> {
-            if handovers.len() > self.read_handovers()?.len() {
+            if is_newer(&anchor, self.read_anchor()?.as_ref()) {
                 let mut file = NamedTempFile::new_in(self.path.parent().expect("it has a name"))?;
-                file.write_all(add_version(&AnchorContent { handovers })?.to_string().as_bytes())?;
+                file.write_all(add_version(&anchor)?.to_string().as_bytes())?;
                 file.as_file().sync_all()?;
                 file.persist(&self.path)?;
             }
@@ -72,4 +78,19 @@ impl AnchorFile {
             eprintln!("warning: cannot write {}: {error:#}", self.path.display());
         }
     }
+}
+
+fn is_newer(anchor: &Anchor, stored: Option<&Anchor>) -> bool {
+    let Some(stored) = stored else {
+        return !(anchor.handovers.is_empty() && anchor.address_records.is_empty());
+    };
+    anchor
+        .handovers
+        .len()
+        .cmp(&stored.handovers.len())
+        .then_with(|| {
+            let is_due = anchor.verified_at.get_us_since(stored.verified_at) > RENEWAL_INTERVAL_US;
+            (is_due || anchor.address_records != stored.address_records).cmp(&false)
+        })
+        .is_gt()
 }

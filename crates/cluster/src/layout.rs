@@ -253,13 +253,16 @@ impl NodeLayout {
             node_key: keys.ensure_node_key()?,
             peer_address: self.host.format_address(self.first_port),
             client_address: self.host.format_address(self.first_port + 1),
+            announced_address: None,
             metrics_address: self.host.format_address(self.first_port + 2),
             is_archive: self.is_archive,
             url: (self.gateway.as_ref()).map(|settings| {
                 format!("http://{}", self.host.format_address(settings.http_address.port()))
             }),
         };
-        if self.role == NodeRole::Matcher {
+        let can_rotate = self.role == NodeRole::Matcher
+            || (self.role == NodeRole::Validator && options.standby_validators > 0);
+        if can_rotate {
             let epoch_count =
                 options.prepared_epochs.unwrap_or(if options.hosts.is_some() { 8 } else { 0 });
             (1..=epoch_count)

@@ -9,7 +9,7 @@
 //! Paths inside the directory are relative, so it can be copied to another host.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -60,6 +60,9 @@ pub struct NodeEntry {
     pub node_key: NodeKey,
     pub peer_address: String,
     pub client_address: String,
+    /// The client address in the node's address record, if the anchor file has one.
+    #[serde(skip)]
+    pub announced_address: Option<String>,
     /// Serves `/metrics` and `/health`.
     pub metrics_address: String,
     /// A validator archives the settlement chain, and a matcher the order log.
@@ -71,7 +74,8 @@ pub struct NodeEntry {
 
 impl NodeEntry {
     pub fn get_endpoint(&self) -> NodeEndpoint {
-        NodeEndpoint { address: self.client_address.clone(), node_key: self.node_key }
+        let endpoint = NodeEndpoint::new(self.client_address.clone(), self.node_key);
+        NodeEndpoint { announced_address: self.announced_address.clone(), ..endpoint }
     }
 }
 
@@ -108,8 +112,13 @@ impl Cluster {
         let genesis = Arc::new(read_genesis(path)?);
         let mut directory = std::path::absolute(path)?;
         directory.pop();
-        let handovers = AnchorFile::new(&directory, (*genesis).clone()).read_handovers()?;
-        let later_validators = handovers.iter().flat_map(|handover| &handover.change.added);
+        let anchor = AnchorFile::new(&directory, (*genesis).clone()).read_anchor()?;
+        let handovers = anchor.iter().flat_map(|anchor| &anchor.handovers);
+        let later_validators = handovers.flat_map(|handover| &handover.change.added);
+        let announced_addresses: BTreeMap<_, _> =
+            (anchor.iter().flat_map(|it| &it.address_records))
+                .map(|signed| (signed.record.node_key, &signed.record.client_address))
+                .collect();
         let later_matchers =
             ledger.iter().flat_map(|it| &it.epochs).flat_map(|it| &it.matcher_set.members);
         let matchers =
@@ -133,6 +142,7 @@ impl Cluster {
             node_key: member.node_key,
             peer_address: member.peer_address,
             client_address: member.client_address,
+            announced_address: announced_addresses.get(&member.node_key).copied().cloned(),
             metrics_address: String::new(),
             is_archive: true,
             url: None,

@@ -71,8 +71,8 @@ pub struct InitOptions {
     /// The approvals that a proposal needs [default: a majority of the keys]
     #[arg(long)]
     pub governance_threshold: Option<u16>,
-    /// Generate matcher keys for this many later epochs, so that `admin rotate-matchers` works
-    /// from any copy of the directory [default: 8 with --hosts, else 0]
+    /// Generate keys for this many later epochs, so that `admin rotate-matchers` and, with standby
+    /// validators, `admin rotate-validators` work from any copy of the directory [default: 8 with --hosts, else 0]
     #[arg(long, value_parser = value_parser!(u64).range(..=1_000))]
     pub prepared_epochs: Option<u64>,
     /// The least time between two settlement blocks [default: by nodes per core, at least 25]

@@ -4,6 +4,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod address_book;
 mod aggregation;
 mod bls;
 mod committee;
@@ -20,6 +21,7 @@ mod provider;
 mod registration;
 mod validator_history;
 
+pub use address_book::*;
 pub use committee::*;
 pub use ed25519::{Ed25519Backend, has_small_order};
 #[cfg(feature = "test-crypto")]

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_client::{
-    Client, ClientError, ClientOptions, FinalTransaction, RefusalReason, SubmitError,
+    Anchor, Client, ClientError, ClientOptions, FinalTransaction, RefusalReason, SubmitError,
+    get_wall_time,
 };
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
@@ -99,11 +100,21 @@ impl NodeBackend {
         }
     }
 
+    /// The follower is this gateway's source of trust, so its anchor never counts as expired.
+    async fn read_anchor(&self) -> Anchor {
+        let address_records = match self.query(Query::GetAddresses).await {
+            Response::Addresses(records) => records,
+            _ => Vec::new(),
+        };
+        let handovers = list_handovers(self).await.unwrap_or_default();
+        Anchor { verified_at: get_wall_time(), handovers, address_records }
+    }
+
     /// Retries until a node answers, because a gateway may start before the cluster.
     pub async fn connect_client(self: Arc<Self>) {
         while !self.client.initialized() {
-            let validator_handovers = list_handovers(&*self).await.unwrap_or_default();
-            let options = ClientOptions { validator_handovers, ..ClientOptions::default() };
+            let anchor = Some(self.read_anchor().await);
+            let options = ClientOptions { anchor, ..ClientOptions::default() };
             match Client::connect_with_options((*self.node.get_genesis()).clone(), options).await {
                 Ok(client) => drop(self.client.set(client)),
                 Err(error) => tracing::warn!(%error, "cannot connect to the cluster; retrying"),

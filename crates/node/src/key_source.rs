@@ -26,4 +26,15 @@ impl KeySource for FileKeySource {
             has_complete_vote_log: has_complete_vote_log(&self.data_directory, epoch),
         })
     }
+
+    fn erase_epoch_key(&self, epoch: Epoch) {
+        match self.keys.erase_epoch_seed(epoch) {
+            Ok(()) => tracing::info!(%epoch, "erased a retired key; erase its backups too"),
+            Err(error) => tracing::error!(%error, "a retired key remains; delete the file"),
+        }
+    }
+
+    fn has_erased_key(&self) -> bool {
+        self.keys.get_erasure_marker_path().exists()
+    }
 }

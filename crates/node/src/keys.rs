@@ -1,11 +1,11 @@
 //! Key files. Each holds one seed as 64 hexadecimal digits.
 //!
-//! A key file is never overwritten, and is refused if its group or other users have any access.
+//! A key file is never replaced, and is refused if its group or other users have any access.
 
 use std::{
-    fs::{DirBuilder, File, OpenOptions},
+    fs::{self, DirBuilder, File, OpenOptions, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -54,6 +54,28 @@ impl KeyDirectory {
             }
             result => result.map(Some),
         }
+    }
+
+    /// The file is empty. It lets a retired validator start on an empty disk without its old key.
+    pub fn get_erasure_marker_path(&self) -> PathBuf {
+        self.0.join("has-erased-key")
+    }
+
+    /// Deletes the key of `epoch`, and overwrites its content.
+    pub(crate) fn erase_epoch_seed(&self, epoch: Epoch) -> Result<(), NodeError> {
+        let path = self.get_epoch_key_path(epoch);
+        let erase_file = || {
+            File::create(self.get_erasure_marker_path())?;
+            // A key of mode 0400 is valid too.
+            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+            let mut file = OpenOptions::new().write(true).open(&path)?;
+            // An overwritten file that still had its name would stop the next start.
+            fs::remove_file(&path)?;
+            File::open(&self.0)?.sync_all()?;
+            file.write_all(&[0; MAX_KEY_FILE_BYTES as usize])?;
+            file.sync_all()
+        };
+        erase_file().map_err(NodeError::for_file("erase key file", &path))
     }
 
     /// Reads every key file, so that a bad one stops the node at start and not at its epoch.

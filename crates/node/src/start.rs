@@ -36,7 +36,7 @@ const CLIENT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns once the ports are bound. The replica then loads its state on its own thread, while
 /// clients get `Syncing`; `NodeHandle::wait` reports a failure of that step.
-pub fn start_node(config: NodeConfig, options: NodeOptions) -> Result<NodeHandle, NodeError> {
+pub fn start_node(mut config: NodeConfig, options: NodeOptions) -> Result<NodeHandle, NodeError> {
     config.validate()?;
     let max_client_count = raise_descriptor_limit().min(config.limits.max_client_connections);
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
@@ -47,9 +47,11 @@ pub fn start_node(config: NodeConfig, options: NodeOptions) -> Result<NodeHandle
     keys.check_key_files()?;
     let (data_directory, vote_log) =
         DataDirectory::open(&config.data_directory, &chain_id, &config.genesis_snapshot_file)?;
+    let Sockets { transport, services, addresses } = Sockets::bind(&config, &node_seed, chain_id)?;
+    // The system selects the port if the configured one is 0.
+    (config.peer_listen_address, config.client_listen_address) = (addresses.peer, addresses.client);
     let setup =
         create_setup(&config, genesis, &node_seed, data_directory.get_store(), vote_log.records)?;
-    let Sockets { transport, services, addresses } = Sockets::bind(&config, &node_seed, chain_id)?;
     let node_key = setup.node_signer.get_public_key();
     tracing::info!(name = config.name, role = ?config.role, %chain_id, %node_key, ?addresses, "starting");
 

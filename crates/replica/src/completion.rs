@@ -23,6 +23,7 @@ pub(crate) enum ValidatorCompletion {
     CertificateChecked(CertificateChecked),
     SubmissionChecked(SubmissionChecked),
     ScheduleVerified { governance_nonce: u64, is_valid: bool },
+    KeysErased,
 }
 
 pub(crate) enum MatcherCompletion {

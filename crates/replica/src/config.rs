@@ -8,6 +8,8 @@ use bexley_types::{
     MILLISECOND_US, NodeKey, Store,
 };
 
+use crate::OwnAddress;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Follows the settlement chain, and votes on it if its node key is in the genesis header.
@@ -26,6 +28,13 @@ pub struct EpochKey {
 /// The node's BLS keys. A matcher's key for a later epoch may appear while the node runs.
 pub trait KeySource: Send + Sync {
     fn load_epoch_key(&self, epoch: Epoch) -> Option<EpochKey>;
+
+    /// Destroys a validator's key that has retired. A source without storage may keep it.
+    fn erase_epoch_key(&self, _epoch: Epoch) {}
+
+    fn has_erased_key(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,6 +115,8 @@ pub struct ReplicaConfig {
     pub order_log: ChainConfig,
     /// Nodes outside the committees that get a member's limits, and always get a subscription.
     pub followers: Vec<PeerAddress>,
+    /// Of the peer port and the client port. With `None`, the node announces no address.
+    pub own_addresses: Option<[OwnAddress; 2]>,
     /// How far a proposal's timestamp may be from this node's clock.
     pub clock_tolerance_us: u64,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
@@ -122,6 +133,7 @@ impl ReplicaConfig {
             settlement: ChainConfig::for_settlement(),
             order_log: ChainConfig::for_order_log(),
             followers: Vec::new(),
+            own_addresses: None,
             clock_tolerance_us: 2_000 * MILLISECOND_US,
             publishes_book_events: false,
             min_local_snapshot_bytes: 64 << 20,

@@ -17,11 +17,49 @@ use crate::{
     completion::Completion,
 };
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AddressSource {
+    /// The peer's newest address record.
+    Announced,
+    /// This node's `followers` or `archives`.
+    Configured,
+    /// The chain.
+    Listed,
+}
+
 struct Peer {
-    address: String,
+    addresses: BTreeMap<AddressSource, String>,
+    /// That of the address that the driver dials: the last one to change, until it fails.
+    dialed_source: AddressSource,
     is_persistent: bool,
     /// A link counts as up until the driver reports otherwise.
     is_down: bool,
+}
+
+impl Peer {
+    fn create_registration(&self, peer: NodeKey) -> Output {
+        let address = self.addresses[&self.dialed_source].clone();
+        Output::AddPeer { peer, address, is_persistent: self.is_persistent }
+    }
+
+    /// Returns whether the dialed address has changed.
+    fn set_address(&mut self, source: AddressSource, address: &str) -> bool {
+        if self.addresses.get(&source).is_some_and(|known| known == address) {
+            return false;
+        }
+        let has_change = self.addresses[&self.dialed_source] != address;
+        self.addresses.insert(source, address.to_owned());
+        self.dialed_source = source;
+        has_change
+    }
+
+    /// Returns whether there is another address.
+    fn select_next_address(&mut self) -> bool {
+        let dialed_address = &self.addresses[&self.dialed_source];
+        let mut cycle = self.addresses.range(self.dialed_source..).chain(&self.addresses);
+        let next = cycle.find(|(_, address)| *address != dialed_address);
+        next.map(|(source, _)| self.dialed_source = *source).is_some()
+    }
 }
 
 /// The budget key of a request. An unregistered peer can make new keys, so its host is the key.
@@ -198,25 +236,47 @@ impl<'a> Context<'a> {
     }
 
     pub fn register_peer(&mut self, peer: NodeKey, address: &str, is_persistent: bool) {
-        let known = self.environment.peers.get(&peer);
-        let is_unchanged = known
-            .is_some_and(|known| known.address == address && known.is_persistent >= is_persistent);
-        if peer == self.environment.node_key || is_unchanged {
+        if peer == self.environment.node_key {
             return;
         }
-        let is_persistent = is_persistent || known.is_some_and(|known| known.is_persistent);
-        let is_down = known.is_some_and(|known| known.is_down);
-        let address = address.to_owned();
-        self.outputs.push(Output::AddPeer { peer, address: address.clone(), is_persistent });
-        self.environment.peers.insert(peer, Peer { address, is_persistent, is_down });
+        let is_new = !self.environment.is_registered(&peer);
+        let known = self.environment.peers.entry(peer).or_insert_with(|| Peer {
+            addresses: BTreeMap::from([(AddressSource::Listed, address.to_owned())]),
+            dialed_source: AddressSource::Listed,
+            is_persistent,
+            is_down: false,
+        });
+        let becomes_persistent =
+            is_persistent && !std::mem::replace(&mut known.is_persistent, true);
+        if known.set_address(AddressSource::Listed, address) || is_new || becomes_persistent {
+            self.outputs.push(known.create_registration(peer));
+        }
+    }
+
+    /// Does nothing unless `peer` is registered.
+    pub fn set_address(&mut self, peer: NodeKey, source: AddressSource, address: &str) {
+        if let Some(known) = self.environment.peers.get_mut(&peer)
+            && known.set_address(source, address)
+        {
+            self.outputs.push(known.create_registration(peer));
+        }
+    }
+
+    /// Call it before `set_link_state` when a link or a dial fails. From the second consecutive
+    /// failure on, the dials rotate through the peer's addresses.
+    pub fn rotate_address(&mut self, peer: NodeKey) {
+        if let Some(known) = self.environment.peers.get_mut(&peer).filter(|it| it.is_down)
+            && known.select_next_address()
+        {
+            self.outputs.push(known.create_registration(peer));
+        }
     }
 
     /// Stops keeping the link to `peer` open. It stays registered.
     pub fn release_peer(&mut self, peer: NodeKey) {
         if let Some(known) = self.environment.peers.get_mut(&peer).filter(|it| it.is_persistent) {
             known.is_persistent = false;
-            let address = known.address.clone();
-            self.outputs.push(Output::AddPeer { peer, address, is_persistent: false });
+            self.outputs.push(known.create_registration(peer));
         }
     }
 

@@ -65,6 +65,7 @@ fn count_items(message: &PeerMessage) -> usize {
         PeerMessage::Transactions(transactions) => transactions.len(),
         PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) => count_actions(batch),
         PeerMessage::Handovers(handovers) => handovers.len(),
+        PeerMessage::Addresses(records) => records.len(),
         PeerMessage::Matcher(_)
         | PeerMessage::GetHandovers { .. }
         | PeerMessage::ValidatorEpoch(_) => 0,

@@ -2,6 +2,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod addresses;
 mod budget;
 mod chain;
 mod clock;
@@ -22,6 +23,7 @@ mod settlement;
 mod tests;
 mod validator;
 
+pub use addresses::OwnAddress;
 pub use config::*;
 pub use interface::*;
 pub use message::*;

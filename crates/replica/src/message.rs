@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use bexley_types::{
     AggregateCertificate, Block, BlockHeight, BlsShare, CertifiedBatch, Digest, Epoch,
-    FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, Timestamp,
-    Transaction, ValidatorHandover, View,
+    FinalityProof, LogPayload, NodeKey, Payload, ReceiptBatch, RequestBatch, SignedAddressRecord,
+    Timestamp, Transaction, ValidatorHandover, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,6 +27,7 @@ pub enum PeerMessage {
     Handovers(#[borsh(deserialize_with = "decode_short_list")] Vec<Arc<ValidatorHandover>>),
     /// From the settlement leader, for a node that knows none of the current validators.
     ValidatorEpoch(Epoch),
+    Addresses(#[borsh(deserialize_with = "decode_short_list")] Vec<SignedAddressRecord>),
 }
 
 impl PeerMessage {

@@ -7,13 +7,14 @@ use bexley_types::{
 };
 
 use crate::{
-    Caller, Input, Now, Output, PeerMessage, Record, Replica, ReplicaSetup, Role,
+    Caller, Input, Now, Output, PeerMessage, Record, Replica, ReplicaConfig, ReplicaSetup, Role,
+    addresses::AddressGossip,
     completion::Completion,
-    context::{Context, Environment},
+    context::{AddressSource, Context, Environment},
     frame_decoder::FrameDecoder,
     matcher::Matcher,
     record::decode_record,
-    settlement::SettlementChain,
+    settlement::{SettlementApplication, SettlementChain},
     validator::Validator,
 };
 
@@ -75,6 +76,8 @@ pub(crate) trait RoleLogic {
 
     fn is_pruning_blocked(&self) -> bool;
 
+    fn get_ledger(&self) -> &SettlementApplication;
+
     fn get_status(&self) -> NodeStatus;
 }
 
@@ -104,11 +107,13 @@ pub fn create_replica(
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
     let (mut certificates, mut proven_epoch) = (Vec::new(), None);
     let mut nonces = std::collections::BTreeMap::new();
+    let mut address_records = Vec::new();
     for bytes in std::mem::take(&mut setup.vote_records) {
         match decode_record(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
             Record::LogPrecedesEnd(epoch) => proven_epoch = Some(epoch),
             Record::VoteLogNonce { epoch, nonce } => _ = nonces.insert(nonce, epoch),
+            Record::Address(signed) => address_records.push(signed),
             Record::OrderLog(record) => order_log_records.push(record),
             Record::BatchCertificate { header_digest, certificate } => {
                 certificates.push((header_digest, certificate));
@@ -130,7 +135,12 @@ pub fn create_replica(
             Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
         }
     };
+    let ReplicaConfig { followers, settlement, order_log, .. } = context.environment.config.clone();
+    for peer in [settlement.archives, order_log.archives, followers].concat() {
+        context.set_address(peer.node_key, AddressSource::Configured, &peer.address);
+    }
     Ok(Box::new(RoleReplica {
+        addresses: AddressGossip::new(address_records),
         environment,
         role,
         next_compaction_at,
@@ -142,6 +152,7 @@ pub fn create_replica(
 struct RoleReplica {
     environment: Environment,
     role: Box<dyn RoleLogic>,
+    addresses: AddressGossip,
     next_compaction_at: MonotonicTime,
     decoder: FrameDecoder,
     query_job_count: usize,
@@ -154,12 +165,20 @@ impl Replica for RoleReplica {
         match input {
             Input::FrameReceived { .. } if self.role.is_starting() => {}
             Input::FrameReceived { sender, frame } => {
-                if let Some(message) = self.decoder.decode_frame(context, sender, &frame) {
-                    self.role.handle_message(context, sender, message);
+                match self.decoder.decode_frame(context, sender, &frame) {
+                    Some(PeerMessage::Addresses(records)) => {
+                        self.addresses.handle_records(context, sender, records);
+                    }
+                    Some(message) => self.role.handle_message(context, sender, message),
+                    None => {}
                 }
             }
             Input::LinkChanged { peer, is_connected, source } => {
+                if !is_connected {
+                    context.rotate_address(peer);
+                }
                 context.environment.set_link_state(&peer, is_connected, source);
+                self.addresses.handle_link_change(context, peer, is_connected);
                 self.role.handle_link_change(context, &peer, is_connected);
             }
             Input::RequestReceived { caller, signed, predecessor_ids } => {
@@ -175,6 +194,9 @@ impl Replica for RoleReplica {
                 let answer = match query {
                     Query::GetStatus => {
                         Ok(Some(Response::Status(Box::new(self.role.get_status()))))
+                    }
+                    Query::GetAddresses => {
+                        Ok(Some(Response::Addresses(self.addresses.list_records())))
                     }
                     _ if needs_job && self.query_job_count >= MAX_QUERY_JOB_COUNT => {
                         Err(CallError::Overloaded)
@@ -207,11 +229,14 @@ impl Replica for RoleReplica {
         self.environment.deadline = MonotonicTime::MAX;
         let context = &mut Context::new(now, &mut self.environment, outputs);
         self.role.poll(context);
-        if !self.role.is_starting()
-            && context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US)
-        {
+        if self.role.is_starting() {
+            return;
+        }
+        self.addresses.poll(context, self.role.get_ledger());
+        if context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US) {
             let record_count = context.environment.appended_record_count;
             self.role.reappend_records(context);
+            self.addresses.reappend_records(context);
             context.outputs.push(Output::CompactVoteLog { record_count });
             context.set_gauge("pruning_blocked", self.role.is_pruning_blocked().into());
         }

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod addresses;
 mod allowance;
 mod amount;
 mod archives;
@@ -45,6 +46,7 @@ mod transaction;
 mod validators;
 mod versions;
 
+pub use addresses::*;
 pub use allowance::*;
 pub use amount::*;
 pub use archives::*;

@@ -21,6 +21,7 @@ pub enum SigningDomain {
     Readiness = 10,
     OwnerKeyChange = 11,
     IssuerCommand = 12,
+    AddressRecord = 13,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

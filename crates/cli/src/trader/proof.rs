@@ -135,7 +135,7 @@ impl ProofCommand {
             }
         };
         let verified_proof = proof.verify_proof(client.get_verifier())?;
-        chain.open_anchor()?.store_handovers(client.get_verifier());
+        chain.open_anchor()?.store_anchor(&client);
         create_json_file(
             &path,
             &ProofDocument::new(proof, &client.get_verifier().get_handovers()),

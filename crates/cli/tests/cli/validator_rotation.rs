@@ -16,6 +16,10 @@ fn list_voters(test: &TestCluster) -> Vec<String> {
     voters.map(|node| node["name"].as_str().unwrap()["validator-".len()..].to_owned()).collect()
 }
 
+fn has_key(test: &TestCluster, index: u32, epoch: u32) -> bool {
+    test.get_path(&format!("net/nodes/validator-{index}/keys/epoch-{epoch}.key")).exists()
+}
+
 fn copy_genesis(test: &TestCluster, directory: &str) -> String {
     fs::create_dir(test.get_path(directory)).unwrap();
     let path = format!("{directory}/genesis.json");
@@ -33,6 +37,8 @@ fn replaces_every_validator_and_keeps_all_proofs_valid() {
     assert_eq!(test.call("admin rotate-validators")["validator_epoch"], 1);
     assert_eq!(test.call("cluster status")["validator_epoch"], 1);
     wait_until("only the new set votes", || list_voters(&test) == ["4", "5", "6", "7"]);
+    wait_until("the old set has erased its keys", || (0..4).all(|index| !has_key(&test, index, 0)));
+    assert!((4..8).all(|index| has_key(&test, index, 1)));
     for index in 0..4 {
         test.call(&format!("cluster stop --node validator-{index}"));
     }
@@ -57,6 +63,7 @@ fn replaces_every_validator_and_keeps_all_proofs_valid() {
             assert_eq!(proof["validator_epoch"], epoch);
         }
     }
+    fs::remove_dir_all(test.get_path("net/nodes/validator-0/data")).unwrap();
     test.start_nodes(None);
     test.buy_and_prove();
     assert_eq!(test.call("audit --rematch")["fill_count"], 3);
@@ -72,6 +79,8 @@ fn grows_and_shrinks_the_set_and_replaces_a_stuck_change() {
     test.assert_call_failure("admin rotate-validators --timeout-s 1", "of the 3 required members");
     test.call("admin rotate-validators --add validator-4,validator-1");
     wait_until("five validators vote", || list_voters(&test) == ["0", "1", "2", "3", "4"]);
+    wait_until("the replaced key is erased", || !has_key(&test, 1, 0));
+    assert!(has_key(&test, 1, 1) && has_key(&test, 0, 0));
     assert_eq!(test.call("admin rotate-validators --remove validator-2")["validator_epoch"], 2);
     wait_until("four validators vote", || list_voters(&test) == ["0", "1", "3", "4"]);
     test.place_order(0, "sell", 1);

@@ -146,7 +146,7 @@ impl Subscriber {
     }
 
     async fn open_source(&mut self, subscription: &Subscription) -> Result<Source, ClientError> {
-        let node = NodeConnection::open(self.select_node(subscription), self.directory.chain_id);
+        let node = self.directory.open_connection(self.select_node(subscription));
         let timeout = self.directory.options.attempt_timeout;
         let status = node.run_with_timeout(timeout, node.get_status()).await?;
         if self.uses_archive && !status.settlement.is_archive {

@@ -196,7 +196,7 @@ impl Link {
         (self.tag.opened_at, self.unanswered_count) = (now, 0);
         // Capacity for the largest window and a probe.
         let capacity = CANCEL_WINDOW_REQUEST_COUNT + 1;
-        let (endpoint, events) = (self.endpoint.clone(), events.clone());
+        let (endpoint, events) = (directory.locate_node(self.endpoint.clone()), events.clone());
         self.channel =
             Some(FrameChannel::open(endpoint, directory.chain_id, capacity, self.tag, events));
         self.send_probe(now);

@@ -55,7 +55,7 @@ mod tests {
 
     #[test]
     fn late_acks_make_probes_rarer() {
-        let endpoint = NodeEndpoint { address: String::new(), node_key: Ed25519PublicKey::ZERO };
+        let endpoint = NodeEndpoint::new(String::new(), Ed25519PublicKey::ZERO);
         let [idle, mut busy] =
             [0, 1].map(|index| Link::new(endpoint.clone(), index, Instant::now()));
         busy.send_request(1, Query::GetStatus, Instant::now());

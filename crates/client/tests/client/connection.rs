@@ -65,3 +65,12 @@ async fn refuses_a_node_with_another_key() {
     let error = limit_time(connection.get_status()).await.unwrap_err();
     assert!(error.to_string().contains("node key"), "{error}");
 }
+
+#[tokio::test]
+async fn uses_the_listed_address_while_the_announced_one_hangs() {
+    let (cluster, listener) =
+        (MockCluster::start().await, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let announced_address = Some(listener.local_addr().unwrap().to_string());
+    let connection = open_connection(&cluster, |it| it.announced_address = announced_address);
+    connection.get_status().await.unwrap();
+}

@@ -63,6 +63,7 @@ fn requires_no_more_archives_than_a_small_cluster_has() {
         node_key: bexley_types::NodeKey::ZERO,
         peer_address: String::new(),
         client_address: String::new(),
+        announced_address: None,
         metrics_address: String::new(),
         is_archive,
         url: None,

@@ -71,7 +71,7 @@ pub async fn rotate_validators(
     execute_governance(cluster, &client, GovernanceOperation::ScheduleValidators(change)).await?;
     let _spinner = create_spinner(format!("Waiting for validator epoch {epoch}"));
     wait_for_validator_epoch(&client, epoch, Duration::from_secs(options.timeout_s)).await?;
-    cluster.open_anchor().store_handovers(client.get_verifier());
+    cluster.open_anchor().store_anchor(&client);
     tokio::time::timeout(JOIN_TIMEOUT, wait_for_votes(cluster, added.clone())).await.ok();
     let list_names = |nodes: &[&NodeEntry]| nodes.iter().map(|node| node.name.clone()).collect();
     Ok(ValidatorRotationReport {
@@ -109,17 +109,21 @@ fn select_nodes<'a>(
     Ok((find_nodes(&options.add)?, find_nodes(&options.remove)?))
 }
 
-/// A node on this machine gets a new key. One on another host keeps the key from `cluster init`.
+/// A node on this machine gets a new key. One on another host uses the key that `cluster init` prepared.
 fn create_record(cluster: &Cluster, epoch: Epoch, node: &NodeEntry) -> Result<Member> {
     let config = cluster.load_node_config(node)?;
     let keys = NodeKeys::for_config(&config);
     let signer = if is_local_host(&node.host) {
         install_initial_data(&cluster.get_config_path(node), &config)?;
         keys.ensure_epoch_key(epoch)?
-    } else if let Some(seed) = keys.key_directory.read_epoch_seed(Epoch(0))? {
+    } else if let Some(seed) = keys.key_directory.read_epoch_seed(epoch)? {
         bexley_crypto::CryptoProvider::create_bls_signer(&NativeCrypto, &seed)
     } else {
-        bail!("{} runs on {}, and its key is not in this directory", node.name, node.host);
+        bail!(
+            "{} runs on {}, and has no key for epoch {epoch}; see `cluster init --prepared-epochs`",
+            node.name,
+            node.host
+        );
     };
     let (peer_address, client_address) = (node.peer_address.clone(), node.client_address.clone());
     let chain_id = cluster.genesis.compute_chain_id();

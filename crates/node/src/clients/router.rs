@@ -215,6 +215,7 @@ fn estimate_cost(query: &Query) -> usize {
         Query::GetAccount { .. }
         | Query::GetLedger { .. }
         | Query::GetHandovers { .. }
+        | Query::GetAddresses
         | Query::GetTradingAccount { .. }
         | Query::GetOrderBook { .. } => 16,
         // The response holds a snapshot chunk.

@@ -6,11 +6,12 @@ mod render;
 use std::{
     fs,
     net::SocketAddr,
-    num::NonZeroU32,
+    num::{NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
 };
 
-use bexley_replica::{ReplicaConfig, Role};
+use bexley_replica::{OwnAddress, ReplicaConfig, Role};
+use bexley_types::MAX_ADDRESS_BYTES;
 pub use chain::{ChainSettings, PeerEndpoint};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub client_listen_address: SocketAddr,
+    pub public_peer_address: Option<String>,
+    pub public_client_address: Option<String>,
     pub metrics_address: Option<SocketAddr>,
     pub metrics_token_file: Option<PathBuf>,
     #[serde(default = "get_default_clock_tolerance_us")]
@@ -196,6 +199,8 @@ impl NodeConfig {
             data_directory: "data".into(),
             peer_listen_address,
             client_listen_address,
+            public_peer_address: None,
+            public_client_address: None,
             metrics_address: None,
             metrics_token_file: None,
             clock_tolerance_us: get_default_clock_tolerance_us(),
@@ -256,6 +261,8 @@ impl NodeConfig {
         if self.gateway.is_some() != (self.role == NodeRole::Gateway) {
             return Err("role = \"gateway\" and the [gateway] table require each other".into());
         }
+        check_public_address("public_peer_address", self.public_peer_address.as_deref())?;
+        check_public_address("public_client_address", self.public_client_address.as_deref())?;
         self.settlement.check_fields("settlement")?;
         self.order_log.check_fields("order_log")?;
         let limits = &self.limits;
@@ -296,6 +303,13 @@ impl NodeConfig {
         self.order_log.apply_to(&mut config.order_log);
         config.settlement.restart_survivor_count = self.restart_survivor_count;
         config.followers = self.followers.iter().map(Into::into).collect();
+        let ports = [
+            (&self.public_peer_address, self.peer_listen_address),
+            (&self.public_client_address, self.client_listen_address),
+        ];
+        config.own_addresses = Some(ports.map(|(public, socket)| {
+            public.clone().map_or(OwnAddress::Listening(socket), OwnAddress::Public)
+        }));
         config.clock_tolerance_us = self.clock_tolerance_us;
         config.publishes_book_events = self.role == NodeRole::Gateway;
         config
@@ -304,6 +318,21 @@ impl NodeConfig {
 
 fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn check_public_address(name: &str, address: Option<&str>) -> Result<(), String> {
+    let Some(address) = address else { return Ok(()) };
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+    let is_valid = address.len() <= MAX_ADDRESS_BYTES
+        && !(host.is_empty() || host.contains(['/', ' ']) || is_wildcard)
+        && port.parse::<NonZeroU16>().is_ok();
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "{name} is {address:?}, but must be the host:port that others dial, in at most \
+             {MAX_ADDRESS_BYTES} bytes"
+        )
+    })
 }
 
 fn check_positive(fields: &[(&str, u64)]) -> Result<(), String> {

@@ -15,6 +15,8 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ("data_directory", "Holds the vote log, blocks and snapshots. One process may use it."),
     ("peer_listen_address", "Accepts other nodes."),
     ("client_listen_address", "Accepts SDK clients."),
+    ("public_peer_address", "The host:port that other nodes dial, which this node announces."),
+    ("public_client_address", "The same for SDK clients."),
     ("metrics_address", "Serves /metrics and /health. Optional."),
     ("metrics_token_file", "The bearer token for metrics clients that are not on loopback."),
     ("clock_tolerance_us", "How far a proposal's timestamp may be from this node's clock."),

@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use bexley_node::{keys::*, *};
-use bexley_replica::{ReplicaConfig, Role};
+use bexley_replica::{OwnAddress, ReplicaConfig, Role};
 use bexley_types::{Epoch, NodeKey};
 
 const MINIMAL_CONFIG: &str = r#"
@@ -26,6 +26,8 @@ fn omitted_keys_take_the_defaults_of_their_own_chain() {
     let config = load_text(&format!("{MINIMAL_CONFIG}[order_log]\nis_archive = true")).unwrap();
     let mut expected = ReplicaConfig::new(Role::Validator);
     expected.order_log.is_archive = true;
+    let sockets = [config.peer_listen_address, config.client_listen_address];
+    expected.own_addresses = Some(sockets.map(OwnAddress::Listening));
     assert_eq!(config.to_replica_config(), expected);
     assert!(config.data_directory.is_absolute() && config.data_directory.ends_with("data"));
     assert_eq!(config.genesis_snapshot_file.to_str(), Some("/srv/genesis.snapshot"));

@@ -46,7 +46,7 @@ use crate::{
     completion::{Completion, MatcherCompletion},
     context::Context,
     role::{RoleLogic, create_status},
-    settlement::SettlementEvent,
+    settlement::{SettlementApplication, SettlementEvent},
 };
 
 /// This many certificates cost a peer one request: 8,192 a second, where a member needs 640.
@@ -289,6 +289,10 @@ impl RoleLogic for Matcher {
         self.chains.order_log.reappend_records(context);
         self.membership.reappend_records(context);
         self.certifier.reappend_records(context, self.chains.order_log.is_ready());
+    }
+
+    fn get_ledger(&self) -> &SettlementApplication {
+        &self.chains.ledger
     }
 
     fn is_pruning_blocked(&self) -> bool {

@@ -5,8 +5,8 @@ mod tests;
 
 use bexley_consensus::VoteRecord;
 use bexley_types::{
-    AggregateCertificate, Block, DecodeError, Digest, Epoch, LogPayload, ReceiptBatch, View,
-    decode_value,
+    AggregateCertificate, Block, DecodeError, Digest, Epoch, LogPayload, ReceiptBatch,
+    SignedAddressRecord, View, decode_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -28,6 +28,8 @@ pub enum Record {
         epoch: Epoch,
         nonce: u64,
     },
+    /// With these, a network whose members have all moved still connects after a power loss.
+    Address(SignedAddressRecord),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -67,9 +67,11 @@ impl Membership {
         logged_nonces: BTreeMap<u64, Epoch>,
     ) -> Result<Self, StartError> {
         let has_key = |epoch| context.environment.keys.load_epoch_key(Epoch(epoch)).is_some();
-        // A node that has lost its disk may hold only the key of an epoch that it has not reached.
+        // A node that has lost its disk may hold only the key of an epoch that it has not reached,
+        // or none because it has retired.
         if validators.find_member(&context.environment.node_key).is_some()
             && load_key(context, validators).is_none()
+            && !context.environment.keys.has_erased_key()
             && !(validators.get_epoch().0 + 1..=MAX_SEARCHED_EPOCH).any(has_key)
         {
             return Err(StartError::ValidatorKey);

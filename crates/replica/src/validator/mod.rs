@@ -1,6 +1,7 @@
 //! The validator role: votes on settlement blocks, relays receipt batches and takes transactions.
 
 mod membership;
+mod retired_keys;
 mod submission_queue;
 mod submissions;
 
@@ -14,6 +15,7 @@ use bexley_types::{
 pub(crate) use self::submissions::SubmissionChecked;
 use self::{
     membership::Membership,
+    retired_keys::KeyEraser,
     submission_queue::SubmissionQueue,
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
@@ -37,6 +39,7 @@ pub(crate) struct Validator {
     chain: SettlementChain,
     ledger: SettlementApplication,
     membership: Membership,
+    key_eraser: KeyEraser,
     matchers: BTreeSet<NodeKey>,
     /// The members of the newest epoch that has been active.
     last_set_keys: Vec<NodeKey>,
@@ -67,6 +70,7 @@ impl Validator {
             ledger,
             current_matchers: Vec::new(),
             membership,
+            key_eraser: KeyEraser::default(),
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             puller: BatchPuller::default(),
@@ -84,6 +88,8 @@ impl Validator {
     fn handle_ledger_events(&mut self, context: &mut Context<'_>) {
         self.ledger.get_tracker_mut().poll(context, &mut self.chain);
         self.membership.update_voting(context, &mut self.chain, &self.ledger);
+        let committed_epoch = self.chain.get_committed().get_header().epoch;
+        self.key_eraser.poll(context, &self.ledger, committed_epoch);
         while let Some(event) = self.ledger.take_event() {
             match event {
                 SettlementEvent::EpochsChanged => self.refresh_matchers(context),
@@ -251,6 +257,7 @@ impl RoleLogic for Validator {
             }) => {
                 self.membership.finish_schedule_check(governance_nonce, is_valid);
             }
+            Completion::Validator(ValidatorCompletion::KeysErased) => {}
             Completion::Tracker(completion) => {
                 self.ledger.get_tracker_mut().handle_completion(context, completion)
             }
@@ -327,6 +334,10 @@ impl RoleLogic for Validator {
     fn reappend_records(&mut self, context: &mut Context<'_>) {
         self.chain.reappend_records(context);
         self.membership.reappend_records(context, self.chain.get_committed().get_header().epoch);
+    }
+
+    fn get_ledger(&self) -> &SettlementApplication {
+        &self.ledger
     }
 
     fn is_pruning_blocked(&self) -> bool {

@@ -6,7 +6,7 @@ use bexley_consensus::{
 };
 use bexley_crypto::Committee;
 use bexley_ledger::{BlockInput, SignatureVerifier};
-use bexley_replica::{ChainMessage, KeySource, MatcherMessage, PeerMessage};
+use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage};
 use bexley_types::{
     AccountId, Action, Block, BlockContent, BlockHeader, Checkpoint, Digest, Epoch, EpochEnd,
     ExecutedTransaction, MemberIndex, NodeKey, QuorumSignature, RequestBatch, SECOND_US, Tier,
@@ -73,10 +73,10 @@ impl Simulation {
             Tier::Settlement => {
                 let member = committee.get_members().iter().find(|it| it.node_key == node.key);
                 let key = (0..=committee.get_epoch().0)
-                    .filter_map(|epoch| node.keys.load_epoch_key(Epoch(epoch)))
-                    .find(|key| member.is_some_and(|it| it.bls_key == key.signer.get_public_key()))
+                    .filter_map(|epoch| node.keys.find_signer(Epoch(epoch)))
+                    .find(|key| member.is_some_and(|it| it.bls_key == key.get_public_key()))
                     .expect("a validator has its key");
-                VoteSignature::Bls(key.signer.sign_message(&message))
+                VoteSignature::Bls(key.sign_message(&message))
             }
         };
         SignedVote { vote, signature }

@@ -65,12 +65,23 @@ impl Node {
 /// Keys survive the loss of the data disk; the marks of a complete vote log do not.
 pub(crate) struct KeyDirectory {
     signers: Mutex<BTreeMap<Epoch, Arc<dyn BlsSigner>>>,
+    /// A Byzantine node still signs with these.
+    erased_epochs: Mutex<BTreeSet<Epoch>>,
     disk: Arc<Disk>,
 }
 
 impl KeyDirectory {
     fn lock_signers(&self) -> std::sync::MutexGuard<'_, BTreeMap<Epoch, Arc<dyn BlsSigner>>> {
         self.signers.lock().expect("no thread panics with the lock")
+    }
+
+    fn lock_erased_epochs(&self) -> std::sync::MutexGuard<'_, BTreeSet<Epoch>> {
+        self.erased_epochs.lock().expect("no thread panics with the lock")
+    }
+
+    /// It includes an erased key.
+    pub fn find_signer(&self, epoch: Epoch) -> Option<Arc<dyn BlsSigner>> {
+        self.lock_signers().get(&epoch).cloned()
     }
 
     /// Does nothing if the directory has a key for `epoch`.
@@ -88,8 +99,17 @@ impl KeyDirectory {
 
 impl KeySource for KeyDirectory {
     fn load_epoch_key(&self, epoch: Epoch) -> Option<EpochKey> {
-        let signer = self.lock_signers().get(&epoch)?.clone();
+        let signer =
+            self.find_signer(epoch).filter(|_| !self.lock_erased_epochs().contains(&epoch))?;
         let has_complete_vote_log = self.disk.lock_contents().complete_epochs.contains(&epoch);
         Some(EpochKey { signer, has_complete_vote_log })
+    }
+
+    fn erase_epoch_key(&self, epoch: Epoch) {
+        self.lock_erased_epochs().insert(epoch);
+    }
+
+    fn has_erased_key(&self) -> bool {
+        !self.lock_erased_epochs().is_empty()
     }
 }

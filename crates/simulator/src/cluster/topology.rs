@@ -56,7 +56,11 @@ impl Simulation {
             key_index,
             key,
             signer,
-            keys: Arc::new(KeyDirectory { signers: Default::default(), disk: disk.clone() }),
+            keys: Arc::new(KeyDirectory {
+                signers: Default::default(),
+                erased_epochs: Default::default(),
+                disk: disk.clone(),
+            }),
             disk,
             backup: None,
             unrecovered_epochs: Default::default(),

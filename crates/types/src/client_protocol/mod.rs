@@ -10,8 +10,8 @@ pub use views::*;
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
     ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, RequestResult,
-    SettlementBlock, SignedRequest, Tier, Transaction, TransactionOutcome, ValidatorHandover,
-    wire_types,
+    SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Transaction, TransactionOutcome,
+    ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -98,6 +98,8 @@ pub enum Query {
     GetHandovers {
         first_epoch: Epoch,
     },
+    /// The newest address record of each node that has moved. Answered even while the node is syncing.
+    GetAddresses,
 }
 
 impl Query {
@@ -161,6 +163,7 @@ pub enum Response {
     OrderLogBlock(Arc<OrderLogBlock>),
     FinalHeader(Box<FinalHeader>),
     Handovers(Vec<Arc<ValidatorHandover>>),
+    Addresses(Vec<SignedAddressRecord>),
 }
 
 wire_types! {
