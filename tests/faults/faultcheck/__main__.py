@@ -8,16 +8,18 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 
+from .checks import CHECKERS, GOVERNANCE_CHECKERS
 from .cluster import Cluster
+from .governance_injector import Injector
 from .history import HistoryWriter
 from .recorder import Recorder
 from .report import check_history
-from .rotation_injector import Injector
 from .session import Session
-from .sizes import SIZES, SMALL_FAULTS, init_cluster
+from .sizes import FAULTS, SIZES, SMALL_FAULTS, init_cluster
 from .testbed import Testbed, create_network
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -28,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--size", choices=SIZES, default="small", help="the cluster, load and faults")
     add("--seed", type=int, default=1, help="selects the order and details of the faults")
-    add("--fault", action="append", choices=SIZES["full"].faults, help="inject only these")
+    add("--fault", action="append", choices=FAULTS, help="inject only these")
     add("--output-directory", type=Path, help="a new directory, which is kept after a pass too")
     add("--directory", type=Path, help="record this running cluster; needs --no-faults")
     add("--no-faults", action="store_true", help="inject nothing, and record for --seconds")
@@ -93,6 +95,8 @@ async def record_new_cluster(
             await wait_without_faults(arguments, session)
         else:
             injector = Injector(session, testbed, arguments.seed, size.max_hold_s)
+            if arguments.size == "governance":  # The validators can change only afterwards.
+                await injector.run_fault("upgrade_and_kill_all")
             await injector.run_schedule(tuple(arguments.fault or size.faults))
 
     await testbed.start_nodes(cluster.nodes)
@@ -107,7 +111,7 @@ def main() -> int:
     arguments = parse_arguments()
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of writes to killed nodes.
     if arguments.check:
-        return 0 if check_history(arguments.check, runs_mutations=arguments.mutations) else 1
+        return 0 if check_history(arguments.check, CHECKERS if arguments.mutations else ()) else 1
     if not arguments.directory and not arguments.in_namespace:
         enter_namespaces()
     output = (
@@ -120,9 +124,10 @@ def main() -> int:
             asyncio.run(record_new_cluster(arguments, writer, output))
     # The mutations need a history with every kind of event.
     has_every_fault = not arguments.fault and {*SMALL_FAULTS} <= {*SIZES[arguments.size].faults}
-    has_passed = check_history(
-        output / "history", runs_mutations=has_every_fault and not arguments.no_faults
-    )
+    mutated_checkers: Collection[str] = CHECKERS.keys() if has_every_fault else ()
+    if arguments.size == "governance":
+        mutated_checkers = GOVERNANCE_CHECKERS
+    has_passed = check_history(output / "history", () if arguments.no_faults else mutated_checkers)
     if has_passed and not arguments.output_directory:
         shutil.rmtree(output)
     else:

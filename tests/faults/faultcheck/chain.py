@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .codec import Struct
 from .history import History, cache_in_history
 from .protocol import GENERATION_SIZE, Fill, decode_receipt, select_receipts, split_receipts
+from .validators import apply_change
 
 TIERS = {"Settlement": "Block", "OrderLog": "OrderLogBlock"}
 
@@ -17,7 +18,8 @@ def get_header(block: Struct) -> Struct:
 
 
 def get_content(block: Struct) -> Struct:
-    content: Struct = get_header(block)["content"].value
+    name, fields = get_header(block)["content"]
+    content: Struct = fields["content"] if name == "EpochEnd" else fields
     return content
 
 
@@ -126,3 +128,12 @@ def list_proposals(block: Struct, operation_name: str) -> list[Struct]:
     """Return the fields of the block's successful governance operations of one variant."""
     operations = [row["proposal"]["operation"] for row in iterate_effects(block, "Governance")]
     return [value for name, value in operations if name == operation_name]
+
+
+def collect_validator_sets(history: History) -> dict[int, list[Struct]]:
+    """Return the members of epoch 0, and those that governance last scheduled for later ones."""
+    sets = {0: history.genesis["validators"]}
+    for block in list_chain(history, "Settlement"):
+        for change in list_proposals(block, "ScheduleValidators"):
+            sets[change["epoch"]] = apply_change(sets[change["epoch"] - 1], change)
+    return sets

@@ -30,10 +30,13 @@ class NodeInjector:
         for node in self.cluster.nodes:
             await self.testbed.back_up_data(node, "oldest-data")
         for name in [*self.random.sample(names, len(names)), "wipe_without_archives"]:
-            log_progress(name)
-            await getattr(self, name)()
-            await self.session.wait_for_recovery(f"recovery after {name}")
-            await self.session.wait_for_progress(f"progress after {name}")
+            await self.run_fault(name)
+
+    async def run_fault(self, name: str) -> None:
+        log_progress(name)
+        await getattr(self, name)()
+        await self.session.wait_for_recovery(f"recovery after {name}")
+        await self.session.wait_for_progress(f"progress after {name}")
 
     def record_fault(self, name: str, nodes: list[Node]) -> list[Node]:
         names = [node.name for node in nodes]
@@ -47,11 +50,11 @@ class NodeInjector:
 
     def choose_minority(self, spared: tuple[Node, ...] = ()) -> list[Node]:
         """Return f members of each tier, leaders first, one standby and one gateway."""
-        active = self.session.active_matchers
+        active, validators = self.session.active_matchers, self.session.active_validators
         standbys = [node for node in self.cluster.matchers if node not in active]
         chosen = []
-        for nodes in (active, self.cluster.validators, standbys, self.cluster.gateways):
-            is_committee = nodes is active or nodes is self.cluster.validators
+        for nodes in (active, validators, standbys, self.cluster.gateways):
+            is_committee = nodes is active or nodes is validators
             limit = get_fault_limit(len(nodes)) if is_committee else 1
             shuffled = [
                 node for node in self.random.sample(nodes, len(nodes)) if node not in spared

@@ -3,7 +3,7 @@
 Each mutation returns the dict to change and its new items. The change is undone afterwards.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from copy import deepcopy
 from typing import Any
 from unittest.mock import patch
@@ -297,10 +297,10 @@ def execute_request_of_closed_generation(history: History) -> Change:
     return event, {"response": Variant("Request", Variant("Ok", ack))}
 
 
-def list_undetected_mutations(history: History) -> Iterator[str]:
+def list_undetected_mutations(history: History, checker_names: Collection[str]) -> Iterator[str]:
     for checker_name in CHECKERS.keys() - {name for name, _ in MUTATIONS}:
         yield f"{checker_name} has no mutation"
-    for checker_name, mutation in MUTATIONS:
+    for checker_name, mutation in (row for row in MUTATIONS if row[0] in checker_names):
         # No derived value depends on the HTTP and WebSocket events.
         changes_chains = not checker_name.startswith(("gateway", "adapter"))
         derived_values = {} if changes_chains else history.derived_values

@@ -1,9 +1,10 @@
 """Runs the checkers on a history, and prints what it covered."""
 
 from collections import Counter
+from collections.abc import Collection
 from pathlib import Path
 
-from . import service_mutations  # noqa: F401  The import registers its mutations.
+from . import governance_mutations, service_mutations  # noqa: F401  They register mutations.
 from .chain import TIERS, iterate_receipts, list_chain
 from .checks import CHECKERS
 from .codec import Variant
@@ -54,14 +55,14 @@ def report_violations(name: str, violations: list[str]) -> bool:
     return not violations
 
 
-def check_history(directory: Path, *, runs_mutations: bool) -> bool:
-    """Return whether every promise holds. The mutations need a rotation and a closure."""
+def check_history(directory: Path, mutated_checkers: Collection[str]) -> bool:
+    """Return whether every promise holds. Some mutations need a rotation and a closure."""
     history = History(directory)
     if not history.events["setup"]:
         return report_violations("liveness", list(CHECKERS["liveness"](history)))
     print_coverage(history)
     results = [report_violations(name, list(check(history))) for name, check in CHECKERS.items()]
-    if all(results) and runs_mutations:
-        name = f"{len(MUTATIONS)} mutations"
-        return report_violations(name, list(list_undetected_mutations(history)))
+    if all(results) and mutated_checkers:
+        name = f"{sum(name in mutated_checkers for name, _ in MUTATIONS)} mutations"
+        return report_violations(name, list(list_undetected_mutations(history, mutated_checkers)))
     return all(results)

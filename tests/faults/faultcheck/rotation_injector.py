@@ -12,8 +12,8 @@ from .protocol import get_fault_limit
 MAX_HANDOVER_DELAY_S = 0.4
 
 
-class Injector(NodeInjector):
-    """Every fault. The `schedule` faults start before the schedule is final, the others after."""
+class RotationInjector(NodeInjector):
+    """The `schedule` faults start before the schedule is final, the others after."""
 
     async def wait_for_ledger(self, name: str, predicate: Callable[[Struct], object]) -> None:
         async def poll_ledger() -> None:

@@ -17,6 +17,7 @@ from .gateway_client import GatewayClient
 from .http_recorder import HttpRecorder
 from .protocol import GENERATION_SIZE
 from .recorder import LIVENESS_TIMEOUT_S, LivenessError, Recorder, log_progress
+from .validators import apply_change
 from .workload import Workload
 
 PROGRESS_ACK_COUNT = 20
@@ -33,6 +34,7 @@ class Session:
         self.client = ExchangeClient(recorder)
         self.workload = Workload(self.client, request_rate)
         self.active_matchers: list[Node] = []
+        self.active_validators: list[Node] = []
         self.http = HttpRecorder(recorder)
         self.gateway_client: GatewayClient | None = None
         self.adapter_client = AdapterClient(self.workload, self.http, binary, output / "adapter")
@@ -89,10 +91,17 @@ class Session:
 
         await self.recorder.wait_for_tasks(name, {name: self.recorder.start_task(await_task())})
 
-    async def read_active_matchers(self) -> None:
-        members = (await self.client.read_ledger())["epochs"][-1]["matcher_set"]["members"]
-        keys = {member["node_key"] for member in members}
+    async def read_active_members(self) -> None:
+        ledger = await self.client.read_ledger()
+        matchers = ledger["epochs"][-1]["matcher_set"]["members"]
+        validators, epoch = self.cluster.genesis["validators"], 0
+        while epoch < ledger["validator_epoch"]:
+            fields = {"first_epoch": epoch}
+            for row in await self.recorder.read_view(self.cluster.nodes, "GetHandovers", fields):
+                validators, epoch = apply_change(validators, row["change"]), epoch + 1
+        keys = {member["node_key"] for member in matchers + validators}
         self.active_matchers = [node for node in self.cluster.matchers if node.node_key in keys]
+        self.active_validators = [node for node in self.cluster.validators if node.node_key in keys]
 
     def find_recovery_gap(self, node: Node, heights: dict[str, int]) -> str | None:
         status = self.recorder.statuses.get(node)
@@ -101,7 +110,7 @@ class Session:
         for chain, height in heights.items():
             if status[chain] and status[chain]["height"] <= height:
                 return f"{chain} height {status[chain]['height']} is not above {height}"
-        if node.role == "validator" and not status["settlement"]["is_voting"]:
+        if node in self.active_validators and not status["settlement"]["is_voting"]:
             return "not voting"
         if node in self.active_matchers:
             if not status["order_log"]["is_voting"]:
@@ -115,7 +124,7 @@ class Session:
         A node that catches up only once the background load has ended fails this wait.
         """
         heights = {chain: self.recorder.get_height(chain) for chain in ("settlement", "order_log")}
-        ledger_task = self.recorder.start_task(self.read_active_matchers())
+        ledger_task = self.recorder.start_task(self.read_active_members())
 
         def list_gaps() -> list[str]:
             gaps = {node.name: self.find_recovery_gap(node, heights) for node in self.cluster.nodes}

@@ -40,6 +40,17 @@ FULL_FAULTS = (
     "schedule_and_kill_all",
     "close_epoch_without_quorum",
 )
+GOVERNANCE_FAULTS = (
+    "change_validators_and_kill_one",
+    "change_validators_and_kill_all",
+    "change_validators_and_wipe_one",
+    "change_validators_in_partition",
+    "change_validators_during_pause",
+    "wipe_minority",
+    "roll_back_minority",
+    "rotate_and_kill_minority",
+)
+FAULTS = sorted({*FULL_FAULTS, *GOVERNANCE_FAULTS})
 
 
 @dataclass(frozen=True)
@@ -56,10 +67,16 @@ class Size:
     background_duration_s: int
     max_hold_s: float
     faults: tuple[str, ...]
+    standby_validator_count: int = 0
+    rules_options: tuple[str, ...] = ("--allowance-multiplier=1000",)
 
 
 SIZES = {
     "small": Size(4, 2, 4, 80, 30, 100, 200, 1800, 4, SMALL_FAULTS),
+    # It starts under rules version 1, whose allowances are 1,000 times the later default.
+    "governance": Size(
+        4, 2, 4, 80, 30, 100, 200, 1800, 4, GOVERNANCE_FAULTS, 2, ("--rules-version=1",)
+    ),
     # 25 validators vote through the grid, and 4 through the mesh.
     "full": Size(12, 4, 25, 100, 30, 300, 1000, 3600, 12, FULL_FAULTS),
     # Short blocks and a high rate give a restarted node a large and growing backlog.
@@ -70,7 +87,9 @@ SIZES = {
 def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
     """Short checkpoint intervals cause pruning and state sync; a short TTL causes refunds."""
     write_hosts_file(
-        output / "hosts", size.matcher_count + size.standby_count, size.validator_count
+        output / "hosts",
+        size.matcher_count + size.standby_count,
+        size.validator_count + size.standby_validator_count,
     )
     options: list[object] = ["--accounts", 1000, "--markets", 4]
     run_command(
@@ -87,6 +106,7 @@ def init_cluster(binary: Path, size: Size, output: Path, seed: int) -> Cluster:
         *("--settlement-interval-ms", size.settlement_interval_ms),
         *("--order-log-interval-ms", size.order_log_interval_ms),
         *("--checkpoint-interval-ms", 3000, "--receipt-ttl-ms", 20_000),
-        *("--prepared-epochs", 32, "--allowance-multiplier", 1000),
+        *("--standby-validators", size.standby_validator_count),
+        *("--prepared-epochs", 32, *size.rules_options),
     )
     return Cluster(output / "cluster")

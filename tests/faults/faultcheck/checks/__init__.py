@@ -10,6 +10,7 @@ from . import (
     certificates,
     closures,
     gateway,
+    governance,
     ledger,
     recovery,
     streams,
@@ -23,6 +24,8 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "at_most_once": blocks.check_at_most_once,
     "finality": certificates.check_finality,
     "batch_certificates": certificates.check_batch_certificates,
+    "validator_epochs": governance.check_validator_epochs,
+    "rules_versions": governance.check_rules_versions,
     "stream_order": streams.check_stream_order,
     "extracts": streams.check_extracts,
     "archives": streams.check_archives,
@@ -52,3 +55,4 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "exits": recovery.check_exits,
     "liveness": recovery.check_liveness,
 }
+GOVERNANCE_CHECKERS = ("finality", "validator_epochs", "rules_versions")

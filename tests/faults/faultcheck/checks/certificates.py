@@ -5,6 +5,7 @@ from itertools import islice
 
 from ..chain import (
     TIERS,
+    collect_validator_sets,
     get_content,
     get_header,
     iterate_effects,
@@ -54,7 +55,7 @@ def verify_finality(history: History, tier: str, block: Struct, members: list[St
 def check_finality(history: History) -> Iterator[str]:
     """Every block that a node served has a valid finality certificate."""
     committees = {
-        "Settlement": {0: history.genesis["validators"]},
+        "Settlement": collect_validator_sets(history),
         "OrderLog": {epoch: row["members"] for epoch, row in collect_matcher_sets(history).items()},
     }
     for tier in TIERS:
