@@ -37,12 +37,14 @@ pub struct Launcher {
     /// If set, each node exits when every write end of this pipe is closed, which the kernel does
     /// even for an owner that is killed.
     pub parent_pipe: Option<PipeReader>,
+    /// Further options of `node`.
+    pub options: Vec<String>,
 }
 
 impl Launcher {
     pub fn for_current_executable() -> Result<Self> {
         let executable = std::env::current_exe().context("cannot find this executable")?;
-        Ok(Self { executable, parent_pipe: None })
+        Ok(Self { executable, parent_pipe: None, options: Vec::new() })
     }
 
     /// Starts the node in its own process group, with its output appended to its log.
@@ -51,7 +53,10 @@ impl Launcher {
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&self.executable);
-        command.args(["node", "--config"]).arg(node_directory.join(CONFIG_FILE));
+        command
+            .args(["node", "--config"])
+            .arg(node_directory.join(CONFIG_FILE))
+            .args(&self.options);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if !needs_huge_pages && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
             command.env(HUGE_PAGE_VARIABLE, "0");

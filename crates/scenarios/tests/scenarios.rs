@@ -54,6 +54,11 @@ fn upgrade_passes() {
 }
 
 #[test]
+fn restart_network_passes() {
+    assert_scenario_passes("restart-network");
+}
+
+#[test]
 fn forced_rotation_passes() {
     assert_scenario_passes("forced-rotation");
 }

@@ -103,7 +103,11 @@ impl TestCluster {
     pub fn open(workspace: Workspace, _ports: Option<PortReservation>) -> Self {
         let cluster = Cluster::open(&workspace.get_path("net")).unwrap();
         let (pipe_reader, _pipe_writer) = io::pipe().unwrap();
-        let launcher = Launcher { executable: EXECUTABLE.into(), parent_pipe: Some(pipe_reader) };
+        let launcher = Launcher {
+            executable: EXECUTABLE.into(),
+            parent_pipe: Some(pipe_reader),
+            options: Vec::new(),
+        };
         Self { cluster, workspace, launcher, _pipe_writer, _ports }
     }
 

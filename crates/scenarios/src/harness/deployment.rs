@@ -3,7 +3,7 @@
 //! A generated cluster ends with its `Deployment`. Its nodes also exit if this process is killed.
 
 use std::{
-    io::{self, PipeWriter},
+    io::{self, PipeReader, PipeWriter},
     path::Path,
     time::Duration,
 };
@@ -24,7 +24,8 @@ pub struct Deployment {
 }
 
 struct OwnedProcesses {
-    launcher: Launcher,
+    /// Each node reads a copy.
+    pipe_reader: PipeReader,
     _parent_pipe: PipeWriter,
     _ports: PortReservation,
     _directory: TempDir,
@@ -47,13 +48,15 @@ impl Deployment {
             builder.prefix("bexley-scenario.").disable_cleanup(keeps_directory).tempdir()?;
         let ports = reserve_ports(options.count_port_slots())?;
         (options.directory, options.base_port) = (directory.path().into(), Some(ports.base_port));
-        let (reader, writer) = io::pipe()?;
-        let launcher =
-            Launcher { parent_pipe: Some(reader), ..Launcher::for_current_executable()? };
-        let owned =
-            OwnedProcesses { launcher, _parent_pipe: writer, _ports: ports, _directory: directory };
+        let (pipe_reader, writer) = io::pipe()?;
+        let owned = OwnedProcesses {
+            pipe_reader,
+            _parent_pipe: writer,
+            _ports: ports,
+            _directory: directory,
+        };
         let deployment = Self { cluster: init_cluster(&options)?, owned: Some(owned) };
-        deployment.start_filtered(&NodeFilter::default()).await?;
+        deployment.start_filtered(&NodeFilter::default(), &[]).await?;
         Ok(deployment)
     }
 
@@ -61,14 +64,16 @@ impl Deployment {
         self.owned.is_some()
     }
 
-    async fn start_filtered(&self, filter: &NodeFilter) -> Result<()> {
+    async fn start_filtered(&self, filter: &NodeFilter, options: &[String]) -> Result<()> {
         let owned = self.owned.as_ref().context("the scenario did not start this cluster")?;
-        start_cluster(&self.cluster, filter, &owned.launcher, START_TIMEOUT).await.map(drop)
+        let (parent_pipe, options) = (Some(owned.pipe_reader.try_clone()?), options.to_vec());
+        let launcher = Launcher { parent_pipe, options, ..Launcher::for_current_executable()? };
+        start_cluster(&self.cluster, filter, &launcher, START_TIMEOUT).await.map(drop)
     }
 
     /// Returns once each node answers.
-    pub async fn start_nodes(&self, nodes: &[&NodeEntry]) -> Result<()> {
-        self.start_filtered(&create_filter(nodes)).await
+    pub async fn start_nodes(&self, nodes: &[&NodeEntry], options: &[String]) -> Result<()> {
+        self.start_filtered(&create_filter(nodes), options).await
     }
 
     /// Sends SIGKILL, and returns once each process has exited.

@@ -30,7 +30,12 @@ impl Harness {
     }
 
     pub async fn start_nodes(&self, nodes: &[&NodeEntry]) -> Result<()> {
-        self.deployment.start_nodes(nodes).await?;
+        self.start_nodes_with(nodes, &[]).await
+    }
+
+    /// `options` are those of `bexley node`.
+    pub async fn start_nodes_with(&self, nodes: &[&NodeEntry], options: &[String]) -> Result<()> {
+        self.deployment.start_nodes(nodes, options).await?;
         nodes.iter().for_each(|node| _ = self.stopped_names.borrow_mut().remove(&node.name));
         Ok(())
     }

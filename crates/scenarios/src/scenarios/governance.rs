@@ -67,7 +67,7 @@ pub async fn check_upgrade(harness: &Harness) -> Result<()> {
 }
 
 /// A new client has only the genesis header and the anchor file.
-async fn get_proven_epoch(harness: &Harness, fill_id: FillId) -> Result<u64> {
+pub async fn get_proven_epoch(harness: &Harness, fill_id: FillId) -> Result<u64> {
     let height = harness.wait_for_fill(fill_id).await?.height;
     let client = harness.get_cluster().connect_client().await?;
     let proof = client.get_fill_proof(fill_id, Some(height)).await?;
@@ -100,7 +100,7 @@ async fn check_gap<T>(
     Ok(result)
 }
 
-async fn finish_checks(harness: &Harness) -> Result<()> {
+pub async fn finish_checks(harness: &Harness) -> Result<()> {
     harness.finish_load().await?;
     let expired_count = harness.lock_history().expired_receipt_count;
     harness

@@ -6,6 +6,7 @@ mod forced_rotation;
 mod governance;
 mod refund;
 mod replay;
+mod restart;
 mod rotation;
 
 use std::path::PathBuf;
@@ -31,6 +32,7 @@ enum Scenario {
     Flood,
     RotateValidators,
     Upgrade,
+    RestartNetwork,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -101,6 +103,7 @@ async fn run_checks(arguments: RunArguments) -> Result<()> {
         Scenario::BadReceipts => bad_receipts::run_checks(harness, size, !no_floods).await?,
         Scenario::RotateValidators => governance::check_validator_rotation(harness).await?,
         Scenario::Upgrade => governance::check_upgrade(harness).await?,
+        Scenario::RestartNetwork => restart::run_checks(harness).await?,
         Scenario::Replay => replay::run_checks(harness).await?,
         Scenario::Refund => refund::run_checks(harness, size).await?,
         Scenario::Flood => {
@@ -140,7 +143,7 @@ async fn start_harness(arguments: RunArguments) -> Result<Harness> {
             Scenario::Rotation | Scenario::ForcedRotation => {
                 options.standby_matchers = options.matchers
             }
-            Scenario::BadReceipts => {}
+            Scenario::BadReceipts | Scenario::RestartNetwork => {}
             Scenario::RotateValidators => {
                 options.standby_validators = (options.validators * 3).div_ceil(10)
             }
