@@ -14,6 +14,7 @@ use bexley_crypto::Committee;
 use bexley_replica::{ChainRecord, Record, ReplicaConfig};
 use bexley_types::{BlockReference, Digest, Epoch, NodeKey, Tier, View, Vote, decode_value};
 
+use super::lost_logs::LostLogChecker;
 use crate::{
     cluster::{Disk, DiskContents, NodeId},
     report::{CheckResult, require},
@@ -26,6 +27,7 @@ pub(crate) enum RecordSummary {
     Block(Digest),
     LogPrecedesEnd(Epoch),
     Gap(Epoch),
+    Floor(Epoch, View),
     Other,
 }
 
@@ -45,6 +47,9 @@ impl RecordSummary {
                 Self::Vote(epoch, vote)
             }
             ChainRecord::Consensus { epoch, record: VoteRecord::Gap } => Self::Gap(epoch),
+            ChainRecord::Consensus { epoch, record: VoteRecord::Floor(view) } => {
+                Self::Floor(epoch, view)
+            }
             ChainRecord::Block { block, .. } => Self::Block(block.get_digest()),
             _ => Self::Other,
         }
@@ -71,6 +76,7 @@ struct Voter {
 
 pub(crate) struct VoteChecker {
     voters: BTreeMap<NodeId, Voter>,
+    pub lost_logs: LostLogChecker,
     /// Two view durations at their shortest, by tier.
     min_stall_us: [u64; 2],
 }
@@ -125,7 +131,7 @@ impl VoteChecker {
     pub fn new(config: &ReplicaConfig) -> Self {
         let min_stall_us = [&config.settlement, &config.order_log]
             .map(|chain| 2 * (chain.idle_block_interval_us + chain.min_view_timeout_us));
-        Self { voters: BTreeMap::new(), min_stall_us }
+        Self { voters: BTreeMap::new(), lost_logs: LostLogChecker::default(), min_stall_us }
     }
 
     pub fn record_start(&mut self, node: NodeId, now_us: u64) {
@@ -194,6 +200,7 @@ impl VoteChecker {
         );
         earlier_votes.push(vote);
         check_durability(sender, committee, vote)?;
+        self.lost_logs.check_vote(sender, epoch, view)?;
         Ok(Some((epoch, view)) > voter.lost_view)
     }
 

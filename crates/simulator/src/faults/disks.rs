@@ -77,17 +77,20 @@ impl Simulation {
         Some(match (fault, &machine.backup) {
             (Fault::RolledBackDisk, Some(backup)) => {
                 contents.restore_backup(backup);
+                self.checkers.votes.lost_logs.record_rollback(node);
                 "fault.rolled_back_disk"
             }
             (Fault::DamagedDisk, _) => {
                 contents.damage_stored_data(&mut self.random);
                 if self.random.draw_bool(50) {
                     contents.discard_vote_log();
+                    self.checkers.votes.lost_logs.record_erasure(node);
                 }
                 "fault.damaged_disk"
             }
             _ => {
                 contents.erase_all();
+                self.checkers.votes.lost_logs.record_erasure(node);
                 "fault.empty_disk"
             }
         })
