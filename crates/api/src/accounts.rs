@@ -1,5 +1,7 @@
 //! Accounts, orders, and the results of relayed requests and transactions.
 
+use std::collections::BTreeMap;
+
 use bexley_client::FinalTransaction;
 use bexley_types::{
     self as types, AccountId, ActionEffect, BlockHeight, TransactionEffect,
@@ -7,7 +9,7 @@ use bexley_types::{
 };
 
 use super::{LedgerTime, OrderStatus, SelfTradeMode, Side, TimeInForce, Uint64, json_types};
-use crate::error::get_variant_name;
+use crate::error::{get_variant_name, list_variant_fields};
 
 json_types! {
     pub struct Account {
@@ -121,7 +123,13 @@ json_types! {
         CancelScheduled,
         UnlockIssued { receipt_sequence: Uint64 },
         /// The action changed nothing. `reason` is stable, such as `insufficient_funds`.
-        Error { reason: String, message: String },
+        Error {
+            reason: String,
+            message: String,
+            /// The error's fields, such as `required` and `spendable`.
+            #[serde(default)]
+            details: BTreeMap<String, String>,
+        },
     }
 
     pub struct TransactionResult {
@@ -152,7 +160,7 @@ json_types! {
     }
 
     pub struct DemoKey {
-        /// The Ed25519 seed of a funded account, in hexadecimal.
+        /// The Ed25519 seed of a funded account, in hexadecimal. It also issues the demo's assets.
         pub seed: String,
     }
 }
@@ -257,9 +265,11 @@ impl From<types::RequestAck> for RequestAck {
             Ok(ActionEffect::UnlockIssued { receipt_sequence }) => {
                 ActionResult::UnlockIssued { receipt_sequence: Uint64(receipt_sequence) }
             }
-            Err(error) => {
-                ActionResult::Error { reason: get_variant_name(&error), message: error.to_string() }
-            }
+            Err(error) => ActionResult::Error {
+                reason: get_variant_name(&error),
+                message: error.to_string(),
+                details: list_variant_fields(&error),
+            },
         });
         Self { log_height: Uint64(ack.log_height.0), results: results.collect() }
     }

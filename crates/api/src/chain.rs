@@ -110,6 +110,31 @@ json_types! {
         pub client_address: String,
     }
 
+    #[derive(Copy, PartialEq, Eq)]
+    pub enum MemberState {
+        /// The gateway got no answer in two seconds.
+        Down,
+        Syncing,
+        NotVoting,
+        Voting,
+    }
+
+    /// A member's own claim.
+    pub struct MemberStatus {
+        pub node_key: String,
+        /// The one that it has announced, or else the chain's.
+        pub client_address: String,
+        pub state: MemberState,
+    }
+
+    pub struct MemberReport {
+        /// When the gateway began to ask the members.
+        pub time_us: Uint64,
+        /// In member order, like `matchers`.
+        pub validators: Vec<MemberStatus>,
+        pub matchers: Vec<MemberStatus>,
+    }
+
     pub struct MatcherEpoch {
         pub epoch: Uint64,
         /// Null for the scheduled set, which is not active yet.

@@ -1,5 +1,7 @@
 //! The errors that a gateway's clients get.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Json,
     http::{StatusCode, header::RETRY_AFTER},
@@ -60,6 +62,9 @@ pub struct ApiError {
     /// The protocol's own error name, such as `invalid_signature`.
     pub reason: Option<String>,
     pub message: String,
+    /// The fields of the error that `reason` names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub details: BTreeMap<String, String>,
     /// With the reason `allowance_exceeded`, the time until the account can be admitted again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
@@ -67,7 +72,13 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, reason: None, message: message.to_string(), retry_after_ms: None }
+        Self {
+            code,
+            reason: None,
+            message: message.to_string(),
+            details: BTreeMap::new(),
+            retry_after_ms: None,
+        }
     }
 
     pub fn for_argument(message: impl ToString) -> Self {
@@ -87,7 +98,11 @@ impl ApiError {
     }
 
     fn with_reason(code: ErrorCode, error: &(impl Serialize + ToString)) -> Self {
-        Self { reason: Some(get_variant_name(error)), ..Self::new(code, error.to_string()) }
+        Self {
+            reason: Some(get_variant_name(error)),
+            details: list_variant_fields(error),
+            ..Self::new(code, error.to_string())
+        }
     }
 
     fn for_allowance(error: &(impl Serialize + ToString), retry_after_us: u64) -> Self {
@@ -103,6 +118,18 @@ pub fn get_variant_name(value: &impl Serialize) -> String {
         Ok(serde_json::Value::Object(fields)) => fields.keys().cloned().collect(),
         _ => unreachable!("protocol enums are externally tagged"),
     }
+}
+
+/// Returns each field of an externally tagged enum as text, with which a client can write its own
+/// message.
+pub(crate) fn list_variant_fields(value: &impl Serialize) -> BTreeMap<String, String> {
+    let value = serde_json::to_value(value).expect("protocol enums have a JSON form");
+    let variants = value.as_object().into_iter().flat_map(serde_json::Map::values);
+    let fields = variants.filter_map(serde_json::Value::as_object).flatten();
+    let format_field = |(name, field): (&String, &serde_json::Value)| {
+        (name.clone(), field.as_str().map_or_else(|| field.to_string(), str::to_owned))
+    };
+    fields.map(format_field).collect()
 }
 
 impl IntoResponse for ApiError {

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_client::{
-    Anchor, Client, ClientError, ClientOptions, FinalTransaction, RefusalReason, SubmitError,
-    get_wall_time,
+    Anchor, Client, ClientError, ClientOptions, FinalTransaction, NodeConnection, NodeEndpoint,
+    RefusalReason, SubmitError, get_wall_time,
 };
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
-    BlockHeight, ChainId, Epoch, GenesisHeader, RequestAck, SettlementBlock, SignedRequest, Tier,
-    Transaction, ValidatorHandover,
+    BlockHeight, ChainId, Epoch, GenesisHeader, Member, RequestAck, SettlementBlock,
+    SignedAddressRecord, SignedRequest, Tier, Transaction, ValidatorHandover, ValidatorSet,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -38,6 +38,9 @@ pub trait Backend: Send + Sync {
     fn get_staleness(&self) -> Staleness;
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response>;
+
+    /// Asks another node for its status. It may never return.
+    fn probe_node(&self, endpoint: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>>;
 
     /// Returns a block that the follower still stores. It blocks.
     fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock>;
@@ -83,6 +86,23 @@ pub async fn list_handovers(
     }
 }
 
+/// Returns the newest validators that the follower knows.
+pub async fn read_validators(backend: &dyn Backend) -> Result<Vec<Member>, CallError> {
+    let mut set =
+        ValidatorSet { epoch: Epoch(0), members: backend.get_genesis().validators.clone() };
+    for handover in list_handovers(backend).await? {
+        handover.change.apply_to(&mut set).expect("the follower has verified it");
+    }
+    Ok(set.members)
+}
+
+pub async fn list_address_records(backend: &dyn Backend) -> Vec<SignedAddressRecord> {
+    match backend.query(Query::GetAddresses).await {
+        Response::Addresses(records) => records,
+        _ => Vec::new(),
+    }
+}
+
 pub struct NodeBackend {
     node: NodeHandle,
     chain_id: ChainId,
@@ -102,10 +122,7 @@ impl NodeBackend {
 
     /// The follower is this gateway's source of trust, so its anchor never counts as expired.
     async fn read_anchor(&self) -> Anchor {
-        let address_records = match self.query(Query::GetAddresses).await {
-            Response::Addresses(records) => records,
-            _ => Vec::new(),
-        };
+        let address_records = list_address_records(self).await;
         let handovers = list_handovers(self).await.unwrap_or_default();
         Anchor { verified_at: get_wall_time(), handovers, address_records }
     }
@@ -161,6 +178,10 @@ impl Backend for NodeBackend {
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {
         self.node.query(query).boxed()
+    }
+
+    fn probe_node(&self, endpoint: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>> {
+        async { NodeConnection::open(endpoint, self.chain_id).get_status().await.ok() }.boxed()
     }
 
     fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock> {

@@ -159,6 +159,7 @@ fn create_state(
         connection_runtime: runtime::Handle::current(),
         websocket_permits: Arc::new(Semaphore::new(settings.max_websocket_connections as usize)),
         demo_key: demo_seed.map_err(Arc::new)?.map(|seed| DemoKey { seed: hex::encode(seed.0) }),
+        member_probes: Default::default(),
         ledger: Default::default(),
     }))
 }

@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Backend,
+    api::MemberProbes,
     feeds::Feeds,
     index::{Index, IndexError},
     limits::Limits,
@@ -38,6 +39,7 @@ pub struct GatewayState {
     pub connection_runtime: Handle,
     pub websocket_permits: Arc<Semaphore>,
     pub demo_key: Option<DemoKey>,
+    pub member_probes: Mutex<MemberProbes>,
     /// The last view that the follower gave.
     pub ledger: Mutex<Option<Arc<LedgerView>>>,
 }

@@ -1,5 +1,6 @@
 //! `bexley demo`: one trade on a temporary cluster, from deposit to verified proof. Then bots
-//! trade on it, and its web page gives every visitor the key of one funded account.
+//! trade on it, and its web page gives every visitor the issuer's key, with which the page opens an
+//! account for that visitor.
 //!
 //! Every node reads a pipe whose only write end is in this process, so it exits when the demo
 //! does, even by SIGKILL.
@@ -11,12 +12,8 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, Trader};
 use bexley_cluster::{
-    Cluster, InitOptions, Launcher, NodeFilter, Signal,
-    accounts::QUOTE_ASSET,
-    init_cluster,
-    keys::{create_key_file, load_signer},
-    manifest::get_issuer_key_path,
-    reserve_ports, start_cluster, stop_cluster,
+    Cluster, InitOptions, Launcher, NodeFilter, Signal, accounts::QUOTE_ASSET, init_cluster,
+    keys::load_signer, manifest::get_issuer_key_path, reserve_ports, start_cluster, stop_cluster,
 };
 use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto};
 use bexley_node::{NodeRole, keys::generate_seed};
@@ -38,8 +35,7 @@ const LOCK_DEADLINE: LedgerTime = LedgerTime(86_400 * SECOND_US);
 const PRICE_TICKS: u64 = 100_000;
 /// One per market.
 const FIRST_PRICES_TICKS: [u64; 2] = [PRICE_TICKS, 25_200];
-const VISITOR_KEY_FILE: &str = "visitor.key";
-/// Of each base asset. The quote deposit is a hundred times as much.
+/// In the demo key's own account, of each base asset. The quote deposit is a hundred times as much.
 const VISITOR_AMOUNT: Amount = Amount(1_000_000_000);
 const BOT_AMOUNT: Amount = Amount(100_000_000_000_000);
 
@@ -60,9 +56,7 @@ impl DemoCommand {
         options.base_port = Some(ports.base_port);
         options.parameters.checkpoint_interval_ms = Some(15_000);
         options.markets = FIRST_PRICES_TICKS.len() as u16;
-        let visitor_key_path = directory.path().join(VISITOR_KEY_FILE);
-        create_key_file(&visitor_key_path)?;
-        options.demo_key_file = Some(visitor_key_path);
+        options.demo_key_file = Some(get_issuer_key_path(directory.path()));
         let cluster = init_cluster(&options)?;
         let (pipe_reader, _pipe_writer) = io::pipe()?;
         let launcher =
@@ -136,8 +130,7 @@ async fn serve_visitors(cluster: &Cluster) -> Result<()> {
     };
     let maker = fund_all_assets(generate_signer()?, BOT_AMOUNT).await?;
     let taker = fund_all_assets(generate_signer()?, BOT_AMOUNT).await?;
-    fund_all_assets(load_signer(&cluster.directory.join(VISITOR_KEY_FILE))?, VISITOR_AMOUNT)
-        .await?;
+    fund_all_assets(load_signer(&get_issuer_key_path(&cluster.directory))?, VISITOR_AMOUNT).await?;
     print_next_steps(cluster);
     bots::run_bots(&maker, &taker, &FIRST_PRICES_TICKS).await;
     Ok(())
@@ -190,7 +183,9 @@ async fn place_order(trader: &Trader, side: Side, quantity_lots: u64) -> Result<
 
 fn print_next_steps(cluster: &Cluster) {
     for url in cluster.list_nodes(NodeRole::Gateway).filter_map(|node| node.url.as_ref()) {
-        eprintln!("\nBots are trading. Watch, and trade with a funded account, at {url}");
+        eprintln!(
+            "\nBots are trading. Watch, and trade with a funded account of your own, at {url}"
+        );
     }
     eprintln!(
         "\nThe cluster runs until Ctrl-C. In another terminal, try:\n  \

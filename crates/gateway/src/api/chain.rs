@@ -8,7 +8,7 @@ use bexley_api::{
     Block, BlockPage, Encoded, MatcherEpoch, Member, ReceiptId, Rules, Status, Uint64,
 };
 use bexley_client::get_wall_time;
-use bexley_types::{BlockHeight, Epoch, GENESIS_FORMAT_VERSION, ValidatorSet};
+use bexley_types::{BlockHeight, Epoch, GENESIS_FORMAT_VERSION};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -16,7 +16,9 @@ use super::{
     JsonResult,
     paging::{ListParameters, check_limit, select_range},
 };
-use crate::{backend::list_handovers, index::PageRange, state::SharedState, state::query_follower};
+use crate::{
+    backend::read_validators, index::PageRange, state::SharedState, state::query_follower,
+};
 
 /// The chain ID, the server's time, heights and recent throughput
 #[utoipa::path(get, path = "/v1/status", tag = "chain", responses((status = OK, body = Status)))]
@@ -74,12 +76,8 @@ pub async fn list_validators(
     State(state): State<SharedState>,
     Query(list): Query<ListParameters>,
 ) -> JsonResult<Vec<Member>> {
-    let mut set =
-        ValidatorSet { epoch: Epoch(0), members: state.backend.get_genesis().validators.clone() };
-    for handover in list_handovers(&*state.backend).await? {
-        handover.change.apply_to(&mut set).expect("the follower has verified it");
-    }
-    Ok(Json(list.select_page(&set.members)?.map(Member::from).collect()))
+    let validators = read_validators(&*state.backend).await?;
+    Ok(Json(list.select_page(&validators)?.map(Member::from).collect()))
 }
 
 /// The next changes of the validator set, each with its proof, from the one that ends `epoch`. The

@@ -6,6 +6,7 @@ mod chain;
 mod fills;
 mod guard;
 mod markets;
+mod members;
 mod paging;
 mod receipts;
 mod rejections;
@@ -27,6 +28,7 @@ use bexley_api::{ApiError, ApiResult, ClientMessage, FillId, ServerMessage, Uint
 use bexley_types::client_protocol::MAX_CLIENT_FRAME_BYTES;
 pub use fills::resolve_fill_cursor;
 pub use guard::get_submission_weight;
+pub use members::MemberProbes;
 pub use relay::SignedBytes;
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
@@ -60,6 +62,7 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(chain::list_validators))
         .routes(routes!(chain::list_validator_handovers))
         .routes(routes!(chain::list_epochs))
+        .routes(routes!(members::get_member_report))
         .routes(routes!(chain::list_blocks))
         .routes(routes!(chain::get_block))
         .routes(routes!(markets::list_assets))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bexley_client::{ClientError, FinalTransaction, SubmitError, get_wall_time};
+use bexley_client::{ClientError, FinalTransaction, NodeEndpoint, SubmitError, get_wall_time};
 use bexley_crypto::FakeCrypto;
 use bexley_gateway::Backend;
 use bexley_ledger::fixtures::{TestChain, TestConfig};
@@ -177,6 +177,7 @@ impl ClusterState {
                 position,
                 book: engine.get_order_book(market, max_level_count as usize).map(Box::new),
             },
+            Query::GetAddresses => Response::Addresses(Vec::new()),
             Query::GetHandovers { .. } => Response::Handovers(Vec::new()),
             _ => Response::Error(CallError::Unsupported),
         }
@@ -184,6 +185,10 @@ impl ClusterState {
 }
 
 impl Backend for MockCluster {
+    fn probe_node(&self, _: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>> {
+        Box::pin(async { Some(self.get_status()) })
+    }
+
     fn get_genesis(&self) -> Arc<GenesisHeader> {
         self.lock().chain.genesis.header.clone()
     }

@@ -48,7 +48,7 @@ fn every_documented_route_answers_by_its_schema_and_refuses_an_unknown_parameter
     gateway.settle_fills();
     let owner_key = gateway.get_json("/v1/accounts/1")["owner_key"].as_str().unwrap().to_owned();
     let paths = format!(
-        "status rules genesis validators validators/handovers/0 epochs blocks blocks/2 assets markets tickers demo-key \
+        "status rules genesis validators validators/handovers/0 epochs members blocks blocks/2 assets markets tickers demo-key \
          markets/0/units?price=1&quantity=1 markets/0/book markets/0/candles?interval_s=60 \
          markets/0/price-bands markets/0/ticker markets/0/trades fills/0-0-1 fills/0-0-1/proof receipts/0/0 \
          accounts/{BUYER} accounts/{SELLER}/orders accounts/{BUYER}/orders/1 owners/{owner_key} \
