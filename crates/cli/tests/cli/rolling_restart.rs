@@ -104,7 +104,10 @@ fn restarts_every_node_under_load_with_no_failed_order() {
          wait_until check_json '[.nodes[] | select(.is_voting)] | length == 8' cluster status
          bexley cluster stop --node matcher-4 --node gateway-0
          bexley cluster start --node matcher-4 --node gateway-0
-         {ROLLING_RESTART}"
+         for name in matcher-{{0..3}} validator-{{0..3}}; do
+           select_node $name
+           {ROLLING_RESTART}
+         done"
     );
     let workspace: &Workspace = &test;
     run_under_load(&test, || run_script(workspace, &script));

@@ -11,7 +11,7 @@ use bexley_ledger::{
 use bexley_types::{
     AccountId, Amount, BalanceProof, BatchRun, BlockHeight, BookGeneration, CertifiedExtract,
     Epoch, FillId, FillProof, LedgerTime, MarketId, OwnerOperation, PROOF_FORMAT_VERSION, Payload,
-    ReceiptBatch, ReceiptOutcome, SettlementBlock, create_batch_message,
+    ReceiptBatch, ReceiptOutcome, SettlementBlock, create_batch_message, encode_value,
     merkle::{MerkleTree, hash_leaf},
 };
 
@@ -258,4 +258,34 @@ fn retired_validators_cannot_finalize_a_later_fill() {
     verifier.add_handovers(chain.ledger.create_head().get_validators().get_handovers()).unwrap();
     let error = VerificationError::RetiredValidators { epoch: Epoch(0) };
     assert_eq!(verifier.verify_fill_proof(&proof), Err(error));
+}
+
+#[test]
+fn proofs_keep_their_size_and_validity_through_1000_validator_changes() {
+    use bexley_ledger::fixtures::{create_fill, create_fills_receipt};
+    let crypto = bexley_crypto::FakeCrypto::new_shared();
+    let mut chain = TestChain::new(crypto.clone(), TestConfig::default());
+    let verifier = Verifier::with_crypto(&chain.genesis.header, crypto).unwrap();
+    let prove_fill = |chain: &mut TestChain, sequence| {
+        let fills = vec![create_fill(1, 2, 100, 1)];
+        let receipt = create_fills_receipt(MarketId(0), sequence, Default::default(), fills);
+        let batch = chain.create_batch(&[receipt]);
+        let (book_generation, market) = Default::default();
+        FillProof {
+            protocol_version: PROOF_FORMAT_VERSION,
+            fill_id: FillId { book_generation, market, fill_sequence: sequence + 1 },
+            block: extract_block(&chain.commit_block(1, &[], &[batch]).unwrap(), Some(market)),
+            matcher_set: chain.genesis.header.matchers.clone(),
+        }
+    };
+    let old_proof = prove_fill(&mut chain, 0);
+    (4..1_004).for_each(|index| drop(chain.rotate_validators(index..index + 1)));
+    let new_proof = prove_fill(&mut chain, 1);
+    let handovers = chain.ledger.create_head().get_validators().get_handovers().to_vec();
+    verifier.add_handovers(&handovers).unwrap();
+    for (proof, epoch) in [(&old_proof, 0), (&new_proof, 1_000)] {
+        assert_eq!(verifier.verify_fill_proof(proof).unwrap().validator_epoch, Epoch(epoch));
+    }
+    assert_eq!(encode_value(&new_proof).len(), encode_value(&old_proof).len());
+    assert!(encode_value(&handovers).len() < 1 << 20);
 }

@@ -7,17 +7,30 @@ wait_for_voting() {
   wait_until check_json 'all(.nodes[]; .state == "running" and .is_voting)' cluster status
 }
 
-bexley cluster stop --node validator-4 --kill
-# include operations.md: --node validator-4
+select_node validator-4
+bexley cluster stop --node "$NODE" --kill
+# include operations.md: sudo systemctl start "bexley@$NODE" # if it is down
 wait_for_voting
-# include operations.md: --node matcher-1
+select_node matcher-1
+# include operations.md: --signal KILL
 wait_for_voting
-# include operations.md: --node validator-3
+select_node validator-3
+# include operations.md: rm -rf "${DATA_DIRECTORY:?}"
 wait_for_voting
-bexley cluster stop --node matcher-3
-# include operations.md: vote_log
+select_node matcher-3
+bexley cluster stop --node "$NODE"
+# include operations.md: /vote_log
+wait_for_voting
+select_node validator-0
+# include operations.md: tar --create
+wait_for_voting
+bexley cluster stop --node "$NODE"
+rm -r "$DATA_DIRECTORY"
+# include operations.md: tar --extract
 wait_for_voting
 bexley cluster stop --kill
+bexley cluster start
+cp net/genesis.* .
 # include operations.md: bexley audit
-# include operations.md: rotate-matchers --force
+bexley admin rotate-matchers --force
 check_json '.epochs[1].status == "active"' ledger

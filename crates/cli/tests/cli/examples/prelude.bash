@@ -39,6 +39,21 @@ bexley() {
   "$BEXLEY" "$@"
 }
 
+# Makes the runbook's variables and its `sudo` commands act on one node of the cluster in `net`.
+# shellcheck disable=SC2034,SC2317
+select_node() {
+  NODE=$1 DATA_DIRECTORY=net/nodes/$1/data
+  METRICS=$(jq -r --arg name "$1" '.nodes[] | select(.name == $name).metrics_address' net/cluster.json)
+  sudo() {
+    case "$1 $2" in
+      'systemctl start' | 'systemctl stop') bexley cluster "$2" --node "${3#bexley@}" ;;
+      'systemctl kill') bexley cluster stop --kill --node "${5#bexley@}" ;;
+      'systemctl restart') sudo systemctl stop "$3" && sudo systemctl start "$3" ;;
+      *) "$@" ;;
+    esac
+  }
+}
+
 # Usage: run_example SED_SCRIPT <EXAMPLE. The script sets the example's sizes and placeholders.
 run_example() {
   local commands
