@@ -18,6 +18,7 @@ const MARGIN_BLOCK_COUNT: u64 = 20;
 
 pub async fn check_validator_rotation(harness: &Harness) -> Result<()> {
     let old_fill = harness.create_probe_fill().await?;
+    check_gap(harness, "a period without a change", async { Ok(()) }).await?;
     for should_kill in [false, harness.deployment.owns_processes()] {
         let (cluster, options) = (harness.get_cluster(), ValidatorRotationOptions::default());
         let report =
