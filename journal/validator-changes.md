@@ -35,6 +35,10 @@ have voted, so the member also skips the recovery round, whose retry interval is
 | 6 of 2,500 | Archives that were down for two changes knew only validators that had stopped, and stranded every node that relied on them. | The leader tells archives and matchers the epoch every 2 s, and they fetch the handovers from it. |
 | 4 of 2,500 | A joining member that caught up slowly kept asking the previous set, which had stopped. | A follower whose publisher is silent asks the archives too, and an announcement of an unknown epoch makes it fetch the handovers. |
 
+A planted bug survived 600 seeds: a member that had reported trusted any vote log, even one that it lost afterwards. It signs a
+conflicting vote only if views also stall at the one in which it had voted. The checker now tests the cause instead: a node whose
+log was erased must store a floor above its lost votes before it signs again.
+
 ## Retired keys
 
 | Question | Option | Result |
