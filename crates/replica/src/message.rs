@@ -152,6 +152,10 @@ pub(crate) const MAX_PULLED_BATCH_COUNT: usize = 32;
 pub enum MatcherMessage {
     /// An honest leader logs `batch` only after `previous`, the sender's preceding pending batch.
     Requests {
+        #[borsh(
+            serialize_with = "RequestBatch::serialize_compactly",
+            deserialize_with = "RequestBatch::deserialize_compactly"
+        )]
         batch: RequestBatch,
         previous: Option<Digest>,
     },

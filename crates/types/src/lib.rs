@@ -16,6 +16,7 @@ mod byte_arrays;
 mod certificate;
 pub mod client_protocol;
 mod committee;
+mod compact_batch;
 mod encoding;
 mod epoch;
 mod error_code;

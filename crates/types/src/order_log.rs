@@ -7,10 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Digest, FinalizedBlock, HashDomain, Payload, SettlementBlock, SignedRequest, decode_value,
-    encode_value, hash_bytes,
+    hash_bytes,
 };
 
 pub const MAX_REQUEST_BATCH_BYTES: usize = 256 << 10;
+/// The encoded length of a request with one order, rounded up.
+const USUAL_REQUEST_BYTES: usize = 160;
 
 pub type OrderLogBlock = FinalizedBlock<LogPayload>;
 
@@ -71,7 +73,13 @@ impl RequestBatch {
 
     /// `nonce` gives a batch of retries a digest of its own.
     pub fn new(nonce: u128, requests: Vec<SignedRequest>) -> Self {
-        Self::from_parts(encode_value(&(nonce, &requests)), requests)
+        let mut encoded = Vec::with_capacity(USUAL_REQUEST_BYTES * (requests.len() + 1));
+        (nonce, &requests).serialize(&mut encoded).expect("writing to a Vec cannot fail");
+        Self::from_parts(encoded, requests)
+    }
+
+    pub(crate) fn get_nonce(&self) -> u128 {
+        u128::from_le_bytes(*self.0.encoded.first_chunk().expect("the nonce is encoded first"))
     }
 
     fn from_parts(encoded: Vec<u8>, requests: Vec<SignedRequest>) -> Self {
@@ -92,6 +100,14 @@ impl RequestBatch {
     }
 }
 
+pub(crate) fn check_batch_length(length: usize) -> io::Result<()> {
+    if length > MAX_REQUEST_BATCH_BYTES {
+        let message = format!("batch of {length} bytes exceeds {MAX_REQUEST_BATCH_BYTES}");
+        return Err(io::Error::other(message));
+    }
+    Ok(())
+}
+
 impl BorshSerialize for RequestBatch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.0.encoded.serialize(writer)
@@ -101,11 +117,7 @@ impl BorshSerialize for RequestBatch {
 impl BorshDeserialize for RequestBatch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let encoded = Vec::<u8>::deserialize_reader(reader)?;
-        if encoded.len() > MAX_REQUEST_BATCH_BYTES {
-            let length = encoded.len();
-            let message = format!("batch of {length} bytes exceeds {MAX_REQUEST_BATCH_BYTES}");
-            return Err(io::Error::other(message));
-        }
+        check_batch_length(encoded.len())?;
         let (_nonce, requests): (u128, _) = decode_value(&encoded).map_err(io::Error::other)?;
         Ok(Self::from_parts(encoded, requests))
     }

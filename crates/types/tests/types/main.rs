@@ -1,4 +1,5 @@
 mod amounts;
+mod compact_batch;
 mod decoders;
 mod merkle;
 mod overlay_vector;

@@ -1,0 +1,101 @@
+//! The form in which a matcher sends its request batch to the others, about a third shorter than the
+//! stored one. An origin uploads each batch once per matcher, so its link limits its throughput.
+//!
+//! Each distinct key appears once, and integers are varints. The digest is that of the stored form.
+
+use std::{collections::BTreeMap, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Action, BookGeneration, Ed25519PublicKey, Ed25519Signature, MAX_REQUEST_BATCH_BYTES,
+    Request, RequestBatch, SignedRequest, Timestamp, order_log::check_batch_length,
+};
+
+/// A varint may be longer than its integer.
+const MAX_FIELD_BYTES: usize = 2 * MAX_REQUEST_BATCH_BYTES;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct CompactBatch {
+    nonce: u128,
+    keys: Vec<Ed25519PublicKey>,
+    signatures: Vec<Ed25519Signature>,
+    /// One Postcard `RequestFields` per signature.
+    fields: Vec<u8>,
+}
+
+/// A difference is from the previous request's value, or from 0, and wraps.
+#[derive(Serialize, Deserialize)]
+struct RequestFields<A> {
+    key_index: usize,
+    book_generation: BookGeneration,
+    account: AccountId,
+    request_id_difference: i64,
+    expiry_difference: i64,
+    actions: A,
+}
+
+impl RequestBatch {
+    pub fn serialize_compactly(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        let mut compact = CompactBatch { nonce: self.get_nonce(), ..CompactBatch::default() };
+        let (mut key_indexes, mut request_id, mut expires_at) = (BTreeMap::new(), 0, 0);
+        for SignedRequest { request, signature } in self.get_requests() {
+            let key_index = *key_indexes.entry(&request.public_key).or_insert_with(|| {
+                compact.keys.push(request.public_key);
+                compact.keys.len() - 1
+            });
+            let fields = RequestFields {
+                key_index,
+                book_generation: request.book_generation,
+                account: request.account,
+                request_id_difference: request.request_id.wrapping_sub(request_id).cast_signed(),
+                expiry_difference: request.expires_at.0.wrapping_sub(expires_at).cast_signed(),
+                actions: &request.actions,
+            };
+            (request_id, expires_at) = (request.request_id, request.expires_at.0);
+            compact.fields =
+                postcard::to_extend(&fields, compact.fields).map_err(io::Error::other)?;
+            compact.signatures.push(*signature);
+        }
+        compact.serialize(writer)
+    }
+
+    pub fn deserialize_compactly(reader: &mut impl io::Read) -> io::Result<Self> {
+        let CompactBatch { nonce, keys, signatures, fields } =
+            CompactBatch::deserialize_reader(reader)?;
+        if fields.len() > MAX_FIELD_BYTES || size_of_val(&signatures[..]) > MAX_REQUEST_BATCH_BYTES
+        {
+            return Err(io::Error::other("the compact batch exceeds the size of a request batch"));
+        }
+        let mut decoder = postcard::Deserializer::from_bytes(&fields);
+        let (mut requests, mut request_id, mut expires_at) =
+            (Vec::with_capacity(signatures.len()), 0_u64, 0_u64);
+        for signature in signatures {
+            let fields = RequestFields::<Vec<Action>>::deserialize(&mut decoder)
+                .map_err(io::Error::other)?;
+            let Some(&public_key) = keys.get(fields.key_index) else {
+                return Err(io::Error::other(format!(
+                    "key_index {} is too high",
+                    fields.key_index
+                )));
+            };
+            request_id = request_id.wrapping_add_signed(fields.request_id_difference);
+            expires_at = expires_at.wrapping_add_signed(fields.expiry_difference);
+            let request = Request {
+                book_generation: fields.book_generation,
+                account: fields.account,
+                public_key,
+                request_id,
+                expires_at: Timestamp(expires_at),
+                actions: fields.actions,
+            };
+            requests.push(SignedRequest { request, signature });
+        }
+        if !decoder.finalize().map_err(io::Error::other)?.is_empty() {
+            return Err(io::Error::other("the compact batch has more fields than signatures"));
+        }
+        let batch = Self::new(nonce, requests);
+        check_batch_length(batch.count_bytes()).map(|()| batch)
+    }
+}
