@@ -18,6 +18,8 @@ const SELECTIONS_PER_SAMPLE: u64 = 64;
 #[derive(Clone, Default)]
 struct LinkLatency {
     estimate: Option<Duration>,
+    /// That of the newest ack. It shows a queue long before `estimate` does.
+    last_latency: Duration,
     period_sum: Duration,
     period_count: u32,
     idle_period_count: u32,
@@ -55,6 +57,7 @@ impl Steering {
 
     pub fn record_ack(&mut self, link_index: usize, latency: Duration, now: Instant) {
         let link = &mut self.links[link_index];
+        link.last_latency = latency;
         (link.period_sum, link.period_count) = (link.period_sum + latency, link.period_count + 1);
         if now >= self.period_ends_at {
             self.period_ends_at = now + PERIOD;
@@ -93,8 +96,11 @@ impl Steering {
     pub fn find_faster_link(&mut self, account_number: usize) -> Option<usize> {
         self.selection_count += 1;
         let is_sample = self.selection_count.is_multiple_of(SELECTIONS_PER_SAMPLE);
-        let is_slow = self.links[account_number % self.links.len()].is_slow;
-        self.select_fast_link(account_number).filter(|_| is_slow && !is_sample)
+        let home = &self.links[account_number % self.links.len()];
+        // All clients choose the same few links, which a burst would otherwise have to pass through.
+        let is_still_faster = |index: &usize| self.links[*index].last_latency < home.last_latency;
+        (self.select_fast_link(account_number))
+            .filter(|index| home.is_slow && !is_sample && is_still_faster(index))
     }
 }
 
@@ -137,6 +143,17 @@ mod tests {
             (0..=MAX_IDLE_PERIOD_COUNT).for_each(|_| run_period(&mut steering, later_latencies_ms));
             assert_eq!(list_targets(&mut steering, 11), [None].into());
         }
+    }
+
+    #[test]
+    fn accounts_stay_home_from_the_first_slow_ack_of_a_fast_link() {
+        let mut steering = Steering::new(12, Instant::now());
+        run_period(&mut steering, &[20, 20, 20, 20, 30, 30, 30, 30, 30, 30, 30, 30]);
+        let within_period = steering.period_ends_at - PERIOD;
+        for index in 0..3 {
+            steering.record_ack(index, Duration::from_millis(31), within_period);
+        }
+        assert_eq!(list_targets(&mut steering, 11), [None, Some(3)].into());
     }
 
     #[test]
