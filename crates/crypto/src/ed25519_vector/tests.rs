@@ -67,7 +67,9 @@ fn sums_extreme_terms_at_each_window_width() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);
     let mut encodings = list_encodings(rng);
     encodings.retain(|encoding| decompress_point(*encoding).is_some());
-    for term_count in (1..40).chain([98, 99, 198, 199, 298, 299, 598, 599, 798, 799, 2_048]) {
+    for term_count in
+        (1..40).chain([98, 99, 198, 199, 298, 299, 598, 599, 798, 799, 1_198, 1_199, 2_048])
+    {
         let draw_term = |index: usize| {
             let encoding = encodings[rng.next_u32() as usize % encodings.len()];
             let scalar = Scalar::from_bytes_mod_order(draw_extreme_bytes(rng));

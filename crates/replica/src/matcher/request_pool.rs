@@ -19,8 +19,9 @@ const MAX_BYTES_PER_ORIGIN: usize = 16 << 20;
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Digests stay known this long after their commit, to recognize late copies and predecessors.
 const COMMITTED_DIGEST_COUNT: usize = 16_384;
-/// A signature costs a fifth less in a group of this size than in one of 256.
-const JOB_SIGNATURE_TARGET: usize = 1_024;
+/// A signature costs a third less in a group of this size than in one of 256. With one more batch, the
+/// group is still verified at once.
+const JOB_SIGNATURE_TARGET: usize = 1_792;
 /// A view's batches arrive together, and a proposal waits for them. Each further job needs a longer
 /// queue.
 const BASE_JOB_COUNT: usize = 4;

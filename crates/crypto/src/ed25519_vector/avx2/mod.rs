@@ -23,7 +23,8 @@ pub fn has_small_order_sum(terms: &[Term]) -> bool {
         ..100 => 4,
         100..300 => 5,
         300..800 => 6,
-        _ => 7,
+        800..1_200 => 7,
+        _ => 8,
     };
     let digits = recode_scalars(terms, width);
     let mut lane_sums = Points::create_identity();
