@@ -17,6 +17,38 @@ pub struct AccountTimers {
     pub cancel_all_trigger_at: Option<Timestamp>,
 }
 
+/// An `AccountTimers` in 24 bytes, from 40.
+#[derive(Clone, Copy, Default)]
+struct PackedTimers {
+    lock_deadline: LedgerTime,
+    trigger_at: Timestamp,
+    lock_generation: u32,
+    has_lock: bool,
+    has_trigger: bool,
+}
+
+impl From<AccountTimers> for PackedTimers {
+    fn from(AccountTimers { lock, cancel_all_trigger_at }: AccountTimers) -> Self {
+        let (lock_deadline, lock_generation) = lock.unwrap_or_default();
+        Self {
+            lock_deadline,
+            trigger_at: cancel_all_trigger_at.unwrap_or_default(),
+            lock_generation,
+            has_lock: lock.is_some(),
+            has_trigger: cancel_all_trigger_at.is_some(),
+        }
+    }
+}
+
+impl From<PackedTimers> for AccountTimers {
+    fn from(packed: PackedTimers) -> Self {
+        Self {
+            lock: packed.has_lock.then_some((packed.lock_deadline, packed.lock_generation)),
+            cancel_all_trigger_at: packed.has_trigger.then_some(packed.trigger_at),
+        }
+    }
+}
+
 /// The accounts of a group share one entry of `Timers::lock_deadlines`.
 const GROUP_LENGTH: usize = 256;
 
@@ -24,7 +56,7 @@ type LockEntry = (LedgerTime, AccountId);
 
 #[derive(Clone, Default)]
 pub struct Timers {
-    accounts: OverlayVector<AccountTimers, 16_256>,
+    accounts: OverlayVector<PackedTimers, 16_256>,
     /// The lowest entry of each group, so that an account's first order rarely writes to the tree.
     group_minimums: Vec<Option<LockEntry>>,
     /// The entries of `group_minimums`.
@@ -40,13 +72,14 @@ impl Timers {
     }
 
     pub fn get_account(&self, account: AccountId) -> AccountTimers {
-        self.accounts.get(account.0 as usize).copied().unwrap_or_default()
+        self.accounts.get(account.0 as usize).copied().unwrap_or_default().into()
     }
 
-    fn get_account_mut(&mut self, account: AccountId) -> &mut AccountTimers {
-        let timers = &mut self.accounts[account.0 as usize];
-        self.undo_log.record_change(|| (account, *timers));
-        timers
+    fn update_account(&mut self, account: AccountId, update: impl FnOnce(&mut AccountTimers)) {
+        let mut timers = self.get_account(account);
+        self.undo_log.record_change(|| (account, timers));
+        update(&mut timers);
+        self.accounts[account.0 as usize] = timers.into();
     }
 
     pub fn start_speculation(&mut self) {
@@ -79,7 +112,7 @@ impl Timers {
         if self.get_account(account).lock == lock {
             return;
         }
-        self.get_account_mut(account).lock = lock;
+        self.update_account(account, |timers| timers.lock = lock);
         let group_index = account.0 as usize / GROUP_LENGTH;
         let previous = self.group_minimums[group_index];
         let minimum = if previous.is_some_and(|entry| entry.1 == account) {
@@ -102,7 +135,7 @@ impl Timers {
     pub fn set_trigger(&mut self, account: AccountId, trigger_at: Option<Timestamp>) {
         let previous = self.get_account(account).cancel_all_trigger_at;
         if previous != trigger_at {
-            self.get_account_mut(account).cancel_all_trigger_at = trigger_at;
+            self.update_account(account, |timers| timers.cancel_all_trigger_at = trigger_at);
             let [previous, next] =
                 [previous, trigger_at].map(|time| time.map(|time| (time, account)));
             replace_entry(&mut self.triggers, previous, next);
@@ -111,7 +144,7 @@ impl Timers {
 
     /// Yields the accounts that have a timer now, in ascending order.
     pub fn capture_accounts(&self) -> impl Iterator<Item = (AccountId, AccountTimers)> + use<> {
-        let timers = self.accounts.clone().into_elements();
+        let timers = self.accounts.clone().into_elements().map(AccountTimers::from);
         (0..=u32::MAX).map(AccountId).zip(timers).filter(|entry| entry.1 != Default::default())
     }
 }
