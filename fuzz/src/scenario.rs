@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use bexley_ledger::fixtures::{TestCommittee, TestGenesis};
-use bexley_replica::PeerMessage;
+use bexley_replica::{MatcherMessage, PeerMessage};
 use bexley_types::{client_protocol::*, *};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -151,6 +151,14 @@ impl Scenario {
                 return Some((route, self.sign_call(decode_padded(frame)?).into()));
             }
             let mut message: PeerMessage = decode_padded(frame)?;
+            if let PeerMessage::Matcher(MatcherMessage::Requests { batch, .. }) = &message {
+                let stored = decode_value::<RequestBatch>(&encode_value(batch));
+                assert_eq!(
+                    stored.as_ref(),
+                    Ok(batch),
+                    "a received batch does not decode from disk"
+                );
+            }
             if *byzantine_sender.get_or_insert(route.sender) == route.sender {
                 self.find_member(&route).inspect(|member| member.sign_peer_message(&mut message));
             }
