@@ -53,6 +53,17 @@ impl GenesisLedgerBuilder {
             markets.map(|market| (market, price_ticks)).collect();
     }
 
+    /// Applies to the markets so far. It needs rules version 2.
+    #[cfg(feature = "test-fixtures")]
+    pub(crate) fn set_trading_terms(&mut self, terms: &crate::fixtures::TradingTerms) {
+        self.extended.market_limits = Arc::new(vec![terms.limits; self.markets.len()]);
+        let fee_tiers = Arc::make_mut(&mut self.extended.fee_tiers);
+        for (tier, account) in &terms.tier_members {
+            fee_tiers.set_tier(*tier);
+            fee_tiers.assign_tier(Some(tier.tier), &[*account]).expect("the tier exists");
+        }
+    }
+
     pub fn add_asset(&mut self, asset: Asset) -> AssetId {
         self.assets.push(asset);
         AssetId((self.assets.len() - 1) as u16)

@@ -3,9 +3,12 @@
 //! Each seed enables a random subset of the faults, which reaches rare combinations more often
 //! than enabling all of them would.
 
-use bexley_ledger::fixtures::TestConfig;
+use bexley_ledger::fixtures::{TestConfig, TradingTerms};
 use bexley_replica::{ChainConfig, ReplicaConfig, Role};
-use bexley_types::{Amount, ChainParameters, MILLISECOND_US, RulesVersion};
+use bexley_types::{
+    AccountId, Amount, ChainParameters, FeeRates, FeeTier, MILLISECOND_US, MarketLimits,
+    RulesVersion,
+};
 
 use crate::{byzantine::Behavior, faults::Fault, random::Random};
 
@@ -127,9 +130,26 @@ impl Scenario {
             // An order takes up to 1% of this, so that some exceed the spendable funds.
             available: Amount(1_000_000),
             locked: Amount(1_000_000),
+            trading_terms: (self.first_rules_version >= RulesVersion::V2)
+                .then(create_trading_terms),
             ..TestConfig::default()
         }
     }
+}
+
+/// Prices are 995 to 1,004 ticks, so a few orders are below the minimum, and some of a trading key
+/// are outside its band. One trader gets a rebate that is above another's taker rate.
+fn create_trading_terms() -> TradingTerms {
+    let limits = MarketLimits {
+        min_notional: Amount(1_000),
+        trading_key_band_ppm: Some(2_000),
+        ..MarketLimits::DEFAULT
+    };
+    let create_tier =
+        |tier, maker_ppm, taker_ppm| FeeTier { tier, fee_rates: FeeRates { maker_ppm, taker_ppm } };
+    let tier_members =
+        vec![(create_tier(0, -1_500, 1_500), AccountId(3)), (create_tier(1, 0, 700), AccountId(4))];
+    TradingTerms { limits, tier_members }
 }
 
 /// The periods are short, so that snapshots, pruning, expiry and refunds occur within seconds.

@@ -253,6 +253,9 @@ impl BalanceModel {
             ReceiptBody::Fills { fee_rates, ref fills, .. } => {
                 let market =
                     market.ok_or_else(|| create_violation!(SettleOrRefund, "unknown market"))?;
+                if fee_rates.maker_ppm < 0 {
+                    coverage.record_path("ledger.rebate");
+                }
                 fills.iter().try_for_each(|fill| self.settle_fill(market, fee_rates, fill))
             }
         }

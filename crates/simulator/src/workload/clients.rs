@@ -2,9 +2,9 @@
 
 use bexley_replica::{Caller, Input, Role};
 use bexley_types::{
-    AccountId, Action, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, LedgerTime, MarketId,
-    NewOrder, OwnerCommand, OwnerOperation, Request, SelfTradeMode, Side, SignedRequest,
-    TimeInForce, Transaction,
+    AccountId, Action, ActionError, Amount, AssetId, BlockHeight, ClientOrderId, Deposit, KeyLimit,
+    LedgerTime, MarketId, NewOrder, OwnerCommand, OwnerOperation, Request, RulesVersion,
+    SelfTradeMode, Side, SignedRequest, TimeInForce, TradingKey, Transaction,
     client_protocol::{AccountSelector, Query, Response},
 };
 
@@ -105,6 +105,14 @@ impl Simulation {
             (Query::SubmitRequest(signed), Response::Request(Ok(ack))) => {
                 self.coverage.record_path("client.ack");
                 clients.seen_log_height = clients.seen_log_height.max(ack.log_height);
+                for result in &ack.results {
+                    self.coverage.record_path(match result {
+                        Err(ActionError::BelowMinNotional { .. }) => "client.below_min_notional",
+                        Err(ActionError::OutsidePriceBand { .. }) => "client.outside_price_band",
+                        Err(ActionError::KeyLimitExceeded { .. }) => "client.key_limit_exceeded",
+                        _ => continue,
+                    });
+                }
                 clients.probe.record_ack(&signed.request, &ack);
             }
             (
@@ -183,6 +191,14 @@ impl Simulation {
         let (account, action_count) = (self.draw_trader(), self.random.draw_integer(1..4));
         let actions = (0..action_count).map(|_| self.generate_action(account)).collect();
         let mut signed = self.sign_request(account, actions);
+        let (key, request) = (&self.genesis.issuer, &mut signed.request);
+        let has_key =
+            self.checkers.ledger.find_trading_key(account, &key.get_public_key()).is_some();
+        if has_key && request.request_id.is_multiple_of(4) {
+            request.public_key = key.get_public_key();
+            signed.signature =
+                key.sign_message(&request.create_signing_message(&self.genesis.chain_id));
+        }
         signed.signature.0[0] ^= u8::from(self.random.draw_bool(2)) << 1;
         signed
     }
@@ -226,7 +242,12 @@ impl Simulation {
         let lock_duration_us =
             self.genesis.header.parameters.receipt_ttl_us * self.random.draw_integer(0..12) / 4;
         let lock_deadline = LedgerTime(self.checkers.balances.clock_us + lock_duration_us);
-        let operation = match self.random.draw_index(10) {
+        let operation = match self.random.draw_index(11) {
+            10 if self.checkers.ledger.get_rules_version() >= RulesVersion::V2 => {
+                let limits = vec![KeyLimit { market: MarketId(0), max_quantity_lots: 150 }];
+                let public_key = self.genesis.issuer.get_public_key();
+                OwnerOperation::AddTradingKey(TradingKey { public_key, expires_at: None, limits })
+            }
             0..2 => return self.generate_deposit(asset, amount),
             2..4 => OwnerOperation::Withdraw { asset, amount, destination: "bank".to_owned() },
             4 => OwnerOperation::Transfer { recipient: AccountId(0), asset, amount },
