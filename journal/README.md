@@ -111,6 +111,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stale-data](stale-data.md) | Stale reads, closed candles and streamed books |
 | [adapter](adapter.md) | Orders and fills in the Binance adapter |
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
+| [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
 
 ## Testing and tooling

@@ -43,3 +43,16 @@ The first version (`a428054`) kept governance's price only in the matching state
 review showed that every forced rotation then lost the price, and that two accounts could print one lot at $0.10 and so keep trading
 keys from buying for 44 minutes. The ledger now stores the stated price, a listing can state one, and for a minute close quotes
 replace a price that nobody stated.
+
+## Cost
+
+Instructions under callgrind, for 100,000 orders of owner keys in one market, of which most fill. The count includes building and
+hashing the requests.
+
+| Build | Millions |
+|---|--:|
+| Before (`3081e7f`) | 759.2 |
+| With bands and tiers (`9d1e252`) | 770.1 |
+| The same, with an inline test that skips the limits for an owner key while no market has its own, and the rare paths out of line | 766.7 |
+
+That is 75 instructions an order, or 1%, and no further cache line per account.

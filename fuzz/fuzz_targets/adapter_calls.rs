@@ -112,6 +112,8 @@ impl Harness {
             gateway_urls: vec![format!("http://{proxy}")],
             state_directory: directory.path().join("adapter"),
             max_slippage_bps: 100,
+            cancel_timeout: None,
+            max_closed_order_count: 1_000_000,
         };
         // The mock nodes serve no order book, so a `MARKET` order waits for this timeout.
         let operation_timeout = Duration::from_millis(100);

@@ -135,6 +135,8 @@ def test_freqtrade(adapter, tmp_path):
     (tmp_path / "user_data/strategies/round_trip.py").write_text(FREQTRADE_STRATEGY)
     arguments = "trade --strategy RoundTrip --config bot.json --config adapter.json"
     with run_market(adapter):
+        # freqtrade warns until the market has a finished candle.
+        wait_until(lambda: adapter.exchange.fetch_ohlcv(adapter.symbol, "1m")[1:])
         check_log(run_bot(adapter, [programs / "freqtrade", *arguments.split()], tmp_path))
 
 
