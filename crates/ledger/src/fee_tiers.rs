@@ -23,6 +23,11 @@ impl FeeTiers {
         if self.members.is_empty() {
             return market_rates;
         }
+        self.select_tiered_rates(market_rates, fill)
+    }
+
+    #[inline(never)]
+    fn select_tiered_rates(&self, market_rates: FeeRates, fill: &Fill) -> FeeRates {
         let get_rates = |account| market_rates.apply_tier(self.find_account_tier(account));
         FeeRates::for_fill(get_rates(fill.maker_account), get_rates(fill.taker_account))
     }

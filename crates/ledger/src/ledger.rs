@@ -229,11 +229,17 @@ impl Ledger {
         self.globals.extended.get_market_limits(market)
     }
 
+    #[inline]
+    pub fn has_only_default_limits(&self) -> bool {
+        self.globals.extended.market_limits.is_empty()
+    }
+
     /// Returns the last reference price that governance stated, in ticks.
     pub fn get_stated_price(&self, market: MarketId) -> Option<u64> {
         self.globals.extended.settings.reference_prices.get(&market).copied()
     }
 
+    #[inline]
     pub fn get_fee_tiers(&self) -> &FeeTiers {
         &self.globals.extended.fee_tiers
     }

@@ -79,10 +79,17 @@ impl Clearing {
     }
 
     /// The first fill gives a market its reference price, unless it has one.
-    #[inline]
+    #[inline(always)]
     pub(super) fn seed_reference_price(&mut self, market: MarketId, price_ticks: u64) {
-        if self.find_reference(market).is_none()
-            && self.ledger.get_rules_version() >= RulesVersion::V2
+        if self.reference_prices.find_reference(market).is_none() {
+            self.seed_unstated_price(market, price_ticks);
+        }
+    }
+
+    #[cold]
+    fn seed_unstated_price(&mut self, market: MarketId, price_ticks: u64) {
+        if self.ledger.get_rules_version() >= RulesVersion::V2
+            && self.ledger.get_stated_price(market).is_none()
         {
             let provisional_until = self.get_log_time().add_us(PROVISIONAL_DURATION_US);
             self.reference_prices.set_price(market, price_ticks, provisional_until);
@@ -90,11 +97,21 @@ impl Clearing {
     }
 
     /// `order` is within its market's maximum price and quantity.
+    #[inline(always)]
     pub(super) fn check_order_limits(
         &self,
         key: RequestKey<'_>,
         order: &Order,
     ) -> Result<(), ActionError> {
+        // The default limits do not bind an owner key.
+        if key.role == KeyRole::Owner && self.ledger.has_only_default_limits() {
+            return Ok(());
+        }
+        self.check_each_limit(key, order)
+    }
+
+    #[inline(never)]
+    fn check_each_limit(&self, key: RequestKey<'_>, order: &Order) -> Result<(), ActionError> {
         let NewOrder { market, side, price_ticks, quantity_lots, .. } = order.terms;
         let Some(limits) = self.ledger.get_market_limits(market) else { return Ok(()) };
         let min_notional = limits.min_notional;

@@ -65,7 +65,7 @@ impl PayloadUsage {
         let work_per_ppm = quote_atoms * WORK_PER_FEE_UNIT / 10f64.powi(i32::from(decimals) + 6);
         // Only what the fee account keeps pays for work, so a rebate counts against the taker's fee.
         let maker_ppm = f64::from(rates.maker_ppm);
-        let taker_ppm = f64::from(rates.taker_ppm) + maker_ppm.min(0.0);
+        let taker_ppm = f64::from(rates.taker_ppm.cast_signed() + rates.maker_ppm.min(0));
         for (account, fee_ppm) in [(fill.maker_account, maker_ppm), (fill.taker_account, taker_ppm)]
         {
             if let work @ 1.. = (work_per_ppm * fee_ppm) as u32 {
