@@ -68,9 +68,10 @@ mod prefault {
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
     const LARGE_HEADROOM_BYTES: usize = 63 * MIB;
     const LARGE_HEADROOM_INTERVAL: Duration = Duration::from_millis(100);
-    /// Load about triples a matcher's memory, within the retention time of its results.
+    /// Load about doubles a matcher's memory within the retention time of its results, and triples a
+    /// small one's.
     const INITIAL_HEADROOM_FACTOR: usize = 2;
-    const MAX_INITIAL_HEADROOM_BYTES: usize = 1_024 * MIB;
+    const MAX_INITIAL_HEADROOM_BYTES: usize = 640 * MIB;
     /// A free range this far above the previous one is in another arena.
     const MAX_STEP_BYTES: usize = 1_024 * MIB;
 
