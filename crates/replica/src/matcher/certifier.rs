@@ -351,7 +351,8 @@ impl Certifier {
         }
         let message = create_message(&committee, batch);
         (slot.is_checking, self.job_count) = (true, self.job_count + 1);
-        context.run_job(JobPriority::Critical, move |_| {
+        // Under load, a `Critical` job would wait 5 ms or more behind request signatures.
+        context.run_job(JobPriority::Leading, move |_| {
             let (certificate, invalid_senders) = match offer {
                 Some((_, offered)) if committee.verify_aggregate(&message, &offered).is_ok() => {
                     (Some(offered), Vec::new())
