@@ -83,7 +83,8 @@ impl Consensus {
     /// send between steps.
     pub fn poll(&mut self, now: MonotonicTime, outputs: &mut Vec<Output>) {
         self.context.now = now;
-        let has_worked = self.router.send_due_sums(&mut self.context)
+        let has_worked = self.router.send_finalization(&mut self.context, &self.simplex)
+            || self.router.send_due_sums(&mut self.context)
             || self.simplex.sign_pending_vote(&self.context)
             || self.form_certificate()
             || self.verify_queued_certificate()

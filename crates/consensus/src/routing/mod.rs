@@ -106,6 +106,11 @@ pub(crate) trait Router: Send {
 
     fn handle_rejected_sum(&mut self, _context: &mut Context, _root: MemberIndex, _vote: Vote) {}
 
+    /// Returns whether `publish_certificate` had left a finalization to send.
+    fn send_finalization(&mut self, _context: &mut Context, _simplex: &Simplex) -> bool {
+        false
+    }
+
     /// Returns whether it sent a sum.
     fn send_due_sums(&mut self, _context: &mut Context) -> bool {
         false

@@ -31,7 +31,7 @@ const PROGRESS_DIVISOR: usize = 16;
 const MAX_REJECTIONS_PER_RELAY: u8 = 3;
 
 /// A member that answered the root, and the hop at which to address it.
-type Route = (MemberIndex, Hop);
+pub(super) type Route = (MemberIndex, Hop);
 
 /// A request for a quorum of `vote`.
 struct Collection {

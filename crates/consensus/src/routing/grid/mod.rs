@@ -12,7 +12,10 @@ use bexley_types::{
     BlsShare, MILLISECOND_US, MemberIndex, MonotonicTime, SignerBitmap, Vote, VoteCertificate,
 };
 
-use self::{collector::Collector, relay::Relay};
+use self::{
+    collector::{Collector, Route},
+    relay::Relay,
+};
 use super::{Formation, Router, view_durations::ViewDurations, vote_pools::VotePools};
 use crate::{Broadcast, Hop, Message, Proposal, SignedVote, context::Context, simplex::Simplex};
 
@@ -32,6 +35,9 @@ pub(super) struct GridRouter {
     view_durations: ViewDurations,
     /// When this node next asks for the current view's nullify votes as a root.
     nullify_request_at: MonotonicTime,
+    /// A finalization that this node formed. It leaves in the next poll, so that the caller first
+    /// commits the block and announces it to the nodes whose clients wait for it.
+    unsent_finalization: Option<(VoteCertificate, Vec<Route>)>,
 }
 
 impl GridRouter {
@@ -42,6 +48,7 @@ impl GridRouter {
             relay: Relay::default(),
             view_durations: ViewDurations::default(),
             nullify_request_at: MonotonicTime::MAX,
+            unsent_finalization: None,
         }
     }
 
@@ -64,6 +71,9 @@ impl Router for GridRouter {
     }
 
     fn get_deadline(&self) -> MonotonicTime {
+        if self.unsent_finalization.is_some() {
+            return MonotonicTime(0);
+        }
         (self.pools.get_deadline())
             .min(self.collector.get_deadline())
             .min(self.relay.get_deadline())
@@ -182,7 +192,26 @@ impl Router for GridRouter {
         certificate: VoteCertificate,
     ) {
         let routes = self.collector.adopt_working_routes(context, &self.pools, certificate.vote);
+        // The commit of a block that ends the epoch drops this instance.
+        if let Vote::Finalize(block) = certificate.vote
+            && let Some(stored) = simplex.get_proposals().find_proposal(&block.digest)
+            && stored.block.get_header().get_epoch_end().is_none()
+        {
+            self.unsent_finalization = Some((certificate, routes));
+        } else {
+            self.collector.send_content(
+                context,
+                simplex,
+                Broadcast::Certificate(certificate),
+                routes,
+            );
+        }
+    }
+
+    fn send_finalization(&mut self, context: &mut Context, simplex: &Simplex) -> bool {
+        let Some((certificate, routes)) = self.unsent_finalization.take() else { return false };
         self.collector.send_content(context, simplex, Broadcast::Certificate(certificate), routes);
+        true
     }
 
     fn handle_sum(
