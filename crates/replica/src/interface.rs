@@ -131,6 +131,14 @@ pub type Job = Box<dyn FnOnce(&dyn Store) -> JobResult + Send>;
 /// Opaque to the driver.
 pub struct JobResult(pub(crate) Box<Completion>);
 
+impl JobResult {
+    /// If not, the driver may hold the result until it has another input or a poll is due.
+    pub fn is_awaited(&self) -> bool {
+        use crate::chain::ChainCompletion::ExecutorAdvanced;
+        !matches!(*self.0, Completion::Settlement(ExecutorAdvanced { is_awaited: false }))
+    }
+}
+
 /// Each priority has its own threads. Jobs may complete in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobPriority {

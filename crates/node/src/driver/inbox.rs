@@ -37,6 +37,11 @@ impl Inbox {
         self.update_state(|state| state.completions.push(input));
     }
 
+    /// Leaves a sleeping thread asleep.
+    pub fn hold_completion(&self, input: Input) {
+        self.state.lock().completions.push(input);
+    }
+
     pub fn push_queries(&self, queries: Vec<(Input, usize)>) {
         if !queries.is_empty() {
             self.update_state(|state| state.queries.extend(queries));

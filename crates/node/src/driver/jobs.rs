@@ -73,7 +73,10 @@ impl JobRunner {
         let task = move || match catch_unwind(AssertUnwindSafe(|| job(&*context.store))) {
             Ok(result) => {
                 durations.observe(submitted_at.elapsed().as_secs_f64());
-                context.inbox.push_completion(Input::JobCompleted(result));
+                match result.is_awaited() {
+                    true => context.inbox.push_completion(Input::JobCompleted(result)),
+                    false => context.inbox.hold_completion(Input::JobCompleted(result)),
+                }
             }
             Err(_) => context.inbox.request_stop(Err(NodeError::Panicked { thread_name: "job" })),
         };

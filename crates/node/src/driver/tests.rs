@@ -19,6 +19,8 @@ fn inbox_wakes_a_sleeping_thread_once() {
     let counter = Arc::clone(&wake_count);
     let inbox = Inbox::new(move || _ = counter.fetch_add(1, Ordering::Relaxed));
     assert!(inbox.prepare_sleep());
+    inbox.hold_completion(create_input());
+    assert_eq!(wake_count.load(Ordering::Relaxed), 0);
     (0..3).for_each(|_| inbox.push_completion(create_input()));
     assert!(!inbox.prepare_sleep());
     inbox.push_completion(create_input());

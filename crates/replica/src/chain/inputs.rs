@@ -98,7 +98,9 @@ impl<A: Application> Chain<A> {
         completion: ChainCompletion<A>,
     ) {
         match completion {
-            ChainCompletion::ExecutorAdvanced => self.handle_executor_events(context, application),
+            ChainCompletion::ExecutorAdvanced { .. } => {
+                self.handle_executor_events(context, application)
+            }
             ChainCompletion::CertificateVerified {
                 certificate,
                 is_valid,

@@ -75,7 +75,9 @@ pub(crate) enum ChainCompletion<A: Application> {
         requested_at: MonotonicTime,
     },
     /// The executor may have new events.
-    ExecutorAdvanced,
+    ExecutorAdvanced {
+        is_awaited: bool,
+    },
 }
 
 /// The limit on committed blocks that await execution. Voting pauses while another is final.

@@ -84,6 +84,7 @@ type Task<M> = Box<dyn FnOnce(&mut M) -> <M as StateMachine>::Outcome + Send>;
 enum Request<M: StateMachine> {
     Read(Caller, Read<M>),
     Task(Task<M>),
+    BackgroundTask(Task<M>),
 }
 
 /// An event, with the view that replaces the last one.
@@ -96,6 +97,7 @@ struct Queues<M: StateMachine> {
     publications: VecDeque<Publication<M>>,
     /// Present after a speculative command. Until this time, `requests` have no jobs.
     held_until: Option<MonotonicTime>,
+    awaits_background_task: bool,
 }
 
 struct Worker<M> {
@@ -133,7 +135,7 @@ impl<M: StateMachine> Worker<M> {
             Request::Read(caller, read) => {
                 (ExecutorEvent::Answered(caller, read(&self.machine)), None)
             }
-            Request::Task(task) => {
+            Request::Task(task) | Request::BackgroundTask(task) => {
                 let outcome = task(&mut self.machine);
                 self.publish_outcome(outcome)
             }
@@ -156,7 +158,9 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl<M: StateMachine> Shared<M> {
-    fn run_next_item(&self) {
+    /// Returns whether the replica's thread waits for the item's event.
+    fn run_next_item(&self) -> bool {
+        let mut is_background = false;
         let mut worker = lock_mutex(&self.worker);
         let mut queues = lock_mutex(&self.queues);
         let publication = if let Some(command) = queues.commands.pop_front() {
@@ -165,9 +169,12 @@ impl<M: StateMachine> Shared<M> {
         } else {
             let request = queues.requests.pop_front();
             drop(queues);
+            is_background = matches!(request, Some(Request::BackgroundTask(_)));
             request.map(|request| worker.run_request(request))
         };
-        lock_mutex(&self.queues).publications.extend(publication);
+        let mut queues = lock_mutex(&self.queues);
+        queues.publications.extend(publication);
+        !is_background || std::mem::take(&mut queues.awaits_background_task)
     }
 
     fn run_all_commands(&self) {
@@ -184,18 +191,29 @@ pub(crate) struct Executor<M: StateMachine> {
     shared: Arc<Shared<M>>,
     view: M::View,
     priority: JobPriority,
-    /// Creates the completion after which the owner calls `take_event`.
-    create_completion: fn() -> Completion,
+    /// Creates the completion after which the owner calls `take_event`, from whether it is awaited.
+    create_completion: fn(bool) -> Completion,
 }
 
 impl<M: StateMachine> Executor<M> {
     /// The driver runs the jobs of `priority` on one thread.
-    pub fn new(machine: M, priority: JobPriority, create_completion: fn() -> Completion) -> Self {
+    pub fn new(
+        machine: M,
+        priority: JobPriority,
+        create_completion: fn(bool) -> Completion,
+    ) -> Self {
         let view = machine.create_view();
-        let (commands, requests, publications, held_until) = Default::default();
+        let (commands, requests, publications, held_until, awaits_background_task) =
+            Default::default();
         let shared = Arc::new(Shared {
             worker: Mutex::new(Worker { machine, is_halted: false }),
-            queues: Mutex::new(Queues { commands, requests, publications, held_until }),
+            queues: Mutex::new(Queues {
+                commands,
+                requests,
+                publications,
+                held_until,
+                awaits_background_task,
+            }),
         });
         Self { shared, view, priority, create_completion }
     }
@@ -281,6 +299,21 @@ impl<M: StateMachine> Executor<M> {
         self.submit_request(context, Request::Task(Box::new(task)));
     }
 
+    /// Like `submit_task`, but the event waits for the replica's next input. That saves a wake-up.
+    pub fn submit_background_task(
+        &self,
+        context: &mut Context<'_>,
+        task: impl FnOnce(&mut M) -> M::Outcome + Send + 'static,
+    ) {
+        lock_mutex(&self.shared.queues).awaits_background_task = false;
+        self.submit_request(context, Request::BackgroundTask(Box::new(task)));
+    }
+
+    /// Makes the last background task wake the replica's thread, unless it has just ended.
+    pub fn await_background_task(&self) {
+        lock_mutex(&self.shared.queues).awaits_background_task = true;
+    }
+
     fn submit_request(&self, context: &mut Context<'_>, request: Request<M>) {
         let mut queues = lock_mutex(&self.shared.queues);
         queues.requests.push_back(request);
@@ -292,10 +325,7 @@ impl<M: StateMachine> Executor<M> {
 
     fn start_job(&self, context: &mut Context<'_>) {
         let (shared, create_completion) = (self.shared.clone(), self.create_completion);
-        context.run_job(self.priority, move |_| {
-            shared.run_next_item();
-            create_completion()
-        });
+        context.run_job(self.priority, move |_| create_completion(shared.run_next_item()));
     }
 
     /// Returns the oldest event, and advances the view to it.

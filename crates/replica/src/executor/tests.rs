@@ -4,7 +4,9 @@ use bexley_types::{
 };
 
 use super::{CapturedState, Command, Executor, ExecutorEvent, MAX_REQUEST_HOLD_US, StateMachine};
-use crate::{Caller, JobPriority, Output, completion::Completion, tests::Fixture};
+use crate::{
+    Caller, JobPriority, Output, chain::ChainCompletion, completion::Completion, tests::Fixture,
+};
 
 const CALLER: Caller = Caller { connection_id: 0, call_id: 0 };
 
@@ -56,7 +58,8 @@ impl StateMachine for Counter {
 }
 
 fn create_executor() -> Executor<Counter> {
-    let create_completion = || Completion::BalanceProofRead(CALLER, Response::BatchAccepted);
+    let create_completion =
+        |is_awaited| Completion::Settlement(ChainCompletion::ExecutorAdvanced { is_awaited });
     Executor::new(Counter(0), JobPriority::Execution, create_completion)
 }
 
@@ -143,4 +146,18 @@ fn an_overdue_read_reverts_the_speculation() {
         list_events(&mut fixture, &mut executor),
         ["finished 100; view 0", "read 0; view 0"]
     );
+}
+
+#[test]
+fn only_a_background_task_that_is_not_awaited_wakes_nobody() {
+    let (mut fixture, executor) = (Fixture::new(), create_executor());
+    for (is_awaited, expected) in [(true, [true, true]), (false, [true, false])] {
+        executor.submit_background_task(&mut fixture.create_context(), |counter| counter.0);
+        executor.submit_commands(&mut fixture.create_context(), [Command::Run(SPECULATION)]);
+        if is_awaited {
+            executor.await_background_task();
+        }
+        let results = fixture.run_jobs().into_iter().map(|it| crate::JobResult(Box::new(it)));
+        assert_eq!(Vec::from_iter(results.map(|result| result.is_awaited())), expected);
+    }
 }

@@ -100,7 +100,8 @@ impl SettlementApplication {
             LedgerMachine::new(header.clone(), ledger, create_verifier(), feeds_order_log);
         let priority =
             if feeds_order_log { JobPriority::Following } else { JobPriority::Execution };
-        let create_completion = || Completion::Settlement(ChainCompletion::ExecutorAdvanced);
+        let create_completion =
+            |is_awaited| Completion::Settlement(ChainCompletion::ExecutorAdvanced { is_awaited });
         let mut application = Self {
             executor: Executor::new(machine, priority, create_completion),
             tracker: ValidatorTracker::new(validators),
@@ -220,7 +221,10 @@ impl SettlementApplication {
         if let Some(batch) =
             self.preexecutor.select_batch(context.now, &self.batches, &view.tip, position)
         {
-            self.executor.submit_task(context, move |machine| machine.preexecute_batch(&batch));
+            self.executor.submit_background_task(context, move |it| it.preexecute_batch(&batch));
+        }
+        if self.preexecutor.is_blocked(&self.batches) {
+            self.executor.await_background_task();
         }
     }
 

@@ -29,7 +29,7 @@ struct Attempt {
 pub(super) struct Preexecutor {
     /// By `batch_sequence`, until that is final.
     attempts: BTreeMap<u64, Attempt>,
-    is_running: bool,
+    running_sequence: Option<u64>,
     forged_bytes: Budget<()>,
     penalty_seconds: Budget<BatchSource>,
 }
@@ -38,7 +38,7 @@ impl Preexecutor {
     pub fn new() -> Self {
         Self {
             attempts: BTreeMap::new(),
-            is_running: false,
+            running_sequence: None,
             forged_bytes: Budget::new(FORGED_BYTES_PER_SECOND),
             penalty_seconds: Budget::new(1),
         }
@@ -53,7 +53,7 @@ impl Preexecutor {
         position: ReplayPosition,
     ) -> Option<ReceiptBatch> {
         let sequence = position.next_batch_sequence;
-        if self.is_running || self.attempts.contains_key(&sequence) {
+        if self.running_sequence.is_some() || self.attempts.contains_key(&sequence) {
             return None;
         }
         let (source, batch, _) =
@@ -70,12 +70,17 @@ impl Preexecutor {
             return None;
         }
         self.attempts.insert(sequence, Attempt { digest: batch.get_digest(), source, cost_bytes });
-        self.is_running = true;
+        self.running_sequence = Some(sequence);
         Some(batch.clone())
     }
 
+    /// Returns whether the batch after the running attempt's has arrived.
+    pub fn is_blocked(&self, pool: &BatchPool) -> bool {
+        self.running_sequence.is_some_and(|it| pool.list_candidates(it + 1).next().is_some())
+    }
+
     pub fn finish_attempt(&mut self) {
-        self.is_running = false;
+        self.running_sequence = None;
     }
 
     /// `final_digests` are those of a final block's batches, which end before `next_sequence`.

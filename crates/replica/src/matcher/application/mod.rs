@@ -90,7 +90,8 @@ impl OrderLogApplication {
     ) -> Self {
         let records_events = context.environment.config.publishes_book_events;
         let machine = EngineMachine::new(header, engine, records_events);
-        let create_completion = || Completion::OrderLog(ChainCompletion::ExecutorAdvanced);
+        let create_completion =
+            |is_awaited| Completion::OrderLog(ChainCompletion::ExecutorAdvanced { is_awaited });
         Self {
             events: [OrderLogEvent::BatchesReplaced(machine.list_unresolved_batches())].into(),
             committed_height: header.height,
