@@ -27,4 +27,4 @@ None was built. The gains are estimates from that profile.
 ## Choice
 
 Two checks stay. Each of the first three options saves less than the noise of a run, and two of them delay applying a block,
-which has a target of its own.
+which has a target of its own. The hash's reuse [was built later](validator-cost-per-block.md).

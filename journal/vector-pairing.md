@@ -35,4 +35,4 @@ loops are a third of the profile, shuffles and carries a quarter, and blst's par
 ## Not built
 
 A vector subgroup check would save about a tenth of what remains, but an error there would accept. Reusing a vote's hash
-for its certificate would save about 2% of a validator's CPU, and needs a cache that threads share.
+for its certificate would save about 2% of a validator's CPU, and needs a cache that threads share; it [came later](validator-cost-per-block.md).
