@@ -89,6 +89,11 @@ impl Indexer<'_> {
     /// Applies the blocks below `end_height`.
     async fn catch_up(&self, end_height: BlockHeight) {
         let backend = &self.state.backend;
+        if end_height.0.saturating_sub(self.state.index.get_staged_height().0)
+            > MAX_SYNCED_LAG_BLOCKS
+        {
+            self.state.index.set_newest_time(backend.get_status().settlement.timestamp);
+        }
         let mut archived_blocks = None;
         for height in (self.state.index.get_staged_height().0 + 1..end_height.0).map(BlockHeight) {
             self.update_synced().await;

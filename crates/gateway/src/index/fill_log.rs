@@ -52,11 +52,28 @@ impl Segments {
     pub fn start_block(&mut self, height: BlockHeight, timestamp: Timestamp, retention_hours: u32) {
         let hour = timestamp.0 / HOUR_US;
         if self.segments.last().is_none_or(|last| last.hour < hour) {
+            self.segments.pop_if(|last| last.first_height == height);
             self.segments.push(Segment { hour, first_height: height });
             self.end_offset = 0;
-            let is_retained = |segment: &Segment| hour - segment.hour <= retention_hours.into();
-            self.segments.retain(|segment| retention_hours == 0 || is_retained(segment));
+            self.segments.retain(|segment| is_retained(segment.hour, hour, retention_hours));
         }
+    }
+
+    /// If the block `height` would be pruned by `newest_time`, prunes it and every earlier block now,
+    /// and returns `true`.
+    pub fn skip_expired_block(
+        &mut self,
+        height: BlockHeight,
+        [timestamp, newest_time]: [Timestamp; 2],
+        retention_hours: u32,
+    ) -> bool {
+        let is_expired =
+            !is_retained(timestamp.0 / HOUR_US, newest_time.0 / HOUR_US, retention_hours);
+        if is_expired {
+            // The next stored block replaces this empty segment.
+            self.segments = vec![Segment { hour: 0, first_height: height.next() }];
+        }
+        is_expired
     }
 
     /// Returns the first height of the segment that holds `height`, which must be retained.
@@ -64,6 +81,10 @@ impl Segments {
         let end_index = self.segments.partition_point(|segment| segment.first_height <= height);
         self.segments[end_index - 1].first_height
     }
+}
+
+fn is_retained(hour: u64, newest_hour: u64, retention_hours: u32) -> bool {
+    retention_hours == 0 || newest_hour.saturating_sub(hour) <= retention_hours.into()
 }
 
 fn get_segment_path(directory: &Path, first_height: BlockHeight) -> PathBuf {

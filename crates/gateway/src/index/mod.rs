@@ -133,6 +133,8 @@ pub struct Index {
 struct Writer {
     fills: FillWriter,
     retention_hours: u32,
+    /// The time of a block that the index will reach.
+    newest_time: Timestamp,
     last_checkpoint_time: Instant,
     /// Everything below this height may be deleted.
     first_height: Arc<AtomicU64>,
@@ -173,6 +175,7 @@ impl Index {
             writer: Mutex::new(Writer {
                 fills: FillWriter::open(fill_directory.clone())?,
                 retention_hours,
+                newest_time: Timestamp(0),
                 last_checkpoint_time: Instant::now(),
                 first_height,
             }),

@@ -46,3 +46,25 @@ fn compaction_removes_only_the_keys_of_pruned_blocks() {
         assert_eq!(keyspace.len().unwrap(), expected_count, "{:?}", keyspace.name());
     }
 }
+
+#[test]
+fn a_rebuild_stores_no_fill_that_it_would_prune() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [expected, rebuilt] = directories.each_ref().map(|it| Index::open(it.path(), 1).unwrap());
+    rebuilt.set_newest_time(Timestamp(10 * 3_600 * SECOND_US));
+    (0..8).for_each(|_| write_block(&rebuilt));
+    assert!(rebuilt.fill_runs.is_empty().unwrap());
+    drop(rebuilt);
+    let rebuilt = Index::open(directories[1].path(), 1).unwrap();
+    (0..2).for_each(|_| write_block(&rebuilt));
+    (0..10).for_each(|_| write_block(&expected));
+    let read_history = |index: &Index| {
+        let (book_generation, market) = (BookGeneration(0), MarketId(0));
+        let find_fill = |fill_sequence| {
+            index.find_fill(FillId { book_generation, market, fill_sequence }).unwrap()
+        };
+        let candles = index.list_candles(market, 3_600, 0..u64::MAX).unwrap();
+        (Vec::from_iter((1..12).map(find_fill)), candles.len(), index.get_first_fill_height())
+    };
+    assert_eq!(read_history(&rebuilt), read_history(&expected));
+}

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley_types::{BlockHeight, FillId};
+use bexley_types::{BlockHeight, FillId, Timestamp};
 use fjall::{OwnedWriteBatch, PersistMode};
 use serde::Serialize;
 
@@ -24,6 +24,11 @@ impl Index {
         let mut state = self.state.lock();
         assert_eq!(entries.block.height, state.get_staged_height().next(), "blocks are in order");
         state.staged.push_back(entries);
+    }
+
+    /// A rebuild then stores no fill that would be pruned by the block of `time`, which is final.
+    pub fn set_newest_time(&self, time: Timestamp) {
+        self.writer.lock().newest_time = time;
     }
 
     /// Writes the oldest staged block, which must exist.
@@ -80,9 +85,12 @@ impl Index {
         let height = block.height;
         (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
         checkpoint.fill_count += fills.len() as u64;
-        checkpoint.segments.start_block(height, block.timestamp, writer.retention_hours);
-        let offsets = writer.fills.append_records(&mut checkpoint.segments, height, fills)?;
-        self.insert_fill_runs(batch, height, fills, &offsets);
+        let (segments, times) = (&mut checkpoint.segments, [block.timestamp, writer.newest_time]);
+        if !segments.skip_expired_block(height, times, writer.retention_hours) {
+            segments.start_block(height, block.timestamp, writer.retention_hours);
+            let offsets = writer.fills.append_records(segments, height, fills)?;
+            self.insert_fill_runs(batch, height, fills, &offsets);
+        }
         self.insert_fill_heights(batch, checkpoint, fills);
         for record in fills.iter().filter(|record| record.is_settled()) {
             checkpoint.open_candles.add_fill(record, |resolution_s, candle| {
