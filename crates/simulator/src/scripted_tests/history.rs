@@ -99,6 +99,24 @@ fn an_archive_that_stops_between_a_closure_and_the_next_set_replays_the_book_sta
 }
 
 #[test]
+fn an_archive_that_is_far_behind_starts_from_a_snapshot_and_fetches_the_older_blocks() {
+    run_script(false, |simulation| {
+        simulation.wait_for_pruning();
+        for node in [0, ARCHIVE] {
+            simulation.retire_node(node);
+        }
+        simulation.advance_time(305 * SECOND_US);
+        let height = simulation.get_log_height();
+        for node in [0, ARCHIVE] {
+            simulation.deploy_node(node);
+        }
+        simulation
+            .wait_until(|it| it.find_unarchived_height(ARCHIVE, Tier::OrderLog, height).is_none());
+        assert!(simulation.coverage.get_count("inserted_blocks_total") > 100);
+    });
+}
+
+#[test]
 fn a_standby_keeps_a_closed_generation_until_the_archive_lists_it_as_a_follower() {
     run_script(false, |simulation| {
         let standby = simulation.add_matchers()[0];

@@ -38,6 +38,8 @@ use crate::{JobPriority, ProvenBlock, budget::Budget, context::Context};
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
 /// A node further behind than this downloads a snapshot, even if peers have the blocks.
 const MAX_REPLAY_LAG_US: u64 = 90 * SECOND_US;
+/// The same for an archive, which then has to fetch the blocks that it skipped.
+const MAX_ARCHIVE_REPLAY_LAG_US: u64 = 300 * SECOND_US;
 const MAX_ANNOUNCEMENTS_IN_FLIGHT: usize = 64;
 /// Announcements further ahead than this are left to history requests.
 const MAX_ANNOUNCEMENT_DISTANCE: u64 = 128;
@@ -310,8 +312,9 @@ impl<A: Application> Synchronizer<A> {
         let checkpoint = tip.checkpoints.published.filter(|it| it.height <= tip.height);
         let Some(checkpoint) = checkpoint else { return false };
         let committed = state.get_header();
-        let is_far_behind = tip.timestamp.get_us_since(committed.timestamp) > MAX_REPLAY_LAG_US;
-        let skips_required_block = state.config.is_archive
+        let lag_us = tip.timestamp.get_us_since(committed.timestamp);
+        let is_far_behind = lag_us > MAX_REPLAY_LAG_US;
+        let skips_required_block = (state.config.is_archive && lag_us <= MAX_ARCHIVE_REPLAY_LAG_US)
             || self.started_generation.is_some_and(|started| {
                 get_book_generation(tip) > started.min(get_book_generation(committed))
             });
