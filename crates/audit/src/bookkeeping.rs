@@ -1,4 +1,4 @@
-//! Plain bookkeeping of every balance, from the genesis state and the outcomes in the headers.
+//! Plain bookkeeping of every balance, from a first state and the outcomes in the headers.
 //!
 //! It checks that nothing overdraws, that a receipt settles only while its deadline and its
 //! accounts' locks hold (so no atom is both settled and refunded), and finally that the ledger has
@@ -70,7 +70,7 @@ pub struct Bookkeeper {
     markets: Vec<Market>,
     /// Indexed by `AccountId`.
     accounts: Vec<Account>,
-    /// The genesis supply, plus deposits, minus withdrawals.
+    /// The first supply, plus deposits, minus withdrawals.
     supplies: BTreeMap<AssetId, i128>,
 }
 
@@ -86,13 +86,13 @@ fn read_supplies(ledger: &Ledger) -> BTreeMap<AssetId, i128> {
 }
 
 impl Bookkeeper {
-    pub fn new(genesis_ledger: &Ledger) -> Self {
+    pub fn new(ledger: &Ledger) -> Self {
         Self {
-            parameters: *genesis_ledger.get_parameters(),
-            clock: LedgerTime(0),
-            markets: genesis_ledger.get_markets().to_vec(),
-            accounts: read_accounts(genesis_ledger).collect(),
-            supplies: read_supplies(genesis_ledger),
+            parameters: *ledger.get_parameters(),
+            clock: ledger.get_clock(),
+            markets: ledger.get_markets().to_vec(),
+            accounts: read_accounts(ledger).collect(),
+            supplies: read_supplies(ledger),
         }
     }
 

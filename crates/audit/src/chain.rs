@@ -1,13 +1,15 @@
 //! Runs every check of the settlement chain. Each checker has its own state, so they run in
 //! parallel. A checker stops at its first violation, after which its state means nothing.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use bexley_crypto::{Committee, ValidatorHistory};
-use bexley_ledger::Ledger;
 use bexley_types::{
-    BlockHeader, BookGeneration, Digest, Payload, SettlementBlock, SettlementContent,
+    BlockHeader, BlockHeight, BookGeneration, Digest, Payload, SettlementBlock, SettlementContent,
 };
 use rayon::prelude::*;
 
@@ -17,6 +19,8 @@ use super::{
     epochs::{CertificateCheck, EpochChecker},
     execution::ExecutionChecker,
     handovers::HandoverChecker,
+    history::LedgerState,
+    refunds::RefundTracker,
     report::require,
     sequences::SequenceChecker,
 };
@@ -30,47 +34,98 @@ pub trait BlockChecker {
     ) -> Result<(), Violation>;
 }
 
+/// Selects what a `ChainSummary` holds.
+pub struct Recording {
+    pub digest_heights: BTreeSet<BlockHeight>,
+    pub has_batches: bool,
+}
+
 /// What the later stages of the audit need from the settlement chain.
+#[derive(Default)]
 pub struct ChainSummary {
-    /// Indexed by height.
-    pub state_digests: Vec<Digest>,
-    /// Indexed by `batch_sequence`.
+    pub state_digests: BTreeMap<BlockHeight, Digest>,
+    /// In the order of `batch_sequence`.
     pub batches: Vec<(BookGeneration, Digest)>,
     /// Indexed by epoch.
     pub matcher_committees: Vec<Arc<Committee>>,
 }
 
-pub struct ChainAuditor {
+/// The audit of consecutive blocks.
+pub struct RangeResult {
+    pub report: AuditReport,
+    pub summary: ChainSummary,
+    start_root: Digest,
+    /// `None` unless the last block starts a checkpoint.
+    end_root: Option<Digest>,
+    sequences: SequenceChecker,
+    refunds: RefundTracker,
+}
+
+impl RangeResult {
+    /// `later` starts from a snapshot of this range's last block.
+    pub fn append_range(&mut self, later: Self) {
+        let (report, root, expected) = (&mut self.report, later.start_root, self.end_root);
+        if expected != Some(root) {
+            let message = format!("the stored checkpoint has root {root}, not {expected:?}");
+            let violation = Violation::new(Check::Checkpoint, message);
+            report.add_violations([violation.with_height(later.report.from_height)]);
+        }
+        report.add_violations(self.sequences.append_range(later.sequences));
+        report.add_violations(later.report.violations);
+        self.sequences.write_counts(report);
+        self.refunds.append_range(later.refunds);
+        report.mismatched_refund_count = self.refunds.mismatch_count;
+        report.checkpoint_count += later.report.checkpoint_count;
+        report.range_count += 1;
+        (report.height, report.matcher_epoch) = (later.report.height, later.report.matcher_epoch);
+        self.summary.state_digests.extend(later.summary.state_digests);
+        self.summary.batches.extend(later.summary.batches);
+        self.summary.matcher_committees = later.summary.matcher_committees;
+        self.end_root = later.end_root;
+    }
+}
+
+pub struct ChainAuditor<'a> {
     validators: Stage<HandoverChecker>,
-    links: Stage<LinkChecker>,
+    links: Stage<LinkChecker<'a>>,
     epochs: Stage<EpochChecker>,
     sequences: Stage<SequenceChecker>,
     bookkeeper: Stage<Bookkeeper>,
     execution: Stage<ExecutionChecker>,
+    refunds: RefundTracker,
+    start_root: Digest,
     report: AuditReport,
 }
 
-impl ChainAuditor {
-    pub fn new(genesis_ledger: Ledger) -> Result<Self> {
-        let genesis = genesis_ledger.get_genesis().clone();
-        let links = LinkChecker {
-            last_digest: BlockHeader::from_genesis(&genesis).compute_digest(),
-            state_digests: vec![genesis.state_root],
-            batches: Vec::new(),
+impl<'a> ChainAuditor<'a> {
+    pub fn new(start: LedgerState, recording: &'a Recording) -> Result<Self> {
+        let (LedgerState { header, ledger }, start_root) = (&start, start.compute_root());
+        let mut links = LinkChecker {
+            last_block: (header.height, header.compute_digest()),
+            recording,
+            summary: ChainSummary::default(),
         };
+        links.record_state_digest(header);
         Ok(Self {
-            validators: Stage::new(HandoverChecker::new(&genesis)?),
+            validators: Stage::new(HandoverChecker::from_ledger(ledger)?),
             links: Stage::new(links),
-            epochs: Stage::new(EpochChecker::new(&genesis)?),
-            sequences: Stage::new(SequenceChecker::default()),
-            bookkeeper: Stage::new(Bookkeeper::new(&genesis_ledger)),
-            execution: Stage::new(ExecutionChecker::new(genesis_ledger)),
-            report: AuditReport::default(),
+            epochs: Stage::new(EpochChecker::new(ledger)?),
+            sequences: Stage::new(SequenceChecker::new(ledger)),
+            bookkeeper: Stage::new(Bookkeeper::new(ledger)),
+            refunds: RefundTracker::default(),
+            start_root,
+            report: AuditReport {
+                from_height: header.height,
+                range_count: 1,
+                ..AuditReport::default()
+            },
+            execution: Stage::new(ExecutionChecker::new(start, start_root)),
         })
     }
 
     /// `blocks` continue the earlier ones.
     pub fn check_blocks(&mut self, blocks: &[Arc<SettlementBlock>]) {
+        blocks.iter().for_each(|block| self.refunds.record_block(block));
         self.links.check_blocks(blocks);
         self.epochs.check_blocks(blocks);
         self.validators.check_blocks(blocks);
@@ -88,9 +143,17 @@ impl ChainAuditor {
         });
     }
 
-    pub fn finish(self) -> (AuditReport, ChainSummary) {
+    pub fn finish(self) -> RangeResult {
         let Self {
-            validators, links, epochs, sequences, bookkeeper, execution, mut report, ..
+            validators,
+            links,
+            epochs,
+            sequences,
+            bookkeeper,
+            execution,
+            refunds,
+            start_root,
+            mut report,
         } = self;
         let ledger = execution.checker.get_ledger();
         if bookkeeper.violation.is_none() && execution.violation.is_none() {
@@ -98,10 +161,11 @@ impl ChainAuditor {
         }
         sequences.checker.write_counts(&mut report);
         report.checkpoint_count = execution.checker.get_checkpoint_count();
-        let LinkChecker { state_digests, batches, .. } = links.checker;
-        let matcher_committees = epochs.checker.into_committees();
-        report.height.0 = state_digests.len() as u64 - 1;
-        report.matcher_epoch.0 = matcher_committees.len() as u64 - 1;
+        report.mismatched_refund_count = refunds.mismatch_count;
+        let LinkChecker { last_block, mut summary, .. } = links.checker;
+        summary.matcher_committees = epochs.checker.into_committees();
+        report.height = last_block.0;
+        report.matcher_epoch.0 = summary.matcher_committees.len() as u64 - 1;
         let violations = [
             validators.violation,
             links.violation,
@@ -111,7 +175,8 @@ impl ChainAuditor {
             execution.violation,
         ];
         report.add_violations(violations.into_iter().flatten());
-        (report, ChainSummary { state_digests, batches, matcher_committees })
+        let (end_root, sequences) = (execution.checker.get_last_root(), sequences.checker);
+        RangeResult { report, summary, start_root, end_root, sequences, refunds }
     }
 }
 
@@ -148,24 +213,33 @@ impl<C: BlockChecker> Stage<C> {
     }
 }
 
-struct LinkChecker {
-    last_digest: Digest,
-    state_digests: Vec<Digest>,
-    batches: Vec<(BookGeneration, Digest)>,
+struct LinkChecker<'a> {
+    last_block: (BlockHeight, Digest),
+    recording: &'a Recording,
+    summary: ChainSummary,
 }
 
-impl BlockChecker for LinkChecker {
+impl LinkChecker<'_> {
+    fn record_state_digest(&mut self, header: &BlockHeader) {
+        let content = header.as_settlement();
+        let content = content.filter(|_| self.recording.digest_heights.contains(&header.height));
+        self.summary.state_digests.extend(content.map(|it| (header.height, it.state_digest)));
+    }
+}
+
+impl BlockChecker for LinkChecker<'_> {
     fn check_block(
         &mut self,
         block: &SettlementBlock,
-        content: &SettlementContent,
+        _: &SettlementContent,
     ) -> Result<(), Violation> {
-        let (actual, expected) = (block.block.get_header().parent_digest, self.last_digest);
+        let header = block.block.get_header();
+        let (actual, expected) = (header.parent_digest, self.last_block.1);
         require!(actual == expected, HashChain, "parent_digest is {actual}, not {expected}");
-        self.last_digest = block.block.get_digest();
-        self.state_digests.push(content.state_digest);
-        let batches = block.payloads.iter();
-        self.batches
+        self.last_block = (header.height, block.block.get_digest());
+        self.record_state_digest(header);
+        let batches = block.payloads.iter().filter(|_| self.recording.has_batches);
+        (self.summary.batches)
             .extend(batches.map(|batch| (batch.get_header().book_generation, batch.get_digest())));
         Ok(())
     }

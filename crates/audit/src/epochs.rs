@@ -4,8 +4,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_crypto::{Committee, CommitteeError, NativeCrypto};
+use bexley_ledger::Ledger;
 use bexley_types::{
-    AggregateCertificate, BlockHeight, ChainId, Digest, Epoch, EpochSeal, GenesisHeader,
+    AggregateCertificate, BlockHeight, ChainId, Digest, Epoch, EpochSeal, EpochStatus,
     GovernanceOperation, LedgerTime, MatcherSet, Payload, ReceiptBatch, SettlementBlock,
     SettlementContent, SigningMessage, Transaction, create_batch_message,
 };
@@ -48,14 +49,28 @@ pub struct EpochChecker {
 }
 
 impl EpochChecker {
-    pub fn new(genesis: &GenesisHeader) -> Result<Self, CommitteeError> {
-        let chain_id = genesis.compute_chain_id();
+    pub fn new(ledger: &Ledger) -> Result<Self, CommitteeError> {
+        let (chain_id, head) = (*ledger.get_chain_id(), ledger.create_head());
+        let epochs = head.get_epochs().iter().map(|view| {
+            let (sealed_digests, drain_deadline) =
+                head.get_epoch_restrictions(view.matcher_set.epoch);
+            let is_closed = view.status == EpochStatus::Closed;
+            Ok(EpochRecord {
+                sealed_digests: sealed_digests.map(BTreeSet::from_iter),
+                closes_at: drain_deadline.unwrap_or(if is_closed {
+                    LedgerTime(0)
+                } else {
+                    LedgerTime::MAX
+                }),
+                ..create_record(chain_id, &view.matcher_set)?
+            })
+        });
         Ok(Self {
             chain_id,
-            epochs: vec![create_record(chain_id, &genesis.matchers)?],
-            scheduled_set: None,
-            height: BlockHeight(0),
-            parent_clock: LedgerTime(0),
+            epochs: epochs.collect::<Result<_, _>>()?,
+            scheduled_set: head.get_scheduled_set().cloned(),
+            height: ledger.get_height(),
+            parent_clock: ledger.get_clock(),
             certificate_checks: Vec::new(),
         })
     }

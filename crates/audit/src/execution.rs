@@ -7,29 +7,41 @@ use bexley_crypto::NativeCrypto;
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     BlockHeader, BlockHeight, Checkpoint, Digest, SettlementBlock, SettlementContent, Transaction,
-    encode_value,
-    merkle::{MerkleTree, hash_leaf},
 };
 
-use super::{Check, Violation, chain::BlockChecker, report::require};
+use super::{
+    Check, Violation,
+    chain::BlockChecker,
+    history::{LedgerState, compute_checkpoint_root},
+    report::require,
+};
 
 pub struct ExecutionChecker {
     ledger: Ledger,
     verifier: SignatureVerifier,
+    start_height: BlockHeight,
+    /// From `published_height` on.
     checkpoint_roots: BTreeMap<BlockHeight, Digest>,
     published_height: BlockHeight,
     checkpoint_count: u64,
 }
 
 impl ExecutionChecker {
-    pub fn new(ledger: Ledger) -> Self {
+    /// `root` is that of `state`.
+    pub fn new(LedgerState { header, ledger }: LedgerState, root: Digest) -> Self {
         Self {
             verifier: SignatureVerifier::new(NativeCrypto::new_shared(), *ledger.get_chain_id()),
-            checkpoint_roots: [(BlockHeight(0), ledger.get_genesis().state_root)].into(),
             ledger,
-            published_height: BlockHeight(0),
+            start_height: header.height,
+            checkpoint_roots: [(header.height, root)].into(),
+            published_height: header.checkpoints.published.map_or(BlockHeight(0), |it| it.height),
             checkpoint_count: 0,
         }
+    }
+
+    /// Returns `None` unless the last block starts a checkpoint.
+    pub fn get_last_root(&self) -> Option<Digest> {
+        self.checkpoint_roots.get(&self.ledger.get_height()).copied()
     }
 
     pub fn get_ledger(&self) -> &Ledger {
@@ -46,6 +58,10 @@ impl ExecutionChecker {
                 .insert(header.height, compute_checkpoint_root(header, &self.ledger));
         }
         let Some(Checkpoint { height, root }) = header.checkpoints.published else { return Ok(()) };
+        if height < self.start_height && height == self.published_height {
+            return Ok(());
+        }
+        self.checkpoint_roots.retain(|other, _| *other >= height);
         let expected = self.checkpoint_roots.get(&height);
         require!(
             expected == Some(&root),
@@ -56,11 +72,6 @@ impl ExecutionChecker {
         self.published_height = height;
         Ok(())
     }
-}
-
-pub fn compute_checkpoint_root(header: &BlockHeader, ledger: &Ledger) -> Digest {
-    let chunks = std::iter::once(encode_value(header)).chain(ledger.clone().into_chunks());
-    MerkleTree::new(chunks.map(|chunk| hash_leaf(&chunk)).collect()).get_root()
 }
 
 impl BlockChecker for ExecutionChecker {

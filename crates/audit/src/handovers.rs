@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bexley_crypto::{NativeCrypto, ValidatorHistory, verify_new_validators};
+use bexley_ledger::Ledger;
 use bexley_types::{
     GenesisHeader, GovernanceOperation, SettlementBlock, SettlementContent, Transaction,
     ValidatorChange, ValidatorHandover,
@@ -21,6 +22,16 @@ impl HandoverChecker {
     pub fn new(genesis: &GenesisHeader) -> Result<Self> {
         let history = ValidatorHistory::new(NativeCrypto::new_shared(), genesis)?;
         Ok(Self { history, scheduled_change: None })
+    }
+
+    /// Verifies the handovers of `ledger` from genesis, so it need not be trusted yet.
+    pub fn from_ledger(ledger: &Ledger) -> Result<Self> {
+        let (mut checker, head) = (Self::new(ledger.get_genesis())?, ledger.create_head());
+        for handover in head.get_validators().get_handovers() {
+            checker.history.verify_handover(handover.clone())?;
+        }
+        checker.scheduled_change = head.get_validators().get_schedule().map(|it| it.change.clone());
+        Ok(checker)
     }
 }
 

@@ -10,6 +10,8 @@ mod execution;
 pub mod export;
 mod handovers;
 pub mod history;
+mod ranges;
+mod refunds;
 mod rematch;
 mod report;
 mod sequences;
@@ -17,48 +19,91 @@ mod sequences;
 mod tests;
 mod validators;
 
-use anyhow::Result;
+use std::{collections::BTreeSet, num::NonZero, path::PathBuf};
+
+use anyhow::{Result, ensure};
 use bexley_cluster::{Cluster, query_statuses};
 use bexley_node::NodeRole;
 use bexley_terminal::block_on;
-use bexley_types::{BlockHeight, LogPayload, ReceiptBatch};
+use bexley_types::{BlockHeight, LogPayload, ReceiptBatch, Tier};
 pub use report::{AuditReport, Check, Violation};
 
-use self::{chain::ChainAuditor, rematch::Rematcher, validators::collect_validator_states};
-use crate::history::{ChainReader, OrderLogReplay, find_holes, load_genesis_ledger};
+use self::{
+    chain::{RangeResult, Recording},
+    ranges::audit_ranges,
+    rematch::Rematcher,
+    validators::collect_validator_states,
+};
+use crate::history::{
+    Archive, ChainReader, CheckpointSource, LedgerState, OrderLogReplay, find_holes, list_archives,
+    load_genesis_ledger,
+};
 
 /// The blocks whose signatures are verified in parallel.
 const CHUNK_BLOCK_COUNT: usize = 256;
+/// A range keeps about this many cores busy.
+const CORES_PER_JOB: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct AuditOptions {
+    /// It requires a `from_height` of 0.
+    pub should_rematch: bool,
+    /// The audit starts from the checkpoint that this block publishes.
+    pub from_height: BlockHeight,
+    /// The ranges that are audited at a time. The default is a quarter of the cores.
+    pub job_count: Option<NonZero<usize>>,
+    /// A further source of blocks and checkpoints. See `Archive::for_store`.
+    pub history_store_file: Option<PathBuf>,
+}
 
 /// Fails only if the audit cannot start. Call it outside an async runtime.
-pub fn audit_cluster(cluster: &Cluster, should_rematch: bool) -> Result<AuditReport> {
-    let ledger = load_genesis_ledger(cluster)?;
-    // A read makes a running archive repair the block, so this precedes the other reads.
-    let mut holes = find_holes::<ReceiptBatch>(cluster)?;
-    if should_rematch {
-        holes.extend(find_holes::<LogPayload>(cluster)?);
-    }
+pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditReport> {
+    let AuditOptions { should_rematch, from_height, job_count, ref history_store_file } = *options;
+    ensure!(!should_rematch || from_height.0 == 0, "a rematch cannot start after genesis");
+    let genesis_ledger = (from_height.0 == 0).then(|| load_genesis_ledger(cluster)).transpose()?;
     let states = collect_validator_states(cluster)?;
-    let min_height = states.iter().map(|state| state.height).max().unwrap_or_default();
-    let mut auditor = ChainAuditor::new(ledger.clone())?;
-    let blocks = ChainReader::open(cluster, min_height, "Auditing the settlement chain")?;
-    let read_result = process_chunks(blocks, |chunk| {
-        auditor.check_blocks(chunk);
-        true
-    });
-    let (mut report, summary) = auditor.finish();
-    report.add_violations(read_result.err());
-    validators::compare_validators(&states, &summary.state_digests, &mut report);
-    if should_rematch {
-        let mut rematcher = Rematcher::new(OrderLogReplay::new(cluster, ledger), &summary);
-        let blocks =
-            ChainReader::open(cluster, query_log_height(cluster)?, "Rematching the order log")?;
-        let read_result = process_chunks(blocks, |chunk| rematcher.check_blocks(chunk));
-        report.add_violations(read_result.err());
-        rematcher.finish(&mut report);
+    let digest_heights: BTreeSet<_> = states.iter().map(|state| state.height).collect();
+    let min_height = digest_heights.last().copied().unwrap_or_default();
+    let mut archives = list_archives::<ReceiptBatch>(cluster, min_height)?;
+    if let Some(path) = history_store_file {
+        archives.push(Archive::for_store(cluster, path, Tier::Settlement)?);
     }
-    report.add_violations(holes.into_iter().map(|hole| Violation::new(Check::History, hole)));
+    let source = CheckpointSource::new(cluster, archives);
+    let rematch_ledger = genesis_ledger.as_ref().filter(|_| should_rematch).cloned();
+    let start = match genesis_ledger {
+        Some(ledger) => LedgerState::from_genesis(ledger),
+        None => source.restore_published_state(from_height.min(source.archives[0].height))?,
+    };
+    let default_job_count = NonZero::new(rayon::current_num_threads() / CORES_PER_JOB);
+    let job_count = job_count.or(default_job_count).unwrap_or(NonZero::<usize>::MIN);
+    let recording = Recording { digest_heights, has_batches: should_rematch };
+    let RangeResult { mut report, summary, .. } =
+        audit_ranges(&source, start, &recording, job_count)?;
+    validators::compare_validators(&states, &summary.state_digests, &mut report);
+    if let Some(ledger) = rematch_ledger {
+        rematch_order_log(
+            cluster,
+            Rematcher::new(OrderLogReplay::new(cluster, ledger), &summary),
+            &mut report,
+        )?;
+    }
     Ok(report)
+}
+
+fn rematch_order_log(
+    cluster: &Cluster,
+    mut rematcher: Rematcher<'_>,
+    report: &mut AuditReport,
+) -> Result<()> {
+    let archives = list_archives::<LogPayload>(cluster, query_log_height(cluster)?)?;
+    // A read makes a running archive repair the block, so this precedes the other reads.
+    let holes = find_holes::<LogPayload>(&archives, BlockHeight(0), archives[0].height);
+    let blocks = ChainReader::open_whole(&archives, "Rematching the order log");
+    let read_result = process_chunks(blocks, |chunk| rematcher.check_blocks(chunk));
+    report.add_violations(read_result.err());
+    rematcher.finish(report);
+    report.add_violations(holes.into_iter().map(|hole| Violation::new(Check::History, hole)));
+    Ok(())
 }
 
 /// Returns a height that covers every settled batch. The archives may be behind it, because they

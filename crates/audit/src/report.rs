@@ -64,13 +64,19 @@ pub struct AuditReport {
     pub fill_count: u64,
     /// The validators whose state was compared.
     pub validator_count: usize,
+    /// The audit covers the blocks after this checkpoint, up to `height`. So does each count.
+    pub from_height: BlockHeight,
     pub height: BlockHeight,
+    /// The parts of the chain that were audited separately.
+    pub range_count: u64,
     pub matcher_epoch: Epoch,
     pub settled_receipt_count: u64,
     pub expired_receipt_count: u64,
     pub rejected_receipt_count: u64,
     /// The checkpoint roots that were recomputed, without the genesis root.
     pub checkpoint_count: u64,
+    /// Refunds whose issuer stated another account or amount than the withdrawal had.
+    pub mismatched_refund_count: u64,
     /// `None` without `--rematch`.
     pub rematched_receipt_count: Option<u64>,
 }
@@ -94,13 +100,15 @@ impl fmt::Display for AuditReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Audit {}", if self.passed { "passed" } else { "FAILED" })?;
         let counts = [
-            ("blocks", Some(self.height.0)),
+            ("from checkpoint", Some(self.from_height.0).filter(|height| *height > 0)),
+            ("blocks", Some(self.height.0 - self.from_height.0)),
             ("matcher epochs", Some(self.matcher_epoch.0 + 1)),
             ("settled fills", Some(self.fill_count)),
             ("settled receipts", Some(self.settled_receipt_count)),
             ("expired receipts", Some(self.expired_receipt_count)),
             ("rejected receipts", Some(self.rejected_receipt_count)),
             ("rematched receipts", self.rematched_receipt_count),
+            ("mismatched refunds", Some(self.mismatched_refund_count).filter(|count| *count > 0)),
             ("checkpoint roots", Some(self.checkpoint_count)),
             ("validators compared", Some(self.validator_count as u64)),
         ];

@@ -16,8 +16,8 @@ use bexley_types::*;
 
 use super::{
     bookkeeping::Bookkeeper,
-    chain::{BlockChecker, ChainSummary},
-    execution::compute_checkpoint_root,
+    chain::{BlockChecker, ChainAuditor, ChainSummary},
+    history::compute_checkpoint_root,
     validators::{ValidatorState, compare_validators},
     *,
 };
@@ -36,6 +36,14 @@ fn create_receipt(sequence: u64, quantity_lots: u64) -> Receipt {
         FEE_RATES,
         vec![create_fill(1, 2, 777, quantity_lots)],
     )
+}
+
+fn audit_range(start: LedgerState, blocks: &[Arc<SettlementBlock>]) -> RangeResult {
+    let digest_heights = (0..10).map(BlockHeight).collect();
+    let recording = Recording { digest_heights, has_batches: true };
+    let mut auditor = ChainAuditor::new(start, &recording).unwrap();
+    blocks.chunks(3).for_each(|chunk| auditor.check_blocks(chunk));
+    auditor.finish()
 }
 
 impl Fixture {
@@ -97,9 +105,34 @@ impl Fixture {
     }
 
     fn run_audit(&self) -> (AuditReport, ChainSummary) {
-        let mut auditor = ChainAuditor::new(self.chain.genesis.create_ledger()).unwrap();
-        self.blocks.chunks(3).for_each(|chunk| auditor.check_blocks(chunk));
-        auditor.finish()
+        let start = LedgerState::from_genesis(self.chain.genesis.create_ledger());
+        let result = audit_range(start.clone(), &self.blocks);
+        self.check_split_audits(start, &result.report);
+        (result.report, result.summary)
+    }
+
+    /// Two ranges must find what one does, at each boundary that has a valid state.
+    fn check_split_audits(&self, genesis: LedgerState, expected: &AuditReport) {
+        let list_findings = |report: &AuditReport| {
+            let violations =
+                report.violations.iter().filter(|it| !it.message.contains("stored checkpoint"));
+            let checks: BTreeSet<_> = violations.map(|it| format!("{:?}", it.check)).collect();
+            let counts =
+                [report.fill_count, report.settled_receipt_count, report.mismatched_refund_count];
+            (checks, expected.passed.then_some((counts, report.height, report.matcher_epoch)))
+        };
+        let mut state = genesis.clone();
+        for (block, block_count) in self.blocks.iter().zip(1..self.blocks.len()) {
+            let header = block.block.get_header().clone();
+            if state.ledger.apply_finalized_block(block).is_err() {
+                return;
+            }
+            state.header = header;
+            let (earlier, later) = self.blocks.split_at(block_count);
+            let mut result = audit_range(genesis.clone(), earlier);
+            result.append_range(audit_range(state.clone(), later));
+            assert_eq!(list_findings(&result.report), list_findings(expected), "{block_count}");
+        }
     }
 
     #[track_caller]
@@ -146,6 +179,22 @@ fn finds_a_missing_block_and_a_foreign_finality_certificate() {
     let proof = &mut Arc::make_mut(&mut fixture.blocks[0]).proof;
     proof.certificate.signature = removed.proof.certificate.signature.clone();
     fixture.assert_violation(Check::Finality, "signature is invalid");
+}
+
+#[test]
+fn counts_a_refund_that_differs_from_its_withdrawal() {
+    let (mut fixture, asset, amount) = (Fixture::new(), AssetId(0), Amount(5));
+    for (account, sequence) in [(1, 0), (2, 1)] {
+        fixture
+            .commit_command(1, OwnerOperation::Withdraw { asset, amount, destination: "x".into() });
+        let (payout_sequence, account) = (sequence + 1, AccountId(account));
+        let operation = IssuerOperation::Refund { payout_sequence, account, amount };
+        let command =
+            IssuerCommand { asset, deposit_sequence: sequence, operation, reference: "".into() };
+        fixture.commit_block(&[fixture.chain.genesis.sign_issuer_command(command)], &[]);
+    }
+    let (report, _) = fixture.run_audit();
+    assert!(report.passed && report.mismatched_refund_count == 1, "{report}");
 }
 
 #[test]
@@ -278,6 +327,18 @@ fn checks_checkpoint_roots() {
     edit_last_block(&mut fixture, &|state| state.published = Some(Checkpoint { height, root }));
     let (report, _) = fixture.run_audit();
     assert!(report.passed && report.checkpoint_count == 1, "{report}");
+    let genesis = LedgerState::from_genesis(fixture.chain.genesis.create_ledger());
+    let header = fixture.blocks[0].block.get_header().clone();
+    let mut genuine = LedgerState { header, ..genesis.clone() };
+    genuine.ledger.apply_finalized_block(&fixture.blocks[0]).unwrap();
+    let forged = LedgerState { ledger: genesis.ledger.clone(), ..genuine.clone() };
+    let [genuine, forged] = [genuine, forged].map(|start| {
+        let mut result = audit_range(genesis.clone(), &fixture.blocks[..1]);
+        result.append_range(audit_range(start, &fixture.blocks[1..]));
+        result.report
+    });
+    assert!(genuine.passed && genuine.checkpoint_count == 1, "{genuine}");
+    assert_reported(&forged, Check::Checkpoint, "the stored checkpoint has root");
     edit_last_block(&mut fixture, &|state| {
         state.published = Some(Checkpoint { height, root: Digest::ZERO })
     });
@@ -287,7 +348,7 @@ fn checks_checkpoint_roots() {
 #[test]
 fn finds_a_validator_with_another_state() {
     let (mut report, summary) = Fixture::new().run_audit();
-    let state_digest = summary.state_digests[1];
+    let state_digest = summary.state_digests[&BlockHeight(1)];
     let states = [1, 0, 9].map(|height| ValidatorState {
         name: format!("validator-{height}"),
         height: BlockHeight(height),

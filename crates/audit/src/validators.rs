@@ -4,7 +4,7 @@
 //! at or above one common height, and compared at the height that it reports. A state digest
 //! hashes its parent's, so equality there implies equality at the common height.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
 use bexley_client::NodeConnection;
@@ -101,14 +101,14 @@ fn read_stored_state(cluster: &Cluster, node: &NodeEntry) -> Option<ValidatorSta
     Some(ValidatorState { name: node.name.clone(), height: header.height, state_digest })
 }
 
-/// `state_digests` is indexed by height. A validator above every archive is not counted.
+/// A validator outside the audited heights is not counted.
 pub fn compare_validators(
     states: &[ValidatorState],
-    state_digests: &[Digest],
+    state_digests: &BTreeMap<BlockHeight, Digest>,
     report: &mut AuditReport,
 ) {
     for ValidatorState { name, height, state_digest } in states {
-        let Some(expected) = state_digests.get(height.0 as usize) else { continue };
+        let Some(expected) = state_digests.get(height) else { continue };
         report.validator_count += 1;
         if state_digest != expected {
             let message = format!("{name} has state_digest {state_digest}, not {expected}");

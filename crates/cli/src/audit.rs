@@ -2,12 +2,13 @@
 
 use std::{
     fs,
+    num::NonZero,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use bexley_audit::{
-    audit_cluster,
+    AuditOptions, audit_cluster,
     export::{
         Period, ProofHandler, WithdrawalFilter, export_actions, export_fills, export_statement,
         export_withdrawals,
@@ -18,7 +19,7 @@ use bexley_terminal::{
     files::create_directory,
     output::{Output, format_table, list_cells},
 };
-use bexley_types::{AccountId, AssetId};
+use bexley_types::{AccountId, AssetId, BlockHeight};
 use clap::{Args, Subcommand};
 
 use crate::{
@@ -31,12 +32,27 @@ pub struct AuditArguments {
     /// Also replay the order log through the matching engine, and confirm every receipt
     #[arg(long)]
     rematch: bool,
+    /// Start from the last checkpoint that is published at this height [default: genesis]
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "rematch")]
+    from_height: Option<BlockHeight>,
+    /// The ranges to audit at a time. Each holds a ledger in memory [default: a quarter of the cores]
+    #[arg(long, value_name = "COUNT")]
+    jobs: Option<NonZero<usize>>,
+    /// A TOML file with an archive's node_key and [history] table, to read its checkpoints and old blocks
+    #[arg(long, value_name = "FILE")]
+    history_store: Option<PathBuf>,
     #[command(flatten)]
     chain: ChainOptions,
 }
 
 pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
-    let report = audit_cluster(&arguments.chain.open_cluster()?, arguments.rematch)?;
+    let options = AuditOptions {
+        should_rematch: arguments.rematch,
+        from_height: arguments.from_height.unwrap_or_default(),
+        job_count: arguments.jobs,
+        history_store_file: arguments.history_store,
+    };
+    let report = audit_cluster(&arguments.chain.open_cluster()?, &options)?;
     output.print_report(&report)?;
     ensure!(report.passed, "the audit failed: {}", report.violations[0]);
     Ok(())

@@ -116,6 +116,19 @@ impl EpochRegistry {
         Ok(&view.matcher_set)
     }
 
+    /// See [`crate::LedgerHead::get_epoch_restrictions`].
+    pub fn get_restrictions(&self, epoch: Epoch) -> (Option<Vec<Digest>>, Option<LedgerTime>) {
+        let status = self.get_epoch(epoch).map(|view| view.status);
+        let closure = self.closure.filter(|_| status == Some(EpochStatus::Draining));
+        let is_sealed =
+            status == Some(EpochStatus::Sealed) || closure.is_some_and(|it| it.was_sealed);
+        let listed = self.sealed_batches.iter().filter(|batch| batch.0 == epoch);
+        (
+            is_sealed.then(|| listed.map(|batch| batch.1).collect()),
+            closure.map(|it| it.drain_deadline),
+        )
+    }
+
     pub fn schedule_set(&mut self, set: &MatcherSet) -> Result<(), Failure> {
         let next_epoch = self.get_next_epoch();
         require_state(set.epoch == next_epoch, ErrorCode::UnexpectedEpoch, || {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    AccountId, ArchiveNode, BatchHeader, Block, Digest, Ed25519PublicKey, MatcherSet, Timestamp,
-    Transaction,
+    AccountId, ArchiveNode, BatchHeader, Block, Digest, Ed25519PublicKey, Epoch, LedgerTime,
+    MatcherSet, Timestamp, Transaction,
     client_protocol::{EpochView, LedgerView},
 };
 
@@ -34,6 +34,14 @@ impl LedgerHead {
 
     pub fn get_scheduled_set(&self) -> Option<&MatcherSet> {
         self.globals.epoch_registry.scheduled_set.as_ref()
+    }
+
+    /// Returns the batches that a sealed `epoch` may still settle, and the end of its drain period.
+    pub fn get_epoch_restrictions(
+        &self,
+        epoch: Epoch,
+    ) -> (Option<Vec<Digest>>, Option<LedgerTime>) {
+        self.globals.epoch_registry.get_restrictions(epoch)
     }
 
     pub fn get_validators(&self) -> &ValidatorRegistry {

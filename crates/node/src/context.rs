@@ -13,6 +13,7 @@ use crate::{
     clients::{Destination, LOCAL_CONNECTION_ID, QueryRouter, ReadLimits},
     driver::Inbox,
     feeds::Feeds,
+    history::ArchiveHistory,
     metrics::NodeMetrics,
     status::SharedStatus,
 };
@@ -21,6 +22,7 @@ pub(crate) struct NodeContext {
     pub config: NodeConfig,
     pub genesis: Arc<GenesisHeader>,
     pub store: Arc<dyn Store>,
+    pub history: Option<ArchiveHistory>,
     pub inbox: Inbox,
     pub router: QueryRouter,
     pub read_limits: Arc<ReadLimits>,

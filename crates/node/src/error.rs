@@ -13,6 +13,8 @@ use bexley_types::{Digest, GENESIS_FORMAT_VERSION};
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
+    #[error(transparent)]
+    History(#[from] bexley_history::HistoryError),
     #[error("cannot {operation} {path}: {cause}")]
     File { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("{path} is malformed: {reason}")]

@@ -15,6 +15,7 @@ mod error;
 mod feeds;
 mod genesis;
 mod handle;
+mod history;
 mod key_source;
 pub mod keys;
 mod logging;

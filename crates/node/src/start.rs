@@ -22,6 +22,7 @@ use crate::{
     driver::{Driver, Effects, Inbox},
     feeds::Feeds,
     genesis::verify_genesis_snapshot,
+    history::ArchiveHistory,
     key_source::FileKeySource,
     keys::{KeyDirectory, generate_seed, read_seed_file},
     metrics::{NodeMetrics, serve_metrics},
@@ -50,14 +51,15 @@ pub fn start_node(mut config: NodeConfig, options: NodeOptions) -> Result<NodeHa
     let Sockets { transport, services, addresses } = Sockets::bind(&config, &node_seed, chain_id)?;
     // The system selects the port if the configured one is 0.
     (config.peer_listen_address, config.client_listen_address) = (addresses.peer, addresses.client);
-    let setup =
+    let mut setup =
         create_setup(&config, genesis, &node_seed, data_directory.get_store(), vote_log.records)?;
+    let history = ArchiveHistory::attach(&config, &node_seed, &mut setup)?;
     let node_key = setup.node_signer.get_public_key();
     tracing::info!(name = config.name, role = ?config.role, %chain_id, %node_key, ?addresses, "starting");
 
     let runtime = create_runtime(&config)?;
-    let context = create_context(config, &setup, &runtime, &transport);
-    let effects = Effects::new(&context, runtime.handle(), transport, data_directory);
+    let context = create_context(config, &setup, history, &runtime, &transport);
+    let effects = Effects::new(&context, runtime.handle(), transport, data_directory)?;
     let node = NodeHandle::new(Arc::clone(&context), addresses);
     {
         let _runtime_guard = runtime.enter();
@@ -134,6 +136,7 @@ fn create_runtime(config: &NodeConfig) -> Result<Runtime, NodeError> {
 fn create_context(
     config: NodeConfig,
     setup: &ReplicaSetup,
+    history: Option<ArchiveHistory>,
     runtime: &Runtime,
     transport: &PeerTransport,
 ) -> Arc<NodeContext> {
@@ -142,6 +145,7 @@ fn create_context(
     Arc::new(NodeContext {
         genesis: Arc::clone(&setup.genesis),
         store: Arc::clone(&setup.store),
+        history,
         inbox: Inbox::new(move || waker.wake()),
         router: QueryRouter::default(),
         feeds: Feeds::new(runtime.handle().clone(), &setup.store, Arc::clone(&read_limits)),

@@ -147,7 +147,7 @@ pub(crate) fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).add_context("sync", path)
 }
 
-fn get_parent_directory(path: &Path) -> &Path {
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -18,6 +18,7 @@ use crate::{
     snapshot_writer::SnapshotFileWriter,
 };
 
+const SNAPSHOT_DIRECTORY: &str = "snapshots";
 pub(crate) const TIERS: [Tier; 2] = [Tier::Settlement, Tier::OrderLog];
 
 pub(crate) fn get_tier_name(tier: Tier) -> &'static str {
@@ -45,9 +46,22 @@ fn parse_snapshot_name(name: &str) -> Option<SnapshotId> {
     Some(SnapshotId { tier, height: height.parse().ok()? })
 }
 
+/// Returns the height and the path of each snapshot of `tier`. It takes no lock and writes nothing.
+pub fn list_snapshot_files(
+    data_directory: &Path,
+    tier: Tier,
+) -> Result<Vec<(BlockHeight, PathBuf)>> {
+    let directory = data_directory.join(SNAPSHOT_DIRECTORY);
+    let files = list_file_names(&directory)?.into_iter().filter_map(|name| {
+        let id = parse_snapshot_name(&name).filter(|id| id.tier == tier)?;
+        Some((id.height, directory.join(name)))
+    });
+    Ok(files.collect())
+}
+
 impl DiskStore {
     pub fn open(data_directory: &Path, genesis_snapshot_path: &Path) -> Result<Self> {
-        let snapshot_directory = data_directory.join("snapshots");
+        let snapshot_directory = data_directory.join(SNAPSHOT_DIRECTORY);
         create_directory(&snapshot_directory)?;
         let mut snapshots = BTreeMap::from([(SnapshotId::GENESIS, LazySnapshot::default())]);
         for name in list_file_names(&snapshot_directory)? {

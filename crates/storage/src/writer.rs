@@ -15,6 +15,7 @@ use std::{
 use bexley_types::{BlockHeight, Tier};
 
 use crate::{
+    SealedBlocks,
     block_log::BlockLogWriter,
     error::{Result, exit_on_error},
     files::FileLock,
@@ -25,7 +26,7 @@ use crate::{
 /// The block thread runs at most this many commands before a sync that one of them requested.
 const MAX_COMMANDS_PER_SYNC: usize = 1_024;
 
-enum BlockCommand {
+pub(crate) enum BlockCommand {
     /// Writes the oldest queued block of the tier.
     WriteBlock(Tier),
     PruneBlocks(Tier, BlockHeight),
@@ -49,7 +50,7 @@ fn spawn_thread(name: &str, body: impl FnOnce() -> Result<()> + Send + 'static) 
     builder.spawn(|| exit_on_error(body())).expect("the system can start a storage thread")
 }
 
-fn send_command<T>(sender: &Sender<T>, command: T) {
+pub(crate) fn send_command<T>(sender: &Sender<T>, command: T) {
     // The receiver is gone only if its thread failed, and that thread is ending the process.
     if sender.send(command).is_err() {
         loop {
@@ -121,8 +122,11 @@ impl StorageWriter {
     /// Removes the blocks at `heights` from the store. Those that share a segment with a
     /// later block reappear after a restart.
     pub fn prune_blocks(&self, tier: Tier, heights: Range<BlockHeight>) {
-        self.store.get_block_log(tier).hide_blocks(&heights);
-        send_command(&self.block_commands, BlockCommand::PruneBlocks(tier, heights.end));
+        self.get_sealed_blocks().prune_blocks(tier, heights);
+    }
+
+    pub fn get_sealed_blocks(&self) -> SealedBlocks {
+        SealedBlocks { store: self.store.clone(), block_commands: self.block_commands.clone() }
     }
 }
 

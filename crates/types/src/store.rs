@@ -30,6 +30,12 @@ pub trait Store: Send + Sync {
     /// Every stored block below the returned height survives a power loss. It does not block.
     fn get_durable_end(&self, tier: Tier) -> BlockHeight;
 
+    /// The blocks below the returned height may be in a history store, which checks them itself.
+    /// A read of one also returns `None` while that store is down or slow. It does not block.
+    fn get_moved_end(&self, _: Tier) -> BlockHeight {
+        BlockHeight(0)
+    }
+
     /// Durably stores consecutive blocks below the end of the log, in place of absent or damaged
     /// ones. It discards no other block. It blocks.
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]);

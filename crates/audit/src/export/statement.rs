@@ -6,8 +6,9 @@ use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, ExecutedTransaction, FillId,
-    ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp, client_protocol::AccountSelector,
+    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, Checkpoint, ExecutedTransaction,
+    FillId, ReceiptBatch, ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp,
+    client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
@@ -15,7 +16,7 @@ use super::{
     table::{TableWriter, escape_formula, format_time},
     verified_chain::VerifiedChain,
 };
-use crate::history::load_genesis_ledger;
+use crate::history::{CheckpointSource, list_archives};
 
 const HEADER: &str = "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,\
                       deposit_sequence,payout_sequence,reference";
@@ -123,6 +124,23 @@ fn is_reached(timestamp: Timestamp, time: jiff::Timestamp) -> bool {
     i128::from(timestamp.0) >= time.as_microsecond().into()
 }
 
+/// Returns the last height whose block, by an archive's word, is before `time`, or else 0.
+fn find_height_before(
+    source: &CheckpointSource<'_>,
+    time: Option<jiff::Timestamp>,
+) -> Result<BlockHeight> {
+    let Some(time) = time else { return Ok(BlockHeight(0)) };
+    let (mut low, mut high) = (0, source.archives[0].height.0);
+    while low < high {
+        let middle = high - (high - low) / 2;
+        match is_reached(source.read_header(BlockHeight(middle))?.timestamp, time) {
+            true => high = middle - 1,
+            false => low = middle,
+        }
+    }
+    Ok(BlockHeight(low))
+}
+
 pub fn export_statement(
     cluster: &Cluster,
     account: AccountId,
@@ -132,14 +150,21 @@ pub fn export_statement(
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--from is not before --to");
     let mut statement =
         Statement { account, table: TableWriter::create(path, HEADER)?, totals: None };
-    let (mut ledger, mut has_later_block) = (load_genesis_ledger(cluster)?, false);
-    let mut chain = VerifiedChain::open(cluster, "Exporting the statement")?;
+    let source =
+        CheckpointSource::new(cluster, list_archives::<ReceiptBatch>(cluster, BlockHeight(0))?);
+    let start = source.restore_published_state(find_height_before(&source, from)?)?;
+    let mut chain = VerifiedChain::resume(&source.archives, &start, "Exporting the statement")?;
+    let checkpoint = Some(Checkpoint { height: start.header.height, root: start.compute_root() });
+    let mut is_start_verified = start.header.height == BlockHeight(0);
+    let (mut ledger, mut has_later_block) = (start.ledger, false);
     while let Some(block) = chain.read_block()? {
-        let BlockHeader { height, timestamp, .. } = *block.block.get_header();
+        let BlockHeader { height, timestamp, checkpoints, .. } = *block.block.get_header();
+        let is_before_period = from.is_some_and(|from| !is_reached(timestamp, from));
+        is_start_verified |= is_before_period && checkpoints.published == checkpoint;
         has_later_block = to.is_some_and(|to| is_reached(timestamp, to));
         if has_later_block {
             break;
-        } else if from.is_none_or(|from| is_reached(timestamp, from)) {
+        } else if !is_before_period {
             statement.write_opening_balances(&ledger)?;
         }
         (ledger.apply_finalized_block(&block))
@@ -147,6 +172,7 @@ pub fn export_statement(
         statement.write_changes(&ledger, &block)?;
     }
     chain.verify_finality()?;
+    ensure!(is_start_verified, "no block before the period publishes the first checkpoint");
     let last_time = format_time(ledger.get_timestamp())?;
     ensure!(
         to.is_none() || has_later_block,

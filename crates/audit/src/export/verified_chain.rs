@@ -9,7 +9,11 @@ use bexley_types::{
     BlockHeader, BlockHeight, Digest, GenesisHeader, ReceiptBatch, SettlementBlock,
 };
 
-use crate::{chain::BlockChecker, handovers::HandoverChecker, history::ChainReader};
+use crate::{
+    chain::BlockChecker,
+    handovers::HandoverChecker,
+    history::{Archive, ChainReader, LedgerState},
+};
 
 /// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
 /// that was read may be published before `verify_finality` has passed.
@@ -23,6 +27,17 @@ pub struct VerifiedChain<I> {
 impl VerifiedChain<ChainReader<ReceiptBatch>> {
     pub fn open(cluster: &Cluster, message: &str) -> Result<Self> {
         Self::new(&cluster.genesis, ChainReader::open(cluster, BlockHeight(0), message)?)
+    }
+
+    /// Reads the blocks after `start`. It is verified only once a later block publishes its root.
+    pub fn resume(archives: &[Archive], start: &LedgerState, message: &str) -> Result<Self> {
+        let blocks = ChainReader::open_range(archives, start.header.height, archives[0].height);
+        Ok(Self {
+            blocks: blocks.with_progress(message),
+            validators: HandoverChecker::from_ledger(&start.ledger)?,
+            last_digest: start.header.compute_digest(),
+            last_block: None,
+        })
     }
 }
 

@@ -1,69 +1,89 @@
 //! One archive's blocks: over the client protocol if the node answers, or else from its data
-//! directory.
+//! directory. Those that have moved come from its history store, if its configuration is here.
 
-use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{ClientError, NodeConnection, ResponseStream};
+use bexley_client::{ClientError, NodeConnection, NodeEndpoint, ResponseStream};
 use bexley_cluster::{Cluster, NodeEntry};
+use bexley_history::{History, HistoryError, HistorySettings};
 use bexley_storage::BlockLogReader;
-use bexley_terminal::block_on;
+use bexley_terminal::{block_on, files::read_text};
 use bexley_types::{
-    BlockHeight, ChainId, FinalizedBlock, Tier,
+    BlockHeight, ChainId, FinalizedBlock, NodeKey, Tier,
     client_protocol::{CallError, Response, Subscription},
     decode_value,
 };
 use futures_util::future::join_all;
+use rangemap::RangeSet;
+use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use super::{ChainPayload, get_generation_offset};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether to continue.
 type BlockHandler<'a, P> = dyn FnMut(Arc<FinalizedBlock<P>>) -> Result<bool> + 'a;
 
+#[derive(Clone)]
 pub struct Archive {
-    pub node: NodeEntry,
+    pub name: String,
     /// The height of its last block.
     pub height: BlockHeight,
     /// False for a node that answers, and is syncing or is not configured as an archive.
     pub is_serving: bool,
-    location: Location,
+    /// False for a history store alone, which lacks the newest blocks.
+    pub is_node: bool,
+    chain_id: ChainId,
+    /// `None` unless the node answers.
+    endpoint: Option<NodeEndpoint>,
+    data_directory: Option<PathBuf>,
+    history: Option<Arc<History>>,
 }
 
-enum Location {
-    Network(ChainId),
-    Disk(PathBuf),
+/// The file that `--history-store` names.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoreFile {
+    node_key: NodeKey,
+    history: HistorySettings,
 }
 
-/// Returns at least one archive, the highest first.
-pub fn list_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>> {
+/// Returns at least one archive, the highest first. It waits briefly for one to reach `min_height`.
+pub fn list_archives<P: ChainPayload>(
+    cluster: &Cluster,
+    min_height: BlockHeight,
+) -> Result<Vec<Archive>> {
+    let start = Instant::now();
+    loop {
+        let archives = locate_archives::<P>(cluster)?;
+        if archives[0].height >= min_height || start.elapsed() >= CATCH_UP_TIMEOUT {
+            return Ok(archives);
+        }
+        thread::sleep(SYNC_POLL_INTERVAL);
+    }
+}
+
+fn locate_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>> {
     let chain_id = cluster.genesis.compute_chain_id();
     let nodes: Vec<_> =
         cluster.list_nodes(P::ARCHIVE_ROLE).filter(|node| node.is_archive).collect();
     let queries = nodes.iter().map(|node| query_height(node, chain_id, P::TIER));
     let heights = block_on(async { Ok(join_all(queries).await) })?;
     let (mut archives, mut failures) = (Vec::new(), Vec::new());
-    for (node, height) in nodes.into_iter().zip(heights) {
-        let located = height
-            .map(|(height, is_serving)| (height, is_serving, Location::Network(chain_id)))
-            .or_else(|error| {
-                let config =
-                    cluster.load_node_config(node).with_context(|| format!("{error:#}"))?;
-                let directory = config.data_directory;
-                let ranges = (BlockLogReader::open(&directory, P::TIER))
-                    .with_context(|| format!("{error:#}"))?
-                    .list_ranges();
-                let height = ranges.last().map_or(0, |range| range.end.0 - 1);
-                anyhow::Ok((BlockHeight(height), true, Location::Disk(directory)))
-            });
-        match located {
-            Ok((height, is_serving, location)) => {
-                archives.push(Archive { node: node.clone(), height, is_serving, location })
-            }
+    for (node, answer) in nodes.into_iter().zip(heights) {
+        match Archive::for_node(cluster, node, P::TIER, answer) {
+            Ok(archive) => archives.push(archive),
             Err(error) => failures.push(format!("{}: {error:#}", node.name)),
         }
     }
@@ -108,22 +128,104 @@ pub fn find_last_stored_block<P: ChainPayload>(
     let directory = cluster.load_node_config(node).ok()?.data_directory;
     let reader = BlockLogReader::open(&directory, P::TIER).ok()?;
     let height = BlockHeight(reader.list_ranges().last()?.end.0 - 1);
-    read_stored_block(&reader, height).ok()
-}
-
-fn read_stored_block<P: ChainPayload>(
-    reader: &BlockLogReader,
-    height: BlockHeight,
-) -> Result<FinalizedBlock<P>> {
-    let bytes = reader.read_block(height).context("the block is absent or fails its checksum")?;
-    Ok(decode_value(&bytes)?)
+    decode_value(&reader.read_block(height)?).ok()
 }
 
 impl Archive {
+    fn for_node(
+        cluster: &Cluster,
+        node: &NodeEntry,
+        tier: Tier,
+        answer: Result<(BlockHeight, bool)>,
+    ) -> Result<Self> {
+        let (chain_id, config) =
+            (cluster.genesis.compute_chain_id(), cluster.load_node_config(node));
+        let history = config.as_ref().ok().and_then(|config| {
+            History::open(&config.history, &config.data_directory, (chain_id, node.node_key), None)
+                .inspect_err(|error| eprintln!("warning: {}: {error}", node.name))
+                .ok()
+        });
+        let mut archive = Self {
+            name: node.name.clone(),
+            height: BlockHeight(0),
+            is_serving: true,
+            is_node: true,
+            chain_id,
+            endpoint: answer.is_ok().then(|| node.get_endpoint()),
+            data_directory: config.as_ref().ok().map(|config| config.data_directory.clone()),
+            history: history.map(Arc::new),
+        };
+        match answer {
+            Ok(answer) => (archive.height, archive.is_serving) = answer,
+            Err(error) => (config.and_then(|_| archive.read_stored_height(tier)))
+                .with_context(|| format!("{error:#}"))?,
+        }
+        Ok(archive)
+    }
+
+    /// `path` is a TOML file with an archive's `node_key` and its `[history]` table.
+    pub fn for_store(cluster: &Cluster, path: &Path, tier: Tier) -> Result<Self> {
+        let StoreFile { node_key, history: mut settings } = (toml::from_str(&read_text(path)?))
+            .with_context(|| format!("{} is malformed", path.display()))?;
+        settings.check_fields().map_err(anyhow::Error::msg)?;
+        ensure!(!settings.is_default(), "{} sets neither directory nor s3", path.display());
+        let directory = path.parent().unwrap_or(path);
+        settings.resolve_paths(directory);
+        let chain_id = cluster.genesis.compute_chain_id();
+        let history = History::open(&settings, directory, (chain_id, node_key), None)?;
+        history.discover_blocks(tier)?;
+        let mut archive = Self {
+            name: path.display().to_string(),
+            height: BlockHeight(0),
+            is_serving: true,
+            is_node: false,
+            chain_id,
+            endpoint: None,
+            data_directory: None,
+            history: Some(Arc::new(history)),
+        };
+        archive.read_stored_height(tier)?;
+        ensure!(archive.height.0 > 0, "that store has no block of this chain from node {node_key}");
+        Ok(archive)
+    }
+
+    pub fn get_history(&self) -> Option<&Arc<History>> {
+        self.history.as_ref()
+    }
+
+    pub fn get_data_directory(&self) -> Option<&Path> {
+        self.data_directory.as_deref()
+    }
+
+    /// Returns the local blocks, and the heights of those and of the moved ones.
+    fn open_stored_blocks(
+        &self,
+        tier: Tier,
+    ) -> Result<(Option<BlockLogReader>, RangeSet<BlockHeight>)> {
+        let reader =
+            self.get_data_directory().map(|it| BlockLogReader::open(it, tier)).transpose()?;
+        let moved = self.history.iter().flat_map(|history| history.list_block_ranges(tier));
+        let heights = reader.iter().flat_map(BlockLogReader::list_ranges).chain(moved).collect();
+        Ok((reader, heights))
+    }
+
+    fn read_stored_height(&mut self, tier: Tier) -> Result<()> {
+        let heights = self.open_stored_blocks(tier)?.1;
+        self.height = BlockHeight(heights.last().map_or(0, |range| range.end.0 - 1));
+        Ok(())
+    }
+
+    fn read_moved_block(&self, tier: Tier, height: BlockHeight) -> Result<Option<Vec<u8>>> {
+        Ok(self.history.as_ref().map_or(Ok(None), |history| history.read_block(tier, height))?)
+    }
+
     /// Returns whether `error`, from `read_blocks`, means that a block is absent or damaged.
     pub fn is_missing_block(&self, error: &anyhow::Error) -> bool {
-        matches!(self.location, Location::Disk(_))
-            || matches!(error.downcast_ref(), Some(ClientError::Call(CallError::Pruned { .. })))
+        let is_pruned =
+            matches!(error.downcast_ref(), Some(ClientError::Call(CallError::Pruned { .. })));
+        is_pruned
+            || (self.endpoint.is_none()
+                && error.downcast_ref().is_none_or(HistoryError::is_data_loss))
     }
 
     /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`. After
@@ -148,33 +250,51 @@ impl Archive {
 
     fn stream_blocks<P: ChainPayload>(
         &self,
-        from_height: BlockHeight,
+        mut from_height: BlockHeight,
         handle_block: &mut BlockHandler<'_, P>,
     ) -> Result<()> {
         ensure!(from_height <= self.height, "its last block is {}", self.height);
-        match &self.location {
-            Location::Network(chain_id) => block_on(async {
-                let connection = NodeConnection::open(self.node.get_endpoint(), *chain_id);
-                let subscription = P::create_subscription(from_height);
-                let (mut responses, mut response) =
-                    timeout(BLOCK_TIMEOUT, subscribe_when_ready(&connection, subscription))
-                        .await
-                        .context("it is syncing or silent")??;
-                while handle_block(P::extract_block(response).context("unexpected response")?)? {
-                    response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
-                }
-                Ok(())
-            }),
-            Location::Disk(directory) => {
-                let reader = BlockLogReader::open(directory, P::TIER)?;
-                let ranges = reader.list_ranges().into_iter();
-                for height in ranges.flat_map(|range| range.start.max(from_height).0..range.end.0) {
-                    if !handle_block(Arc::new(read_stored_block(&reader, BlockHeight(height))?))? {
-                        break;
-                    }
-                }
-                Ok(())
+        let Some(endpoint) = &self.endpoint else {
+            return self.stream_stored_blocks(from_height, handle_block);
+        };
+        // A node limits the rate of its answers, and its store does not.
+        while let Ok(Some(bytes)) = self.read_moved_block(P::TIER, from_height) {
+            if !handle_block(Arc::new(decode_value(&bytes)?))? {
+                return Ok(());
+            }
+            from_height = from_height.next();
+        }
+        block_on(async {
+            let connection = NodeConnection::open(endpoint.clone(), self.chain_id);
+            let subscription = P::create_subscription(from_height);
+            let (mut responses, mut response) =
+                timeout(BLOCK_TIMEOUT, subscribe_when_ready(&connection, subscription))
+                    .await
+                    .context("it is syncing or silent")??;
+            while handle_block(P::extract_block(response).context("unexpected response")?)? {
+                response = timeout(BLOCK_TIMEOUT, responses.recv()).await??;
+            }
+            Ok(())
+        })
+    }
+
+    fn stream_stored_blocks<P: ChainPayload>(
+        &self,
+        from_height: BlockHeight,
+        handle_block: &mut BlockHandler<'_, P>,
+    ) -> Result<()> {
+        let (reader, heights) = self.open_stored_blocks(P::TIER)?;
+        for height in heights.iter().flat_map(|range| range.start.max(from_height).0..range.end.0) {
+            let height = BlockHeight(height);
+            let bytes = match reader.as_ref().and_then(|reader| reader.read_block(height)) {
+                Some(bytes) => Some(bytes),
+                None => self.read_moved_block(P::TIER, height)?,
+            };
+            let bytes = bytes.context("the block is absent or fails its checksum")?;
+            if !handle_block(Arc::new(decode_value(&bytes)?))? {
+                break;
             }
         }
+        Ok(())
     }
 }

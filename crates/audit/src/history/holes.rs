@@ -2,11 +2,9 @@
 
 use std::{collections::BTreeMap, thread};
 
-use anyhow::Result;
-use bexley_cluster::Cluster;
 use bexley_types::{BlockHeight, BookGeneration};
 
-use super::{Archive, ChainPayload, is_next_height, list_archives};
+use super::{Archive, ChainPayload, is_next_height};
 
 #[derive(Default)]
 struct ArchiveScan {
@@ -14,25 +12,37 @@ struct ArchiveScan {
     missing_height: Option<BlockHeight>,
 }
 
-/// Describes the first missing block of each archive, up to its own height. It skips an archive that
-/// is syncing or stops answering. Call it outside an async runtime.
-pub fn find_holes<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<String>> {
-    let mut archives = list_archives::<P>(cluster)?;
-    archives.retain(|archive| archive.is_serving && archive.height > BlockHeight(0));
+/// Describes the first block of each archive that is missing after `start_height`, up to `end_height`
+/// or its own height. It skips an archive that is syncing or stops answering. Call it outside an
+/// async runtime.
+pub fn find_holes<P: ChainPayload>(
+    archives: &[Archive],
+    start_height: BlockHeight,
+    end_height: BlockHeight,
+) -> Vec<String> {
+    let archives: Vec<_> = archives
+        .iter()
+        .filter(|it| it.is_node && it.is_serving && it.height > start_height)
+        .collect();
+    let scan = |archive| scan_archive::<P>(archive, start_height, end_height);
     let scans: Vec<_> = thread::scope(|scope| {
         let threads: Vec<_> =
-            archives.iter().map(|archive| scope.spawn(|| scan_archive::<P>(archive))).collect();
+            archives.iter().map(|archive| scope.spawn(|| scan(archive))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a scan does not panic")).collect()
     });
     let holes = archives.iter().zip(&scans).filter_map(|(archive, scan)| {
         let height = scan.missing_height.or_else(|| scan.find_short_generation(&scans))?;
-        Some(format!("{} lacks {:?} block {height}", archive.node.name, P::TIER))
+        Some(format!("{} lacks {:?} block {height}", archive.name, P::TIER))
     });
-    Ok(holes.collect())
+    holes.collect()
 }
 
-fn scan_archive<P: ChainPayload>(archive: &Archive) -> ArchiveScan {
-    let (mut scan, mut height, mut has_gap) = (ArchiveScan::default(), BlockHeight(0), false);
+fn scan_archive<P: ChainPayload>(
+    archive: &Archive,
+    mut height: BlockHeight,
+    end_height: BlockHeight,
+) -> ArchiveScan {
+    let (mut scan, mut has_gap) = (ArchiveScan::default(), false);
     let result = archive.read_blocks::<P>(height.next(), &mut |block| {
         let actual = block.block.get_header().height;
         has_gap = !is_next_height(height, actual);
@@ -40,7 +50,7 @@ fn scan_archive<P: ChainPayload>(archive: &Archive) -> ArchiveScan {
             height = actual;
             scan.last_heights.insert(BookGeneration::from_log_height(height), height);
         }
-        Ok(!has_gap && height < archive.height)
+        Ok(!has_gap && height < archive.height.min(end_height))
     });
     let is_missing = has_gap || result.is_err_and(|error| archive.is_missing_block(&error));
     ArchiveScan { missing_height: is_missing.then(|| height.next()), ..scan }

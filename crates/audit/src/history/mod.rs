@@ -4,6 +4,7 @@
 //! an error. It checks heights only; `audit` checks the rest.
 
 mod archive;
+mod checkpoints;
 mod holes;
 mod replay;
 
@@ -13,7 +14,6 @@ use std::{
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
-    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -27,11 +27,13 @@ use bexley_types::{
 use indicatif::ProgressBar;
 pub use replay::{OrderLogReplay, load_genesis_ledger};
 
-use self::archive::{Archive, list_archives};
-pub use self::{archive::find_last_stored_block, holes::find_holes};
+pub use self::{
+    archive::{Archive, find_last_stored_block, list_archives},
+    checkpoints::{CheckpointSource, LedgerState, compute_checkpoint_root},
+    holes::find_holes,
+};
 
 const PREFETCH_BLOCK_COUNT: usize = 256;
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Selects a chain by the type of its payloads.
 pub trait ChainPayload: Payload {
@@ -72,6 +74,7 @@ type BlockResult<P> = Result<Arc<FinalizedBlock<P>>>;
 
 pub struct ChainReader<P> {
     blocks: Receiver<BlockResult<P>>,
+    end_height: BlockHeight,
     progress: ProgressBar,
 }
 
@@ -79,21 +82,36 @@ impl<P: ChainPayload> ChainReader<P> {
     /// Ends at the highest archive's height, after waiting briefly for one to reach `min_height`.
     /// `message` labels the progress bar. Call it outside an async runtime.
     pub fn open(cluster: &Cluster, min_height: BlockHeight, message: &str) -> Result<Self> {
-        let start = Instant::now();
-        let mut archives = list_archives::<P>(cluster)?;
-        while archives[0].height < min_height && start.elapsed() < CATCH_UP_TIMEOUT {
-            thread::sleep(Duration::from_millis(100));
-            archives = list_archives::<P>(cluster)?;
-        }
-        let progress = create_progress_bar(message, get_generation_offset(archives[0].height));
-        let (sender, blocks) = sync_channel(PREFETCH_BLOCK_COUNT);
+        Ok(Self::open_whole(&list_archives::<P>(cluster, min_height)?, message))
+    }
+
+    /// Reads up to the height of `archives[0]`.
+    pub fn open_whole(archives: &[Archive], message: &str) -> Self {
+        Self::open_range(archives, BlockHeight(0), archives[0].height).with_progress(message)
+    }
+
+    /// Reads the blocks after `start_height`, up to `end_height`.
+    pub fn open_range(
+        archives: &[Archive],
+        start_height: BlockHeight,
+        end_height: BlockHeight,
+    ) -> Self {
+        let (archives, (sender, blocks)) = (archives.to_vec(), sync_channel(PREFETCH_BLOCK_COUNT));
         thread::spawn(move || {
-            if let Err(error) = send_blocks(&archives, &sender) {
+            if let Err(error) = send_blocks(archives, start_height, end_height, &sender) {
                 // The receiver is gone if the caller stopped early.
                 sender.send(Err(error)).ok();
             }
         });
-        Ok(Self { blocks, progress })
+        Self { blocks, end_height, progress: ProgressBar::hidden() }
+    }
+
+    #[must_use]
+    pub fn with_progress(self, message: &str) -> Self {
+        Self {
+            progress: create_progress_bar(message, get_generation_offset(self.end_height)),
+            ..self
+        }
     }
 }
 
@@ -109,20 +127,22 @@ impl<P> Iterator for ChainReader<P> {
     }
 }
 
-/// Where an archive fails, the next one continues. `archives[0]` is the highest. Only the second
+/// Where an archive fails, the next one continues. A history store goes first. Only the second
 /// round over the archives may leave a generation, so the longest copy of a closed one is read.
 fn send_blocks<P: ChainPayload>(
-    archives: &[Archive],
+    mut archives: Vec<Archive>,
+    mut height: BlockHeight,
+    end_height: BlockHeight,
     sender: &SyncSender<BlockResult<P>>,
 ) -> Result<()> {
-    let (mut height, end_height) = (BlockHeight(0), archives[0].height);
+    archives.sort_by_key(|archive| archive.is_node);
     let mut failures = Vec::new();
     for archive in archives.iter().cycle() {
         let is_second_round = failures.len() >= archives.len();
         if height >= end_height || failures.len() == 2 * archives.len() {
             break;
         } else if !archive.is_serving && !is_second_round {
-            failures.push(format!("{}: it is not serving", archive.node.name));
+            failures.push(format!("{}: it is not serving", archive.name));
             continue;
         }
         let (start_height, mut is_receiver_open) = (height, true);
@@ -132,7 +152,7 @@ fn send_blocks<P: ChainPayload>(
                 is_second_round && height == start_height && is_next_height(height, actual);
             ensure!(actual == height.next() || may_skip, "its next block is {actual}");
             (height, is_receiver_open) = (actual, sender.send(Ok(block)).is_ok());
-            Ok(is_receiver_open && height < archive.height)
+            Ok(is_receiver_open && height < archive.height.min(end_height))
         });
         if !is_receiver_open {
             return Ok(());
@@ -140,7 +160,7 @@ fn send_blocks<P: ChainPayload>(
             failures.clear();
         }
         let reason = result.map_or_else(|error| format!("{error:#}"), |()| "it ends".to_owned());
-        failures.push(format!("{}: {reason}", archive.node.name));
+        failures.push(format!("{}: {reason}", archive.name));
     }
     if height < end_height {
         let reasons = failures[archives.len()..].join("; ");

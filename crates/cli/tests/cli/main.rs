@@ -10,6 +10,8 @@ mod examples;
 mod exports;
 mod gateway;
 mod generation;
+mod history;
+mod history_support;
 mod hosts;
 mod operators;
 mod payments;

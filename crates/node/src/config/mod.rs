@@ -10,6 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use bexley_history::HistorySettings;
 use bexley_replica::{OwnAddress, ReplicaConfig, Role};
 use bexley_types::MAX_ADDRESS_BYTES;
 pub use chain::{ChainSettings, PeerEndpoint};
@@ -51,6 +52,8 @@ pub struct NodeConfig {
     pub order_log: ChainSettings,
     #[serde(default)]
     pub limits: LimitSettings,
+    #[serde(default, skip_serializing_if = "HistorySettings::is_default")]
+    pub history: HistorySettings,
     /// Present exactly if `role` is `Gateway`.
     pub gateway: Option<GatewaySettings>,
     /// An argument of one start, so the file cannot hold it.
@@ -209,6 +212,7 @@ impl NodeConfig {
             settlement: ChainSettings::for_settlement(),
             order_log: ChainSettings::for_order_log(),
             limits: LimitSettings::default(),
+            history: HistorySettings::default(),
             gateway: None,
             restart_survivor_count: None,
         }
@@ -227,6 +231,7 @@ impl NodeConfig {
 
     /// Prefixes each relative path with `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
+        self.history.resolve_paths(base_directory);
         let demo_key_file = self.gateway.as_mut().and_then(|table| table.demo_key_file.as_mut());
         let paths = [
             &mut self.genesis_file,
@@ -265,6 +270,7 @@ impl NodeConfig {
         check_public_address("public_client_address", self.public_client_address.as_deref())?;
         self.settlement.check_fields("settlement")?;
         self.order_log.check_fields("order_log")?;
+        self.history.check_fields()?;
         let limits = &self.limits;
         check_positive(&[
             ("clock_tolerance_us", self.clock_tolerance_us),

@@ -47,6 +47,11 @@ const KEY_COMMENTS: &[(&str, &str)] = &[
     ),
     ("client_thread_count", "Threads that serve clients. 0 selects by role and core count."),
     ("signature_thread_count", "Threads that verify signatures. 0 selects by core count."),
+    ("directory", "Holds an archive's old blocks. The default is history in data_directory."),
+    ("endpoint", "The URL of the S3-compatible server that holds an archive's old blocks."),
+    ("region", "The region for which requests are signed."),
+    ("bucket", "An existing bucket. Archives may share one."),
+    ("credentials_file", "A TOML file with access_key_id and secret_access_key."),
     ("http_address", "Serves the gateway's REST API, WebSocket and web page."),
     (
         "max_weight_per_second",

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bexley_history::Mover;
 use bexley_network::{PeerEvent, PeerTransport};
 use bexley_replica::{Caller, Input, Output};
 use bexley_storage::{DataDirectory, StorageWriter};
@@ -20,6 +21,8 @@ pub(crate) struct Effects {
     context: Arc<NodeContext>,
     transport: PeerTransport,
     jobs: JobRunner,
+    /// Declared first, because dropping `storage` waits for it.
+    _mover: Option<Mover>,
     storage: StorageWriter,
     appended_record_count: u64,
     /// The record count and the time of each unanswered `SyncVoteLog`.
@@ -36,14 +39,16 @@ impl Effects {
         runtime: &Handle,
         transport: PeerTransport,
         data_directory: DataDirectory,
-    ) -> Self {
+    ) -> Result<Self, NodeError> {
         let sync_context = Arc::clone(context);
         let storage = data_directory.start_writer(Box::new(move |record_count| {
             sync_context.inbox.push_completion(Input::VoteLogSynced { record_count });
         }));
         let (response_sender, response_receiver) = mpsc::unbounded_channel();
         runtime.spawn(forward_responses(Arc::clone(context), response_receiver));
-        Self {
+        let history = context.history.as_ref();
+        Ok(Self {
+            _mover: history.map(|it| it.start_mover(storage.get_sealed_blocks())).transpose()?,
             context: Arc::clone(context),
             transport,
             jobs: JobRunner::new(Arc::clone(context)),
@@ -53,7 +58,7 @@ impl Effects {
             responses: Vec::new(),
             response_sender,
             replica_metrics: ReplicaMetrics::new(&context.metrics),
-        }
+        })
     }
 
     pub(super) fn convert_peer_event(&self, event: PeerEvent) -> Input {

@@ -131,10 +131,14 @@ impl ChainFeed {
         }
     }
 
-    /// The block was pruned after it was located, or it fails its checksum.
+    /// The block was pruned after it was located, it fails its checksum, or the history store is down.
     fn describe_unreadable_block(&self, height: BlockHeight) -> CallError {
         match self.locate_stored_block(height) {
             BlockLocation::Pruned { first_height } => CallError::Pruned { first_height },
+            _ if height < self.store.get_moved_end(self.tier) => {
+                let reason = format!("the history store did not supply block {height}; retry");
+                CallError::Unavailable { reason }
+            }
             _ => CallError::Pruned { first_height: height.next() },
         }
     }

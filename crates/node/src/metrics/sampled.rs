@@ -1,7 +1,8 @@
 //! The metrics that are read at each scrape, so that they cost nothing between scrapes.
 
-use std::fs;
+use std::{fs, sync::atomic::Ordering::Relaxed};
 
+use bexley_history::MoverStatistics;
 use bexley_types::client_protocol::ChainStatus;
 use prometheus::{Counter, Gauge, IntGaugeVec, Opts};
 use rustix::time::{ClockId, clock_gettime};
@@ -32,6 +33,9 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
     if let Some(order_log) = &status.order_log {
         sample_chain("order_log", order_log, add_gauge);
     }
+    if let Some(history) = &context.history {
+        sample_history(&registry, &history.statistics);
+    }
     sample_process(&registry);
     registry
 }
@@ -45,6 +49,20 @@ fn sample_chain(chain: &str, status: &ChainStatus, add_gauge: impl Fn(&str, &str
     ] {
         add_gauge(&format!("{chain}_{name}"), help, value);
     }
+}
+
+fn sample_history(registry: &MetricRegistry, statistics: &MoverStatistics) {
+    for (name, help, value) in [
+        ("history_moved_bytes_total", "Blocks that moved to the store", &statistics.moved_bytes),
+        ("history_stored_bytes_total", "Their compressed size", &statistics.stored_bytes),
+        ("history_checkpoint_bytes_total", "Compressed checkpoints", &statistics.checkpoint_bytes),
+        ("history_failures_total", "Failed writes, listings and scrubs", &statistics.failure_count),
+    ] {
+        registry.register(Counter::new(prefix_name(name), help)).inc_by(value.load(Relaxed) as f64);
+    }
+    let (name, help) = ("history_damaged_objects", "Absent or wrong objects, until replaced");
+    (registry.register(Gauge::new(prefix_name(name), help)))
+        .set(statistics.damaged_object_count.load(Relaxed) as f64);
 }
 
 fn sample_process(registry: &MetricRegistry) {

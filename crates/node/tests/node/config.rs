@@ -44,6 +44,11 @@ fn errors_name_the_invalid_key() {
         ("[settlement]\nmin_block_interval_us = 9000000", "9000000 exceeds"),
         ("[settlement]\nsnapshot_stride = 0", "below snapshot_stride 0"),
         ("[order_log]\nsnapshot_stride = 4\nsnapshot_phase = 4", "order_log.snapshot_phase 4"),
+        ("[history.s3]\nbucket = \"b\"", "endpoint"),
+        (
+            "[history.s3]\nendpoint = \"s3\"\nregion = \"r\"\nbucket = \"b\"\ncredentials_file = \"f\"",
+            "history.s3.endpoint",
+        ),
         ("[gateway]\nhttp_address = \"127.0.0.1:1\"", "[gateway]"),
     ] {
         let message = load_text(&format!("{MINIMAL_CONFIG}{addition}")).unwrap_err().to_string();

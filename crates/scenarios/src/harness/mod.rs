@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use bexley_audit::{AuditReport, audit_cluster};
+use bexley_audit::{AuditOptions, AuditReport, audit_cluster};
 use bexley_client::{Client, ClientOptions, NodeConnection, get_wall_time};
 use bexley_cluster::{Cluster, NodeEntry, read_log_tail};
 use bexley_node::NodeRole;
@@ -193,7 +193,8 @@ impl Harness {
 
     pub async fn run_audit(&self, should_rematch: bool) -> Result<AuditReport> {
         let cluster = self.get_cluster().clone();
-        tokio::task::spawn_blocking(move || audit_cluster(&cluster, should_rematch)).await?
+        let options = AuditOptions { should_rematch, ..AuditOptions::default() };
+        tokio::task::spawn_blocking(move || audit_cluster(&cluster, &options)).await?
     }
 
     /// Ends every scenario.

@@ -3,7 +3,7 @@
 //! Each insertion is one sealed segment, which gets its name only when it is durable. It takes
 //! precedence over the appended segments and over earlier insertions.
 
-use std::path::PathBuf;
+use std::{ops::Range, path::PathBuf};
 
 use bexley_types::BlockHeight;
 
@@ -22,6 +22,10 @@ pub(super) struct Insertion {
 }
 
 impl Insertion {
+    pub fn get_heights(&self) -> Range<u64> {
+        self.start..self.end
+    }
+
     pub fn parse_name(name: &str) -> Option<Self> {
         let mut fields = name.strip_suffix(".inserted")?.split('-').map(|field| field.parse().ok());
         let (sequence, start, end) = (fields.next()??, fields.next()??, fields.next()??);

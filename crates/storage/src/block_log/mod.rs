@@ -134,6 +134,13 @@ impl BlockLog {
         state.heights.iter().map(|range| BlockHeight(range.start)..BlockHeight(range.end)).collect()
     }
 
+    pub fn list_sealed_ranges(&self) -> Vec<Range<BlockHeight>> {
+        let state = self.state.lock();
+        let segments = state.sealed_segments.iter().map(|(start, end)| *start..*end);
+        let ranges = segments.chain(state.insertions.iter().map(Insertion::get_heights));
+        ranges.map(|range| BlockHeight(range.start)..BlockHeight(range.end)).collect()
+    }
+
     pub fn get_durable_end(&self) -> BlockHeight {
         BlockHeight(self.state.lock().durable_end)
     }

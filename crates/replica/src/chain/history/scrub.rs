@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - An archive confirms a block only if it is durable, and this process has written or read it.
-//! - A pass over all blocks starts every `scrub_interval_us`, and is limited to 16 MiB/s.
+//! - A pass over all local blocks starts every `scrub_interval_us`, and is limited to 16 MiB/s.
 //! - An unreadable block counts as missing, so `repair` fetches it.
 
 use std::ops::Range;
@@ -117,6 +117,8 @@ impl Scrubber {
             let stored_end = context.environment.store.get_durable_end(A::TIER);
             self.remaining = BlockHeight(0)..stored_end.max(state.get_height());
         }
+        let moved_end = context.environment.store.get_moved_end(A::TIER);
+        self.remaining.start = self.remaining.start.max(moved_end);
         let heights = self.requested.clone().or_else(|| {
             let is_due = !self.remaining.is_empty()
                 && context.take_interval(&mut self.next_job_at, JOB_INTERVAL_US);

@@ -1,0 +1,164 @@
+//! One archive's objects in the store, which are under the prefix `CHAIN_ID/NODE_KEY`.
+
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bexley_storage::write_paced_file;
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use object_store::{
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
+    local::LocalFileSystem, prefix::PrefixStore,
+};
+use serde::Deserialize;
+
+use crate::{
+    HistoryError, HistorySettings, S3Settings,
+    error::Result,
+    name::ObjectName,
+    object::{FrameLocation, MAX_INDEX_BYTES, decode_index, describe_damage},
+};
+
+/// An upload of 96 MiB may be as slow as 0.8 MiB/s.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+pub(crate) struct Bucket {
+    store: Box<dyn ObjectStore>,
+    /// The prefix's directory, if the store is local.
+    directory: Option<PathBuf>,
+}
+
+fn open_s3_store(settings: &S3Settings) -> Result<impl ObjectStore> {
+    let path = &settings.credentials_file;
+    let text = fs::read_to_string(path).map_err(HistoryError::for_file("read", path))?;
+    let is_printable =
+        |text: &str| !text.is_empty() && text.chars().all(|it| it.is_ascii_graphic());
+    // The parser's message would quote the secret.
+    let credentials = (toml::from_str::<Credentials>(&text).ok())
+        .filter(|it| is_printable(&it.access_key_id) && is_printable(&it.secret_access_key))
+        .ok_or_else(|| HistoryError::InvalidCredentials { path: path.clone() })?;
+    // It fails only if the process already has a provider.
+    #[allow(deprecated, reason = "the ring provider has no post-quantum key exchange")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    Ok(AmazonS3Builder::new()
+        .with_client_options(
+            ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true),
+        )
+        .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
+        .with_endpoint(&settings.endpoint)
+        .with_region(&settings.region)
+        .with_bucket_name(&settings.bucket)
+        .with_access_key_id(credentials.access_key_id)
+        .with_secret_access_key(credentials.secret_access_key)
+        .build()?)
+}
+
+impl Bucket {
+    /// It makes no request, and creates no directory.
+    pub fn open(settings: &HistorySettings, data_directory: &Path, prefix: &str) -> Result<Self> {
+        if let Some(s3) = &settings.s3 {
+            let store = Box::new(PrefixStore::new(open_s3_store(s3)?, prefix));
+            return Ok(Self { store, directory: None });
+        }
+        let root = settings.directory.clone().unwrap_or_else(|| data_directory.join("history"));
+        let directory = (std::path::absolute(root.join(prefix)))
+            .map_err(HistoryError::for_file("resolve", &root))?;
+        let directory = resolve_parent_components(&directory);
+        let prefix = object_store::path::Path::from_absolute_path(&directory);
+        let store =
+            PrefixStore::new(LocalFileSystem::new(), prefix.map_err(object_store::Error::from)?);
+        Ok(Self { store: Box::new(store), directory: Some(directory) })
+    }
+
+    /// The object is durable when this returns.
+    pub async fn write_object(&self, name: &ObjectName, bytes: Vec<u8>) -> Result<()> {
+        match &self.directory {
+            // The library would sync a whole object at once, and a vote's sync would wait behind it.
+            Some(directory) => write_paced_file(&directory.join(name.to_string()), &bytes)?,
+            None => drop(self.store.put(&name.to_string().into(), bytes.into()).await?),
+        }
+        Ok(())
+    }
+
+    /// Yields the well-formed names in `directory`, in any order.
+    pub fn list_objects(&self, directory: &str) -> impl Stream<Item = Result<ObjectName>> + Unpin {
+        (self.store.list(Some(&directory.into())).map_err(HistoryError::from))
+            .try_filter_map(async |object| Ok(ObjectName::parse(object.location.as_ref())))
+            .boxed()
+    }
+
+    async fn read_range(&self, name: &ObjectName, offsets: Range<u64>) -> Result<Vec<u8>> {
+        let (path, byte_count) = (name.to_string().into(), (offsets.end - offsets.start) as usize);
+        let options = GetOptions::new().with_range(Some(offsets.clone()));
+        let mut parts = match self.store.get_opts(&path, options).await {
+            Ok(response) => response.into_stream(),
+            // A range that starts after the end of a truncated object has no error type.
+            Err(_) if self.store.head(&path).await?.size < offsets.end => {
+                return Err(describe_damage(name));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let mut bytes = Vec::with_capacity(byte_count);
+        while bytes.len() <= byte_count
+            && let Some(part) = parts.try_next().await?
+        {
+            bytes.extend_from_slice(&part);
+        }
+        Ok(bytes)
+    }
+
+    pub async fn read_index(&self, name: &ObjectName) -> Result<Vec<FrameLocation>> {
+        let index_bytes = name.index_bytes.clamp(1, MAX_INDEX_BYTES);
+        decode_index(name, &self.read_range(name, 0..index_bytes.into()).await?)
+    }
+
+    pub async fn read_frame(
+        &self,
+        name: &ObjectName,
+        frame: &FrameLocation,
+    ) -> Result<Vec<Vec<u8>>> {
+        frame.decode_entries(name, &self.read_range(name, frame.offsets.clone()).await?)
+    }
+
+    /// Like `verify_object`, but returns `None` if the store works and cannot supply the object. A
+    /// server reports the damage that it finds itself as an internal error.
+    pub async fn check_object(&self, name: &ObjectName) -> Result<Option<u64>> {
+        let error = match self.verify_object(name).await {
+            Ok(byte_count) => return Ok(Some(byte_count)),
+            Err(error) => error,
+        };
+        let answer = self.store.head(&"absent".into()).await;
+        if !matches!(answer, Err(object_store::Error::NotFound { .. })) {
+            return Err(error);
+        }
+        tracing::warn!(%error, "a history object is damaged");
+        Ok(None)
+    }
+
+    /// Reads and decodes the whole object. Returns its length.
+    pub async fn verify_object(&self, name: &ObjectName) -> Result<u64> {
+        let frames = self.read_index(name).await?;
+        for frame in &frames {
+            self.read_frame(name, frame).await?;
+        }
+        Ok(frames.last().map_or(0, |frame| frame.offsets.end))
+    }
+}
+
+/// An object path cannot have `..`, and `path` may not exist yet.
+fn resolve_parent_components(path: &Path) -> PathBuf {
+    let resolve_ancestor = |ancestor: &Path| {
+        Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
+    };
+    path.ancestors().find_map(resolve_ancestor).unwrap_or_else(|| path.to_owned())
+}

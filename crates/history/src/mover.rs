@@ -1,0 +1,314 @@
+//! The thread that moves an archive's sealed blocks to the store, copies checkpoints there, and
+//! reads old objects to find damage.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use bexley_storage::SealedBlocks;
+use bexley_types::{BlockHeight, SnapshotId, Tier};
+use futures_util::TryStreamExt;
+use rangemap::RangeSet;
+use tokio::{
+    sync::oneshot,
+    task::yield_now,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    HistoryError, TieredStore,
+    catalog::append_names,
+    error::Result,
+    name::{Content, NameKey, ObjectName, get_block_directory},
+    object::ObjectBuilder,
+    reader::{SharedState, lower_priority},
+};
+
+/// Above a segment's 64 MiB, so that a segment is one object.
+const MAX_OBJECT_BYTES: u64 = 96 << 20;
+/// After the first of a process, a checkpoint is copied once this many times its size of settlement blocks has moved.
+const BLOCK_BYTES_PER_CHECKPOINT_BYTE: u64 = 4;
+const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const ADOPTED_NAMES_PER_SYNC: usize = 4_096;
+
+#[derive(Clone, Copy)]
+pub struct MoverOptions {
+    /// The time between two searches for sealed blocks.
+    pub poll_interval: Duration,
+    /// The least time in which as many objects are read as the store has.
+    pub scrub_interval: Duration,
+}
+
+/// Since the start of the process.
+#[derive(Default)]
+pub struct MoverStatistics {
+    pub moved_bytes: AtomicU64,
+    /// The compressed size of `moved_bytes`.
+    pub stored_bytes: AtomicU64,
+    pub checkpoint_bytes: AtomicU64,
+    pub failure_count: AtomicU64,
+    /// Objects that are absent or wrong, and not yet replaced.
+    pub damaged_object_count: AtomicU64,
+}
+
+/// Dropping it cancels the request in progress, and waits for the thread.
+pub struct Mover {
+    stop_sender: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Worker {
+    store: Arc<TieredStore>,
+    shared: Arc<SharedState>,
+    name_key: NameKey,
+    sealed: SealedBlocks,
+    options: MoverOptions,
+    statistics: Arc<MoverStatistics>,
+    has_listed_store: bool,
+    /// The settlement blocks that have moved since the last copy of a checkpoint.
+    uncheckpointed_bytes: u64,
+    has_copied_checkpoint: bool,
+    next_scrub_at: Instant,
+}
+
+impl Mover {
+    /// The history of `store` must have been opened with the node's seed.
+    pub fn start(
+        store: Arc<TieredStore>,
+        sealed: SealedBlocks,
+        options: MoverOptions,
+        statistics: Arc<MoverStatistics>,
+    ) -> Result<Self> {
+        let (history, (stop_sender, stop_receiver)) = (store.history.clone(), oneshot::channel());
+        let worker = Worker {
+            shared: history.shared.clone(),
+            name_key: history.name_key.expect("the archive opened the history"),
+            store,
+            sealed,
+            options,
+            statistics,
+            has_listed_store: false,
+            uncheckpointed_bytes: 0,
+            has_copied_checkpoint: false,
+            next_scrub_at: Instant::now(),
+        };
+        let run_thread = move || {
+            lower_priority();
+            history.get_runtime().block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stop_receiver => {}
+                    () = worker.run_rounds() => {}
+                }
+            });
+        };
+        let thread = thread::Builder::new().name("history".into()).spawn(run_thread);
+        Ok(Self {
+            stop_sender: Some(stop_sender),
+            thread: Some(thread.map_err(HistoryError::Thread)?),
+        })
+    }
+}
+
+impl Drop for Mover {
+    fn drop(&mut self) {
+        self.stop_sender = None;
+        // A thread's panic has already printed its message.
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Worker {
+    async fn run_rounds(mut self) {
+        let mut delay = self.options.poll_interval;
+        loop {
+            delay = match self.run_round().await {
+                Ok(()) => self.options.poll_interval,
+                Err(error) => {
+                    self.statistics.failure_count.fetch_add(1, Relaxed);
+                    tracing::warn!(%error, "the history store failed; blocks stay on the local disk");
+                    MAX_RETRY_DELAY.min(2 * delay)
+                }
+            };
+            let damaged_count = self.shared.catalog.lock().damaged_objects.len();
+            self.statistics.damaged_object_count.store(damaged_count as u64, Relaxed);
+            sleep(delay).await;
+        }
+    }
+
+    async fn run_round(&mut self) -> Result<()> {
+        let tiers = self.store.tiers.clone();
+        if !self.has_listed_store {
+            for tier in &tiers {
+                self.adopt_objects(*tier).await?;
+            }
+            self.has_listed_store = true;
+        }
+        for tier in &tiers {
+            while let Some(heights) = self.find_movable_heights(*tier)
+                && self.move_blocks(*tier, heights).await?
+            {}
+        }
+        self.copy_checkpoint().await?;
+        self.restore_damaged_object().await?;
+        self.scrub_object(tiers[rand::random_range(..tiers.len())]).await
+    }
+
+    /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
+    /// tags prove that it wrote them, so none is downloaded.
+    async fn adopt_objects(&self, tier: Tier) -> Result<()> {
+        let listing = self.shared.bucket.list_objects(get_block_directory(tier));
+        let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
+        while let Some(mut names) = pages.try_next().await.map_err(|error| error.1)? {
+            names.retain(|name| {
+                self.name_key.has_valid_tag(name)
+                    && self.shared.catalog.lock().lacks_blocks_of(name)
+            });
+            if !names.is_empty() {
+                tracing::info!(?tier, object_count = names.len(), "found history objects");
+                self.record_objects(&names)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_objects(&self, names: &[ObjectName]) -> Result<()> {
+        append_names(&self.store.history.catalog_path, names)?;
+        names.iter().for_each(|name| self.shared.catalog.lock().insert_object(*name));
+        Ok(())
+    }
+
+    /// Returns the lowest run of readable blocks in sealed files. The files from the oldest snapshot
+    /// on stay, because a restart replays them.
+    fn find_movable_heights(&self, tier: Tier) -> Option<Range<BlockHeight>> {
+        let local = &self.store.local;
+        let snapshot_height = *local.list_snapshots(tier).first()?;
+        let files = self.sealed.list_file_ranges(tier).into_iter();
+        let sealed: RangeSet<_> = files.filter(|range| range.end <= snapshot_height).collect();
+        sealed.intersection(&local.list_block_ranges(tier).into_iter().collect()).next()
+    }
+
+    /// Moves a prefix of `heights`. Returns `false` if the first block is unreadable.
+    async fn move_blocks(&mut self, tier: Tier, heights: Range<BlockHeight>) -> Result<bool> {
+        let local = &self.store.local;
+        let blocks = (heights.start.0..heights.end.0)
+            .map_while(|height| local.read_block(tier, BlockHeight(height)));
+        let builder = build_object(blocks).await;
+        let raw_bytes = builder.raw_bytes;
+        if builder.entry_count == 0 {
+            return Ok(false);
+        }
+        let (name, stored_bytes) =
+            self.store_object(builder, Content::Blocks(tier), heights.start.0).await?;
+        self.record_objects(&[name])?;
+        self.sealed.prune_blocks(tier, heights.start..BlockHeight(name.end_key));
+        tracing::debug!(%name, raw_bytes, stored_bytes, "moved blocks to the history store");
+        self.statistics.moved_bytes.fetch_add(raw_bytes, Relaxed);
+        self.statistics.stored_bytes.fetch_add(stored_bytes, Relaxed);
+        self.uncheckpointed_bytes += if tier == Tier::Settlement { raw_bytes } else { 0 };
+        Ok(true)
+    }
+
+    /// Writes the object, and reads it back. Returns its name and its length.
+    async fn store_object(
+        &self,
+        builder: ObjectBuilder,
+        content: Content,
+        first_key: u64,
+    ) -> Result<(ObjectName, u64)> {
+        let (name, bytes) = builder.finish_object(content, first_key);
+        let name = self.name_key.add_tag(name);
+        self.shared.bucket.write_object(&name, bytes).await?;
+        Ok((name, self.shared.bucket.verify_object(&name).await?))
+    }
+
+    /// The oldest local snapshot is the published one. If the node deletes it meanwhile, its parts
+    /// stay incomplete, and readers ignore them.
+    async fn copy_checkpoint(&mut self) -> Result<()> {
+        let (local, tier) = (self.store.local.clone(), Tier::Settlement);
+        let heights = local.list_snapshots(tier);
+        let Some(&height) = heights.first().filter(|_| self.uncheckpointed_bytes > 0) else {
+            return Ok(());
+        };
+        let id = SnapshotId { tier, height };
+        let chunk_count = local.read_snapshot_manifest(id).unwrap_or_default().len() as u32;
+        let sample_bytes = local.read_snapshot_chunk(id, chunk_count / 2).map_or(0, |it| it.len());
+        let estimated_bytes = u64::from(chunk_count) * sample_bytes as u64;
+        if self.has_copied_checkpoint
+            && self.uncheckpointed_bytes < BLOCK_BYTES_PER_CHECKPOINT_BYTE * estimated_bytes
+        {
+            return Ok(());
+        }
+        let (content, mut first_index) = (Content::Checkpoint { height, chunk_count }, 0);
+        loop {
+            let chunks =
+                (first_index..chunk_count).map_while(|it| local.read_snapshot_chunk(id, it));
+            let builder = build_object(chunks).await;
+            if builder.entry_count == 0 {
+                (self.uncheckpointed_bytes, self.has_copied_checkpoint) = (0, true);
+                return Ok(());
+            }
+            let (name, byte_count) =
+                self.store_object(builder, content, first_index.into()).await?;
+            self.statistics.checkpoint_bytes.fetch_add(byte_count, Relaxed);
+            first_index = name.end_key as u32;
+        }
+    }
+
+    /// An object can return, for example from a backup. It is forgotten once others replace it.
+    async fn restore_damaged_object(&self) -> Result<()> {
+        let candidate = {
+            let mut catalog = self.shared.catalog.lock();
+            let mut names = std::mem::take(&mut catalog.damaged_objects);
+            names.retain(|name| catalog.lacks_blocks_of(name));
+            let candidate = names.pop();
+            catalog.damaged_objects = candidate.into_iter().chain(names).collect();
+            candidate
+        };
+        let Some(name) = candidate else { return Ok(()) };
+        match self.shared.bucket.check_object(&name).await? {
+            Some(_) => self.record_objects(&[name]),
+            None => Ok(()),
+        }
+    }
+
+    /// Reads a random object, so that a restart does not favor the oldest ones.
+    async fn scrub_object(&mut self, tier: Tier) -> Result<()> {
+        let (name, object_count) = {
+            let mut catalog = self.shared.catalog.lock();
+            let is_due = Instant::now() >= self.next_scrub_at;
+            let name = catalog.suspected_object.take();
+            let name = name.or_else(|| is_due.then(|| catalog.choose_object(tier))?);
+            (name, catalog.get_tier(tier).objects.len().max(1))
+        };
+        let Some(name) = name else { return Ok(()) };
+        match self.shared.bucket.check_object(&name).await? {
+            Some(byte_count) => {
+                let delay = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
+                let min_delay = self.options.scrub_interval.div_f64(object_count as f64);
+                self.next_scrub_at = Instant::now() + delay.max(min_delay);
+            }
+            None => self.shared.catalog.lock().mark_damaged(&name),
+        }
+        Ok(())
+    }
+}
+
+/// Takes up to `MAX_OBJECT_BYTES` of `entries`. It yields, so that a stop does not wait for all.
+async fn build_object(mut entries: impl Iterator<Item = Vec<u8>>) -> ObjectBuilder {
+    let mut builder = ObjectBuilder::default();
+    while builder.raw_bytes < MAX_OBJECT_BYTES
+        && let Some(entry) = entries.next()
+    {
+        builder.append_entry(entry);
+        yield_now().await;
+    }
+    builder
+}

@@ -1,0 +1,200 @@
+//! The mover and the reader on a local directory. `crates/cli/tests/history_store` uses S3.
+
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use bexley_history::{History, HistorySettings, Mover, MoverOptions, MoverStatistics, TieredStore};
+use bexley_storage::{DataDirectory, StorageWriter};
+use bexley_types::{BlockHeight, ChainId, Ed25519PublicKey, SnapshotId, Store, Tier};
+use tempfile::TempDir;
+
+const TIER: Tier = Tier::Settlement;
+const SEED: [u8; 32] = [7; 32];
+const CHAIN_ID: ChainId = ChainId([1; 32]);
+const NODE_KEY: Ed25519PublicKey = Ed25519PublicKey([2; 32]);
+
+struct Archive {
+    _mover: Mover,
+    writer: StorageWriter,
+    store: Arc<TieredStore>,
+    statistics: Arc<MoverStatistics>,
+}
+
+struct Fixture(TempDir);
+
+#[track_caller]
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed().as_secs() < 120, "timeout waiting until {description}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Ten blocks take three frames.
+fn create_block(height: u64) -> Vec<u8> {
+    height.to_le_bytes().repeat(1 << 17)
+}
+
+fn list_ranges(store: &dyn Store) -> Vec<(u64, u64)> {
+    store.list_block_ranges(TIER).iter().map(|range| (range.start.0, range.end.0)).collect()
+}
+
+impl Fixture {
+    /// Blocks 1 to 10 and 11 to 12 are sealed segments, and block 11 has a snapshot.
+    fn new() -> Self {
+        let fixture = Self(TempDir::new().unwrap());
+        for heights in [1..11, 11..13] {
+            let directory = fixture.open_directory();
+            if heights.start == 11 {
+                let id = SnapshotId { tier: TIER, height: BlockHeight(11) };
+                directory.get_store().write_snapshot(id, &mut [vec![1], vec![2]].into_iter());
+            }
+            let writer = directory.start_writer(Box::new(|_| {}));
+            heights.for_each(|it| writer.append_block(TIER, BlockHeight(it), create_block(it)));
+        }
+        fixture
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn open_directory(&self) -> DataDirectory {
+        DataDirectory::open(&self.get_path("data"), &CHAIN_ID, &self.get_path("genesis")).unwrap().0
+    }
+
+    fn start_archive(&self, seed: [u8; 32]) -> Archive {
+        let directory = self.open_directory();
+        let settings =
+            HistorySettings { directory: Some(self.get_path("data/../a store")), s3: None };
+        let history =
+            History::open(&settings, &self.get_path("data"), (CHAIN_ID, NODE_KEY), Some(&seed));
+        let (local, history) = (directory.get_store(), Arc::new(history.unwrap()));
+        let store = Arc::new(TieredStore { local, history, tiers: vec![TIER] });
+        let (writer, statistics) = (directory.start_writer(Box::new(|_| {})), Arc::default());
+        let poll_interval = Duration::from_millis(10);
+        let options = MoverOptions { poll_interval, scrub_interval: poll_interval };
+        let mover = Mover::start(
+            store.clone(),
+            writer.get_sealed_blocks(),
+            options,
+            Arc::clone(&statistics),
+        );
+        Archive { _mover: mover.unwrap(), writer, store, statistics }
+    }
+
+    fn move_first_segment(&self) -> Archive {
+        let archive = self.start_archive(SEED);
+        wait_until("the checkpoint is copied", || {
+            archive.statistics.checkpoint_bytes.load(Relaxed) > 0
+        });
+        archive
+    }
+
+    fn find_object(&self) -> PathBuf {
+        let directory = self.get_path(&format!("a store/{CHAIN_ID}/{NODE_KEY}/settlement"));
+        fs::read_dir(directory).unwrap().next().unwrap().unwrap().path()
+    }
+}
+
+impl Archive {
+    #[track_caller]
+    fn assert_blocks(&self, heights: Range<u64>) {
+        assert_eq!(list_ranges(&*self.store), [(heights.start, heights.end)]);
+        for height in heights {
+            let block = self.store.read_block(TIER, BlockHeight(height));
+            assert!(block == Some(create_block(height)), "block {height}");
+        }
+    }
+
+    fn wait_for_ranges(&self, expected: &[(u64, u64)]) {
+        wait_until("the archive lists those heights", || list_ranges(&*self.store) == expected);
+    }
+}
+
+#[test]
+fn moves_the_sealed_blocks_below_the_snapshot_and_copies_that_snapshot() {
+    let fixture = Fixture::new();
+    let archive = fixture.move_first_segment();
+    archive.writer.append_block(TIER, BlockHeight(13), create_block(13));
+    archive.assert_blocks(1..14);
+    assert!(archive.statistics.stored_bytes.load(Relaxed) < 1 << 20);
+    drop(archive);
+    let archive = fixture.start_archive(SEED);
+    assert_eq!(list_ranges(&*archive.store.local), [(11, 14)]);
+    archive.assert_blocks(1..14);
+    let (history, mut chunks) = (&archive.store.history, Vec::new());
+    let checkpoints = history.list_checkpoints().unwrap();
+    let push_chunk = |chunk| {
+        chunks.push(chunk);
+        Ok::<_, bexley_history::HistoryError>(())
+    };
+    history.read_checkpoint(&checkpoints[0], push_chunk).unwrap();
+    assert_eq!((checkpoints[0].height.0, chunks), (11, vec![vec![1], vec![2]]));
+}
+
+#[test]
+fn deletes_nothing_until_the_object_and_the_catalog_are_written() {
+    for obstacle in ["a store", "data/history.catalog"] {
+        let fixture = Fixture::new();
+        // No file can be created through this link.
+        std::os::unix::fs::symlink("absent/absent", fixture.get_path(obstacle)).unwrap();
+        let archive = fixture.start_archive(SEED);
+        wait_until("it has failed twice", || archive.statistics.failure_count.load(Relaxed) > 1);
+        assert_eq!(list_ranges(&*archive.store.local), [(1, 13)]);
+        fs::remove_file(fixture.get_path(obstacle)).unwrap();
+        wait_until("the segment has moved", || list_ranges(&*archive.store.local) == [(11, 13)]);
+        archive.assert_blocks(1..13);
+    }
+}
+
+#[test]
+fn finds_a_damaged_object_and_accepts_its_return_or_its_replacement() {
+    let fixture = Fixture::new();
+    let archive = fixture.move_first_segment();
+    let path = fixture.find_object();
+    let original = fs::read(&path).unwrap();
+    let flip_bit = |offset: usize| {
+        let mut bytes = original.clone();
+        bytes[offset] ^= 1;
+        bytes
+    };
+    let last = original.len() - 1;
+    for damaged in
+        [flip_bit(5), flip_bit(last), original[..last].to_vec(), original[..200].to_vec(), vec![]]
+    {
+        fs::write(&path, damaged).unwrap();
+        archive.wait_for_ranges(&[(11, 13)]);
+        fs::write(&path, &original).unwrap();
+        archive.wait_for_ranges(&[(1, 13)]);
+    }
+    fs::remove_file(&path).unwrap();
+    archive.wait_for_ranges(&[(11, 13)]);
+    archive.store.insert_blocks(TIER, BlockHeight(1), &Vec::from_iter((1..11).map(create_block)));
+    wait_until("the repair has moved", || list_ranges(&*archive.store.local) == [(11, 13)]);
+    archive.assert_blocks(1..13);
+}
+
+#[test]
+fn recovers_a_lost_or_damaged_catalog_from_names_with_its_own_tag() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    let (object, catalog) = (fixture.find_object(), fixture.get_path("data/history.catalog"));
+    let forged_name = object.to_str().unwrap().replace("00011-", "00099-");
+    fs::copy(&object, forged_name).unwrap();
+    let text = fs::read_to_string(&catalog).unwrap();
+    for damaged in ["", &text[..50], &text.replace("00011-", "00099-")] {
+        fs::write(&catalog, damaged).unwrap();
+        let archive = fixture.start_archive(SEED);
+        archive.wait_for_ranges(&[(1, 13)]);
+        archive.assert_blocks(1..13);
+    }
+    assert_eq!(list_ranges(&*fixture.start_archive([8; 32]).store), [(11, 13)]);
+}
