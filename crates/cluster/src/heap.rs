@@ -63,11 +63,6 @@ mod prefault {
 
     /// In mimalloc's small pages. It exceeds what a checkpoint allocates in one interval.
     const SMALL_HEADROOM_BYTES: usize = 4 * MIB;
-    /// What a checkpoint allocates in all. It refills slowly, because every validator takes its
-    /// checkpoint at the same time, and a fault costs a virtual machine's host too.
-    const RESERVE_BYTES: usize = 24 * MIB;
-    const RESERVE_INTERVAL_COUNT: usize = 4;
-    const MAX_FAULTS_PER_RESERVE_REFILL: i64 = 256;
     const SMALL_HEADROOM_INTERVAL: Duration = Duration::from_millis(500);
 
     /// mimalloc hands out its arenas in units of 32 MiB, lowest first.
@@ -107,35 +102,11 @@ mod prefault {
     pub fn maintain_small_headroom() {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         wait_for_large_heap();
-        map_small_pages(RESERVE_BYTES, i64::MAX);
         loop {
-            for _ in 0..RESERVE_INTERVAL_COUNT {
-                thread::sleep(SMALL_HEADROOM_INTERVAL);
-                map_small_pages(SMALL_HEADROOM_BYTES, i64::MAX);
-            }
-            map_small_pages(RESERVE_BYTES, MAX_FAULTS_PER_RESERVE_REFILL);
-        }
-    }
-
-    /// mimalloc reuses the lowest free pages first, which these blocks leave mapped. It stops soon
-    /// after `max_fault_count` page faults.
-    fn map_small_pages(byte_count: usize, max_fault_count: i64) {
-        const BLOCKS_PER_CHECK: usize = 64;
-        let (mut blocks, start_count) = (Vec::new(), count_thread_faults());
-        while blocks.len() < byte_count / PAGE_BYTES
-            && count_thread_faults() - start_count < max_fault_count
-        {
-            blocks.extend((0..BLOCKS_PER_CHECK).map(|_| touch_new_page()));
-        }
-        drop(black_box(blocks));
-    }
-
-    fn count_thread_faults() -> i64 {
-        // SAFETY: the structure holds only integers, and the call writes only to it.
-        unsafe {
-            let mut usage: libc::rusage = std::mem::zeroed();
-            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-            usage.ru_minflt
+            // mimalloc reuses the lowest free pages first, which these blocks leave mapped.
+            let blocks = (0..SMALL_HEADROOM_BYTES / PAGE_BYTES).map(|_| touch_new_page());
+            drop(black_box(blocks.collect::<Vec<_>>()));
+            thread::sleep(SMALL_HEADROOM_INTERVAL);
         }
     }
 
