@@ -69,6 +69,12 @@ code had the same weakness.
 
 Three of the 40 seeds still take 885 to 900 ms. A view whose votes split still lasts three timeouts, as one seed of another schedule showed.
 
+## What failed
+
+A checkpoint's overlays cause page faults on every validator at once. The commit "Keep a reserve of mapped memory for a validator's checkpoint"
+mapped 24 MiB ahead and refilled it slowly. In one run each on a loaded machine, a validator took about 5,300 faults during the scan without it
+and 5,500 with it, and ended at 430 MiB instead of 404. The reserve never stopped growing, so I infer that mimalloc does not reuse those pages first. It was removed.
+
 ## Not built
 
 | Option | Why not |
