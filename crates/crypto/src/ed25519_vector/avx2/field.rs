@@ -114,9 +114,17 @@ impl Field {
     }
 
     /// The bound of `self` is at most 3.3.
-    #[inline(never)]
+    #[inline]
     #[target_feature(enable = "avx2")]
     pub fn square(&self) -> Self {
+        let mut result = *self;
+        result.square_in_place();
+        result
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    fn square_in_place(&mut self) {
         let (mut wrapped, mut product) = (Self::splat(ZERO), Self::splat(ZERO));
         for_each_limb!(j => wrapped.0[j] = multiply_by_19(self.0[j]); 5 6 7 8 9);
         for_each_limb!(i => {
@@ -130,7 +138,7 @@ impl Field {
                 );
             })
         });
-        product.reduce()
+        *self = product.reduce();
     }
 
     /// Removes and returns what limb `index` holds beyond its radix.
@@ -197,31 +205,27 @@ impl Field {
         for_each_limb!(i => if_clear.0[i] = _mm256_blendv_epi8(if_clear.0[i], if_set.0[i], mask));
         if_clear
     }
+}
 
-    /// Returns `self^(2^count) * factor`.
-    #[target_feature(enable = "avx2")]
-    fn square_and_multiply(&self, count: usize, factor: &Self) -> Self {
-        let mut values = [self.square(), *self];
-        // Alternating between two buffers avoids a copy.
-        for _ in 0..(count - 1) / 2 {
-            values[1] = values[0].square();
-            values[0] = values[1].square();
-        }
-        if count.is_multiple_of(2) {
-            return values[0].square().multiply(factor);
-        }
-        values[0].multiply(factor)
+/// Returns `value^(2^count) * factor` for two vectors, whose squarings hide each other's latency.
+#[target_feature(enable = "avx2")]
+fn square_and_multiply(values: &[Field; 2], count: usize, factors: &[Field; 2]) -> [Field; 2] {
+    let [mut first, mut second] = *values;
+    for _ in 0..count {
+        first.square_in_place();
+        second.square_in_place();
     }
+    [first.multiply(&factors[0]), second.multiply(&factors[1])]
+}
 
-    /// Returns `self^(2^252 - 3)`. `ones_k` is `self^(2^k - 1)`.
-    #[target_feature(enable = "avx2")]
-    pub fn raise_for_square_root(&self) -> Self {
-        let ones_2 = self.square_and_multiply(1, self);
-        let ones_5 = ones_2.square_and_multiply(2, &ones_2).square_and_multiply(1, self);
-        let ones_10 = ones_5.square_and_multiply(5, &ones_5);
-        let ones_25 = ones_10.square_and_multiply(10, &ones_10).square_and_multiply(5, &ones_5);
-        let ones_50 = ones_25.square_and_multiply(25, &ones_25);
-        let ones_125 = ones_50.square_and_multiply(50, &ones_50).square_and_multiply(25, &ones_25);
-        ones_125.square_and_multiply(125, &ones_125).square_and_multiply(2, self)
-    }
+/// Returns `value^(2^252 - 3)`. `ones_k` is `value^(2^k - 1)`.
+#[target_feature(enable = "avx2")]
+pub fn raise_for_square_root(values: &[Field; 2]) -> [Field; 2] {
+    let ones_2 = square_and_multiply(values, 1, values);
+    let ones_5 = square_and_multiply(&square_and_multiply(&ones_2, 2, &ones_2), 1, values);
+    let ones_10 = square_and_multiply(&ones_5, 5, &ones_5);
+    let ones_25 = square_and_multiply(&square_and_multiply(&ones_10, 10, &ones_10), 5, &ones_5);
+    let ones_50 = square_and_multiply(&ones_25, 25, &ones_25);
+    let ones_125 = square_and_multiply(&square_and_multiply(&ones_50, 50, &ones_50), 25, &ones_25);
+    square_and_multiply(&square_and_multiply(&ones_125, 125, &ones_125), 2, values)
 }

@@ -10,7 +10,7 @@ use rand_chacha::{
     rand_core::{Rng, SeedableRng},
 };
 
-use super::field::{Field, LANE_COUNT, LIMB_COUNT, Limbs, decode_limbs};
+use super::field::{Field, LANE_COUNT, LIMB_COUNT, Limbs, decode_limbs, raise_for_square_root};
 
 type Lanes = [Limbs; LANE_COUNT];
 
@@ -68,8 +68,10 @@ fn check_arithmetic(rng: &mut ChaCha20Rng) {
     assert_lanes(wide.reduce(), 1.01, |lane| w[lane].clone());
     assert_eq!(to_words(left.get_parity()), x.map(|value| i64::from(value.bit(0))));
     let exponent = (BigUint::from(1u8) << 252) - 3u8;
-    let power = right.reduce().raise_for_square_root();
-    assert_lanes(power, 1.01, |lane| y[lane].modpow(&exponent, &get_modulus()));
+    let powers = raise_for_square_root(&[right.reduce(), small.reduce()]);
+    for (power, values) in powers.into_iter().zip([y, z]) {
+        assert_lanes(power, 1.01, |lane| values[lane].modpow(&exponent, &get_modulus()));
+    }
 }
 
 /// Checks multiples of the modulus and their neighbors, in unreduced limbs.

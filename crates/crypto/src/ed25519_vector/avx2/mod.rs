@@ -5,6 +5,8 @@ mod field;
 mod field_tests;
 mod point;
 
+use std::array::from_fn;
+
 use self::{
     field::LANE_COUNT,
     point::{Addends, PackedPoint, Points, decompress_addends},
@@ -13,11 +15,12 @@ use super::{SCALAR_BITS, Term, recode_scalars};
 
 #[target_feature(enable = "avx2")]
 pub fn has_small_order_sum(terms: &[Term]) -> bool {
-    let mut addends = Vec::with_capacity(terms.len() + LANE_COUNT);
-    for group in terms.chunks(LANE_COUNT) {
-        let encodings = std::array::from_fn(|lane| group[lane % group.len()].0);
+    let mut addends = Vec::with_capacity(terms.len() + 2 * LANE_COUNT);
+    for group in terms.chunks(2 * LANE_COUNT) {
+        let encodings =
+            from_fn(|half| from_fn(|lane| group[(half * LANE_COUNT + lane) % group.len()].0));
         let Some(decompressed) = decompress_addends(&encodings) else { return false };
-        addends.extend(decompressed);
+        addends.extend_from_slice(decompressed.as_flattened());
     }
     let width = match terms.len() {
         ..100 => 4,
@@ -54,7 +57,7 @@ fn sum_windows<'a>(
     let mut buckets = vec![identity.pack_lanes()[0]; (max_magnitude + 1) * LANE_COUNT];
     for (digits, addend) in terms.filter(|(digits, _)| *digits != [0; LANE_COUNT]) {
         let get_index = |lane: usize| usize::from(digits[lane].unsigned_abs()) * LANE_COUNT + lane;
-        let indexes = std::array::from_fn(get_index);
+        let indexes = from_fn(get_index);
         let addends = Addends::gather(digits.map(|digit| &addend[usize::from(digit < 0)]));
         Points::gather(&buckets, indexes).add_affine(&addends).scatter(&mut buckets, indexes);
     }

@@ -62,32 +62,47 @@ fn are_all_set(mask: __m256i) -> bool {
     _mm256_movemask_epi8(mask) == -1
 }
 
-/// Returns each lane's packed addend and its negation, or `None` if a lane is not on the curve.
+/// Returns each point's packed addend and its negation, or `None` if a point is not on the curve.
 /// As ZIP-215 requires, `y` need not be reduced, and a zero `x` may have either sign.
 #[target_feature(enable = "avx2")]
 pub fn decompress_addends(
-    encodings: &[[u8; 32]; LANE_COUNT],
-) -> Option<[[PackedPoint; 2]; LANE_COUNT]> {
-    let (zero, one) = (Field::splat(ZERO), Field::splat(ONE));
-    let y = Field::from_lanes(&encodings.each_ref().map(decode_limbs));
-    let y_squared = y.square();
+    encodings: &[[[u8; 32]; LANE_COUNT]; 2],
+) -> Option<[[[PackedPoint; 2]; LANE_COUNT]; 2]> {
+    let one = Field::splat(ONE);
     // x^2 = u / v.
-    let u = y_squared.subtract(&one).reduce();
-    let v = y_squared.multiply(&Field::splat(CURVE_D)).add(&one);
-    let root = u.multiply(&v).raise_for_square_root().multiply(&u);
+    let fractions = encodings.each_ref().map(|lanes| {
+        let y = Field::from_lanes(&lanes.each_ref().map(decode_limbs));
+        let y_squared = y.square();
+        let u = y_squared.subtract(&one).reduce();
+        [y, u, y_squared.multiply(&Field::splat(CURVE_D)).add(&one)]
+    });
+    let powers = raise_for_square_root(&fractions.each_ref().map(|[_, u, v]| u.multiply(v)));
+    let create =
+        |index: usize| create_addends(&encodings[index], &fractions[index], &powers[index]);
+    Some([create(0)?, create(1)?])
+}
+
+/// `power` is `raise_for_square_root` of `u * v`.
+#[target_feature(enable = "avx2")]
+fn create_addends(
+    encodings: &[[u8; 32]; LANE_COUNT],
+    [y, u, v]: &[Field; 3],
+    power: &Field,
+) -> Option<[[PackedPoint; 2]; LANE_COUNT]> {
+    let (zero, root) = (Field::splat(ZERO), power.multiply(u));
     let root = Field::select(
-        root.square().multiply(&v).add(&u).is_zero(),
+        root.square().multiply(v).add(u).is_zero(),
         &root.multiply(&Field::splat(SQRT_MINUS_ONE)),
         root,
     );
-    if !are_all_set(root.square().multiply(&v).subtract(&u).is_zero()) {
+    if !are_all_set(root.square().multiply(v).subtract(u).is_zero()) {
         return None;
     }
     let [a, b, c, d] = encodings.map(|encoding| i64::from(encoding[31] >> 7));
     let has_sign = _mm256_cmpeq_epi64(root.get_parity(), _mm256_setr_epi64x(a, b, c, d));
     let x = Field::select(has_sign, &root, zero.subtract(&root).reduce());
     let (difference, sum) = (y.subtract(&x), y.add(&x));
-    let product = x.multiply(&y).multiply(&Field::splat(CURVE_2D));
+    let product = x.multiply(y).multiply(&Field::splat(CURVE_2D));
     let mut packed = [[[_mm256_setzero_si256(); LIMB_COUNT / 2]; 2]; LANE_COUNT];
     let negated = zero.subtract(&product);
     pack_fields([&difference, &sum, &product, &zero], |lane, row, words| {
