@@ -87,6 +87,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [latency-under-load](latency-under-load.md) | Order-to-final latency with 1,000 validators |
 | [matcher-throughput](matcher-throughput.md) | Signature cost and overload on the matchers |
 | [matcher-capacity](matcher-capacity.md) | What limits the matchers' throughput, bursts and restarts |
+| [execution-thread](execution-thread.md) | The CPU time of an action on a matcher, and its roofline |
+| [request-batch-bytes](request-batch-bytes.md) | Shorter request batches, and steering in a burst |
 | [ed25519-ifma](ed25519-ifma.md) | Batch signature checks with AVX-512 IFMA |
 | [order-path-latency](order-path-latency.md) | The time from an order to its ack |
 | [client-steering](client-steering.md) | Moving accounts to faster matchers |
