@@ -117,6 +117,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-conformance](adapter-conformance.md) | Where the adapter differed from Binance's documents |
 | [adapter-market-making](adapter-market-making.md) | The dead-man's switch, failover between gateways, and requoting |
 | [web-outcomes](web-outcomes.md) | What the trading page may claim |
+| [web-explorer](web-explorer.md) | Demo accounts, members that are down, and lists that hold still |
 
 ## Testing and tooling
 

@@ -1,56 +1,70 @@
 // The account's balances, open orders and fills.
 
 import { getJson } from "./api.js";
-import { createElement, createRow, createSpan, getElement, renderTable } from "./dom.js";
-import { showFills } from "./fills.js";
+import { createRow, getElement, renderTable, setLink, setText } from "./dom.js";
+import { createAccountColumns, showFills } from "./fills.js";
 import { showOrders } from "./orders.js";
 import { startPolling } from "./polling.js";
-import { Unit, formatTime } from "./units.js";
+import { Unit, convertLedgerTime, formatTime } from "./units.js";
 
 const MIN_BALANCE_DECIMALS = 3;
 
-/** @param {PanelContext} context @param {number} account */
-async function refreshBalances({ catalog, signal }, account) {
-  /** @type {Account} */
-  const { balances } = await getJson(`accounts/${account}`, signal);
-  if (balances.some(({ asset }) => asset >= catalog.assets.length)) await catalog.refreshListings();
-  signal.throwIfAborted();
+/** Returns the atoms that a new order or an unlock can use.
+ * @param {Balance} balance */
+export function getTradableAtoms({ locked, reserved, pending }) {
+  const atoms = BigInt(locked) - BigInt(reserved) - BigInt(pending);
+  return atoms > 0n ? atoms : 0n;
+}
+
+/** @param {HTMLElement} table @param {Balance[]} balances @param {Catalog} catalog */
+export function renderBalances(table, balances, catalog) {
   /** @param {Balance} balance */
-  const createBalanceRow = ({ asset, available, locked, reserved, pending }) => {
-    const unit = Unit.forAsset(catalog.assets[asset]);
-    const held = BigInt(reserved) + BigInt(pending);
-    const spendable = BigInt(locked) > held ? BigInt(locked) - held : 0n;
-    const amounts = [spendable, held, available].map((atoms) =>
-      unit.formatTrimmed(atoms, MIN_BALANCE_DECIMALS),
+  const createBalanceRow = (balance) => {
+    const asset = catalog.assets[balance.asset];
+    const held = BigInt(balance.reserved) + BigInt(balance.pending);
+    const amounts = [getTradableAtoms(balance), held, balance.available].map((atoms) =>
+      Unit.forAsset(asset).formatTrimmed(atoms, MIN_BALANCE_DECIMALS),
     );
-    return createRow([catalog.assets[asset].symbol, ...amounts]);
+    return createRow([asset.symbol, ...amounts]);
   };
   const headings = ["Asset", "Tradable", "In orders", "Unlocked"];
-  renderTable(getElement("balances"), headings, balances.map(createBalanceRow));
+  renderTable(table, headings, balances.map(createBalanceRow));
+}
+
+/** Returns the account, whose assets `catalog` then lists, and when its lock ends.
+ * @param {string} path @param {Catalog} catalog @param {AbortSignal} signal */
+export async function fetchAccount(path, catalog, signal) {
+  /** @type {[Account, Status]} */
+  const [account, status] = await Promise.all([getJson(path, signal), getJson("status", signal)]);
+  const { balances, lock_deadline_ledger_us: deadline } = account;
+  if (balances.some(({ asset }) => asset >= catalog.assets.length)) await catalog.refreshListings();
+  signal.throwIfAborted();
+  const endUs = convertLedgerTime(deadline, status.ledger_clock_us, status.settlement_time_us);
+  const hasLock = balances.some(({ locked }) => locked !== "0");
+  return { ...account, lockText: hasLock ? `Locked until about ${formatTime(endUs)}` : "" };
 }
 
 export function clearAccount() {
-  for (const id of ["account-name", "balances", "orders", "fills"])
+  for (const id of ["account-name", "balances", "lock-deadline", "orders", "fills"])
     getElement(id).replaceChildren();
+  setLink("older-fills");
 }
 
 /** @param {PanelContext} context @param {number} account @param {Signer} [signer] */
 export function showAccount(context, account, signer) {
-  startPolling(getElement("balances"), () => refreshBalances(context, account), context.signal);
+  const { catalog, signal } = context;
+  const refreshBalances = async () => {
+    const { balances, lockText } = await fetchAccount(`accounts/${account}`, catalog, signal);
+    renderBalances(getElement("balances"), balances, catalog);
+    setText(getElement("lock-deadline"), lockText);
+  };
+  startPolling(getElement("balances"), refreshBalances, signal);
+  setLink("older-fills", `accounts/${account}`);
   showOrders(context, account, signer);
   showFills(context, {
     table: getElement("fills"),
     path: `accounts/${account}/fills`,
     topic: `fills:${account}`,
-    headings: ["Market", "Price", "Size"],
-    createCells: (fill, { symbol, tick, lot }) => {
-      const isBuyer = (fill.taker_account === account) === (fill.taker_side === "buy");
-      const side = isBuyer ? "buy" : "sell";
-      return [
-        createElement("span", { title: formatTime(fill.time_us) }, symbol),
-        createSpan(side, `${side} ${tick.formatCount(fill.price_ticks)}`),
-        lot.formatCount(fill.quantity_lots),
-      ];
-    },
+    columns: createAccountColumns(account),
   });
 }

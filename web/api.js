@@ -5,10 +5,12 @@ const READ_TIMEOUT_MS = 10_000;
 
 /** A failed call. `code` is undefined unless the gateway itself answered. */
 export class CallError extends Error {
-  /** @param {string} message @param {string} [code] */
-  constructor(message, code) {
+  /** @param {{message: string, code?: string, reason?: string, details?: Record<string, string>}} body */
+  constructor({ message, code, reason, details = {} }) {
     super(message);
     this.code = code;
+    this.reason = reason;
+    this.details = details;
   }
 }
 
@@ -21,12 +23,14 @@ export const getErrorMessage = (error) => (error instanceof Error ? error.messag
 /** @param {string} path @param {RequestInit} options @returns {Promise<any>} */
 async function fetchJson(path, options) {
   const response = await fetch(`v1/${path}`, options).catch(() => {
-    throw new CallError("the gateway did not answer");
+    throw new CallError({ message: "the gateway did not answer" });
   });
   const body = await response.json().catch(() => undefined);
   if (response.ok && body !== undefined) return body;
-  if (typeof body?.code === "string") throw new CallError(body.message, body.code);
-  throw new CallError(`the gateway's response is invalid (HTTP status ${response.status})`);
+  if (typeof body?.code === "string") throw new CallError(body);
+  throw new CallError({
+    message: `the gateway's response is invalid (HTTP status ${response.status})`,
+  });
 }
 
 /** @param {string} path @param {AbortSignal} [signal] */

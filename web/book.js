@@ -1,45 +1,73 @@
-// The order book, from a snapshot and its updates.
+// The order book, from a snapshot and its updates, with the levels of the user's orders marked.
 
-import { createElement, createScheduler, createSpan, getElement, listenForPress } from "./dom.js";
+import { createElement, createScheduler, createSpan, getElement, setText } from "./dom.js";
+import { RowList, enableArrowKeys } from "./rows.js";
 
-const VISIBLE_LEVEL_COUNT = 24;
+const MAX_LEVEL_COUNT = 200;
 
 /** @typedef {Map<bigint, bigint>} Levels Quantities by price. */
+/** @typedef {{price: bigint, quantity: bigint, total: bigint, ownLots: bigint}} Level */
 
-/** Returns the best levels as `[price, quantity, cumulative quantity]`.
- * @param {Levels} levels @param {number} direction */
-function listBestLevels(levels, direction) {
+const area = getElement("book");
+enableArrowKeys(area, () => area.querySelector("#bids .level"));
+
+/** @param {Levels} levels @param {Side} side @param {Order[]} ownOrders @returns {Level[]} */
+function listBestLevels(levels, side, ownOrders) {
+  /** @type {Levels} */
+  const ownLevels = new Map();
+  for (const order of ownOrders.filter((order) => order.side === side)) {
+    const price = BigInt(order.price_ticks);
+    ownLevels.set(price, (ownLevels.get(price) ?? 0n) + BigInt(order.resting_lots));
+  }
+  const direction = side === "buy" ? -1 : 1;
   const entries = [...levels].sort(([left], [right]) => (left < right ? -direction : direction));
   let total = 0n;
-  return entries
-    .slice(0, VISIBLE_LEVEL_COUNT)
-    .map(([price, quantity]) => [price, quantity, (total += quantity)]);
+  return entries.slice(0, MAX_LEVEL_COUNT).map(([price, quantity]) => {
+    total += quantity;
+    return { price, quantity, total, ownLots: ownLevels.get(price) ?? 0n };
+  });
 }
 
-/** @param {Market} market @param {{bids: Levels, asks: Levels}} book */
-function renderBook({ tick, lot }, book) {
-  const [bids, asks] = [listBestLevels(book.bids, -1), listBestLevels(book.asks, 1)];
-  const maxTotal = Math.max(...[bids, asks].map((levels) => Number(levels.at(-1)?.[2] ?? 0)));
-  /** @param {Side} side @param {bigint[]} level */
-  const createLevel = (side, [price, quantity, total]) => {
-    const sizes = [quantity, total].map((lots) => createSpan("", lot.formatCount(lots)));
-    const priceCell = createSpan(side, tick.formatCount(price));
-    const row = createElement("div", { className: "level" }, priceCell, ...sizes);
-    row.style.setProperty("--depth", `${(100 * Number(total)) / maxTotal}%`);
-    return row;
-  };
-  getElement("bids").replaceChildren(...bids.map((level) => createLevel("buy", level)));
-  getElement("asks").replaceChildren(...asks.map((level) => createLevel("sell", level)));
-  const hasSpread = bids.length > 0 && asks.length > 0;
-  const spread = hasSpread ? tick.formatCount(asks[0][0] - bids[0][0]) : "–";
-  getElement("spread").textContent = `Spread ${spread}`;
-}
-
-/** @param {Stream} stream @param {Market} market
- * @param {(price: string) => void} onPriceSelect @param {AbortSignal} signal */
-export function showBook(stream, market, onPriceSelect, signal) {
+/** @param {PanelContext} context @param {Market} market @param {(price: string) => void} onPriceSelect */
+export function showBook({ stream, openOrders, signal }, { market, tick, lot }, onPriceSelect) {
+  /** @type {{bids: Levels, asks: Levels}} */
   const book = { bids: new Map(), asks: new Map() };
-  const scheduleRender = createScheduler(() => renderBook(market, book), signal);
+  let maxTotal = 1;
+  /** @param {HTMLElement} row @param {Level} [level] */
+  const updateRow = (row, level) => {
+    setText(row.children[1], level ? lot.formatCount(level.quantity) : "–");
+    setText(row.children[2], level ? lot.formatCount(level.total) : "–");
+    row.style.setProperty("--depth", `${(100 * Number(level?.total ?? 0)) / maxTotal}%`);
+    row.classList.toggle("own", Boolean(level?.ownLots));
+    row.title = level?.ownLots ? `Your orders: ${lot.formatCount(level.ownLots)}` : "";
+  };
+  /** @param {string} id @param {Side} side */
+  const createList = (id, side) => {
+    /** @param {Level} level */
+    const createRow = ({ price }) => {
+      const text = tick.formatCount(price);
+      const onclick = () => onPriceSelect(text);
+      const cells = [createSpan(side, text), createSpan(""), createSpan("")];
+      const properties = { className: "level", role: "button", tabIndex: -1, onclick };
+      return createElement("div", properties, ...cells);
+    };
+    const onRelease = () => scheduleRender();
+    return new RowList(getElement(id), { area, signal, onRelease, createRow, updateRow });
+  };
+  const lists = [createList("bids", "buy"), createList("asks", "sell")];
+  const renderBook = () => {
+    const ownOrders = openOrders.list.filter((order) => order.market === market);
+    const bids = listBestLevels(book.bids, "buy", ownOrders);
+    const asks = listBestLevels(book.asks, "sell", ownOrders);
+    maxTotal = Math.max(1, ...[bids, asks].map((levels) => Number(levels.at(-1)?.total ?? 0)));
+    [bids, asks].forEach((levels, index) =>
+      lists[index].renderItems(new Map(levels.map((level) => [String(level.price), level]))),
+    );
+    const [bid, ask] = [bids, asks].map(([best]) => (best ? tick.formatCount(best.price) : "–"));
+    const spread = bids[0] && asks[0] ? tick.formatCount(asks[0].price - bids[0].price) : "–";
+    setText(getElement("spread"), `${bid} / ${ask} · spread ${spread}`);
+  };
+  const scheduleRender = createScheduler(renderBook, signal);
   /** @param {string} type @param {Record<string, Uint64[][]>} data */
   const applyMessage = (type, data) => {
     for (const [side, levels] of Object.entries(book)) {
@@ -51,9 +79,7 @@ export function showBook(stream, market, onPriceSelect, signal) {
     }
     scheduleRender();
   };
-  stream.subscribe(`book:${market.market}`, applyMessage, { signal });
-  /** @param {HTMLElement} row */
-  const selectPrice = (row) => onPriceSelect(row.children[0].textContent);
-  listenForPress(getElement("book-panel"), ".level:not(.heading)", selectPrice, signal);
-  renderBook(market, book);
+  stream.subscribe(`book:${market}`, applyMessage, { signal });
+  openOrders.addEventListener("change", scheduleRender, { signal });
+  renderBook();
 }

@@ -1,136 +1,124 @@
-// A candle and volume chart of settled fills.
+// A candle and volume chart of settled fills. Only here do prices become floating-point numbers.
 
 import { getJson } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { startPolling } from "./polling.js";
 import { formatTime } from "./units.js";
+import {
+  CandlestickSeries,
+  HistogramSeries,
+  TickMarkType,
+  createChart,
+} from "./vendor/lightweight-charts.js";
 
 const INTERVALS_S = { "1s": 1, "5s": 5, "1m": 60, "15m": 900, "1h": 3600, "1d": 86400 };
-const CANDLE_WIDTH = 10;
-const MAX_CANDLE_COUNT = 300;
-const CANDLES_PER_LABEL = 12;
-const PRICE_LINE_COUNT = 6;
-const AXIS = { width: 68, height: 24 };
-/** The vertical extent of the prices and the height of the volumes, as fractions of the plot. */
-const LAYOUT = { priceTop: 0.05, priceBottom: 0.8, volume: 0.15 };
+const CANDLE_COUNT = 300;
+const KEY_STEP_CANDLE_COUNT = 10;
 
-/** @typedef {ReturnType<typeof createPlot>} Plot */
+/** @typedef {import("./vendor/lightweight-charts.js").UTCTimestamp} Seconds */
 
-const canvas = /** @type {HTMLCanvasElement} */ (getElement("chart"));
+const element = getElement("chart");
 let intervalS = 1;
 
 /** @param {string} name */
 const getColor = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
-/** @param {Candle} candle */
-const getCandleColor = (candle) =>
-  getColor(Number(candle.close_ticks) >= Number(candle.open_ticks) ? "buy" : "sell");
+const [upColor, downColor, lineColor] = ["buy", "sell", "raised"].map(getColor);
 
-/** @param {Candle[]} candles */
-function createPlot(candles) {
-  canvas.width = canvas.clientWidth * devicePixelRatio;
-  canvas.height = canvas.clientHeight * devicePixelRatio;
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-  context.scale(devicePixelRatio, devicePixelRatio);
-  context.font = `11px ${getComputedStyle(canvas).fontFamily}`;
-  context.textBaseline = "middle";
-  const [width, height] = [canvas.clientWidth - AXIS.width, canvas.clientHeight - AXIS.height];
-  const low = Math.max(0, Math.min(...candles.map((candle) => Number(candle.low_ticks))) - 1);
-  const high = Math.max(...candles.map((candle) => Number(candle.high_ticks))) + 1;
-  const priceHeight = LAYOUT.priceBottom - LAYOUT.priceTop;
-  /** @param {number | Uint64} ticks */
-  const getY = (ticks) =>
-    Math.round(height * (LAYOUT.priceTop + (priceHeight * (high - Number(ticks))) / (high - low)));
-  /** @param {number} index */
-  const getX = (index) => width - (candles.length - index) * CANDLE_WIDTH;
-  return { context, width, height, low, high, getX, getY };
+/** The library's own labels are in UTC, and the rest of the page is in local time.
+ * @param {Seconds} time @param {TickMarkType} type */
+function formatTickMark(time, type) {
+  const date = new Date(1000 * time);
+  const isDate = type < TickMarkType.Time && intervalS >= 60;
+  return isDate ? date.toLocaleDateString("en-GB") : date.toLocaleTimeString("en-GB");
 }
 
-/** @param {Plot} plot @param {Market} market @param {Candle[]} candles */
-function drawAxes({ context, width, height, low, high, getX, getY }, market, candles) {
-  /** @param {[number, number, number, number]} rectangle
-   * @param {string} label @param {number} labelX @param {number} labelY */
-  const drawLine = (rectangle, label, labelX, labelY) => {
-    context.fillStyle = getColor("raised");
-    context.fillRect(...rectangle);
-    context.fillStyle = getColor("muted");
-    context.fillText(label, labelX, labelY);
+const chart = createChart(element, {
+  autoSize: true,
+  // The logo needs an inline style, which the security policy forbids. The heading has the link.
+  layout: {
+    attributionLogo: false,
+    background: { color: getColor("panel") },
+    textColor: getColor("muted"),
+    fontSize: 11,
+  },
+  grid: { vertLines: { color: lineColor }, horzLines: { color: lineColor } },
+  rightPriceScale: { borderColor: lineColor, scaleMargins: { top: 0.05, bottom: 0.2 } },
+  timeScale: {
+    borderColor: lineColor,
+    barSpacing: 9,
+    timeVisible: true,
+    tickMarkFormatter: formatTickMark,
+  },
+  localization: {
+    locale: "en-GB",
+    timeFormatter: (/** @type {Seconds} */ time) => formatTime(1e6 * time),
+  },
+  handleScroll: { vertTouchDrag: false },
+});
+const priceSeries = chart.addSeries(CandlestickSeries, {
+  upColor,
+  downColor,
+  wickUpColor: upColor,
+  wickDownColor: downColor,
+  borderVisible: false,
+});
+const volumeSeries = chart.addSeries(HistogramSeries, {
+  color: getColor("border"),
+  priceScaleId: "",
+  lastValueVisible: false,
+  priceLineVisible: false,
+});
+volumeSeries.priceScale().applyOptions({ scaleMargins: { top: 0.85, bottom: 0 } });
+
+element.addEventListener("keydown", (event) => {
+  const scale = chart.timeScale();
+  const direction = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+  const factor = { "+": 1.25, "-": 0.8 }[event.key];
+  if (direction)
+    scale.scrollToPosition(scale.scrollPosition() + direction * KEY_STEP_CANDLE_COUNT, false);
+  if (factor) scale.applyOptions({ barSpacing: scale.options().barSpacing * factor });
+});
+
+/** @param {Market} market @param {Candle[]} candles */
+function renderCandles({ tick, lot }, candles) {
+  /** @param {Candle} candle */
+  const getTime = (candle) => /** @type {Seconds} */ (Number(candle.start_time_us) / 1e6);
+  /** @param {Candle} candle */
+  const convertPrices = (candle) => {
+    const ticks = [candle.open_ticks, candle.high_ticks, candle.low_ticks, candle.close_ticks];
+    const [open, high, low, close] = ticks.map((count) => Number(tick.formatCount(count)));
+    return { time: getTime(candle), open, high, low, close };
   };
-  for (let index = 0; index < PRICE_LINE_COUNT; index++) {
-    const ticks = Math.round(low + ((high - low) * index) / (PRICE_LINE_COUNT - 1));
-    drawLine([0, getY(ticks), width, 1], market.tick.formatCount(ticks), width + 8, getY(ticks));
-  }
-  for (let index = candles.length - 4; index >= 0; index -= CANDLES_PER_LABEL) {
-    const timeUs = candles[index].start_time_us;
-    const label =
-      intervalS < 3600 ? formatTime(timeUs) : new Date(Number(timeUs) / 1000).toLocaleDateString();
-    drawLine([getX(index), 0, 1, height], label, getX(index) - 24, height + AXIS.height / 2);
-  }
-}
-
-/** @param {Plot} plot @param {Candle[]} candles */
-function drawCandles({ context, height, getX, getY }, candles) {
-  const maxVolume = Math.max(...candles.map((candle) => Number(candle.volume_lots)));
-  candles.forEach((candle, index) => {
-    const [x, openY, closeY] = [getX(index), getY(candle.open_ticks), getY(candle.close_ticks)];
-    context.fillStyle = getCandleColor(candle);
-    const highY = getY(candle.high_ticks);
-    context.fillRect(x, highY, 1, getY(candle.low_ticks) - highY);
-    context.fillRect(x - 3, Math.min(openY, closeY), 7, Math.abs(openY - closeY) + 1);
-    context.globalAlpha = 0.35;
-    context.fillRect(
-      x - 3,
-      height,
-      7,
-      (-height * LAYOUT.volume * Number(candle.volume_lots)) / maxVolume,
-    );
-    context.globalAlpha = 1;
+  /** @param {Candle} candle */
+  const convertVolume = (candle) => ({
+    time: getTime(candle),
+    value: Number(lot.formatCount(candle.volume_lots)),
   });
-}
-
-/** @param {Plot} plot @param {Market} market @param {Candle} candle */
-function drawLastPrice({ context, width, getY }, market, candle) {
-  const y = getY(candle.close_ticks);
-  context.fillStyle = getCandleColor(candle);
-  for (let x = 0; x < width; x += 6) context.fillRect(x, y, 2, 1);
-  context.fillRect(width + 2, y - 9, AXIS.width - 6, 18);
-  context.fillStyle = getColor("background");
-  context.fillText(market.tick.formatCount(candle.close_ticks), width + 8, y);
+  priceSeries.setData(candles.map(convertPrices));
+  volumeSeries.setData(candles.map(convertVolume));
 }
 
 /** @param {Market} market @param {AbortSignal} signal */
 async function refreshChart(market, signal) {
-  const fittingCount = Math.floor((canvas.clientWidth - AXIS.width) / CANDLE_WIDTH);
-  const limit = Math.max(1, Math.min(fittingCount, MAX_CANDLE_COUNT));
-  const path = `markets/${market.market}/candles?interval_s=${intervalS}&limit=${limit}`;
+  const path = `markets/${market.market}/candles?interval_s=${intervalS}&limit=${CANDLE_COUNT}`;
   const candles = await getJson(path, signal);
-  const plot = createPlot(candles);
-  canvas.dataset.candleCount = String(candles.length);
-  if (candles.length === 0) {
-    plot.context.fillStyle = getColor("muted");
-    plot.context.fillText("No settled fill in this period", 12, 20);
-    return;
-  }
-  drawAxes(plot, market, candles);
-  drawCandles(plot, candles);
-  drawLastPrice(plot, market, candles.at(-1));
+  signal.throwIfAborted();
+  renderCandles(market, candles);
+  element.dataset.candleCount = String(candles.length);
 }
 
 /** @param {() => void} onChange */
 function renderIntervals(onChange) {
-  /** @param {[string, number]} interval */
-  const createButton = ([label, durationS]) => {
-    const onclick = () => {
+  const buttons = Object.entries(INTERVALS_S).map(([label, durationS]) => {
+    const button = createElement("button", { ariaPressed: String(durationS === intervalS) }, label);
+    button.onclick = () => {
       intervalS = durationS;
-      renderIntervals(onChange);
+      for (const other of buttons) other.ariaPressed = String(other === button);
       onChange();
     };
-    return createElement(
-      "button",
-      { ariaPressed: String(durationS === intervalS), onclick },
-      label,
-    );
-  };
-  getElement("intervals").replaceChildren(...Object.entries(INTERVALS_S).map(createButton));
+    return button;
+  });
+  getElement("intervals").replaceChildren(...buttons);
 }
 
 /** @param {Market} market @param {AbortSignal} signal */
@@ -140,11 +128,16 @@ export function showChart(market, signal) {
     intervalController.abort();
     intervalController = new AbortController();
     const intervalSignal = AbortSignal.any([signal, intervalController.signal]);
-    // This clears the candles of the previous market or interval.
-    createPlot([]);
-    delete canvas.dataset.candleCount;
-    startPolling(canvas, () => refreshChart(market, intervalSignal), intervalSignal);
+    renderCandles(market, []);
+    chart.timeScale().resetTimeScale();
+    priceSeries.priceScale().setAutoScale(true);
+    delete element.dataset.candleCount;
+    startPolling(element, () => refreshChart(market, intervalSignal), intervalSignal);
   };
+  // The library needs a power of ten, which a tick need not be.
+  const precision = Math.min(market.tick.decimals, 15);
+  const minMove = Number(`1e-${precision}`);
+  priceSeries.applyOptions({ priceFormat: { type: "price", precision, minMove } });
   renderIntervals(restartChart);
   restartChart();
 }

@@ -1,14 +1,16 @@
 // The committees, and the cluster's throughput and latency.
 
 import { getJson, waitForJson } from "./api.js";
-import { createSpan, getElement, renderFields, renderMembers } from "./dom.js";
+import { createSpan, getElement, renderFields, renderMembers, setText } from "./dom.js";
 import { Health } from "./health.js";
 import { STALE_AFTER_MS, startPolling } from "./polling.js";
+import { listSigners } from "./units.js";
 
 const RENDER_INTERVAL_MS = 250;
 const HISTORY_S = 60;
+const MEMBER_INTERVAL_MS = 2000;
 
-/** @typedef {{memberCount: number, signers: Set<number>, proposer?: number}} Committee */
+/** @typedef {{signers: Set<number>, proposer?: number}} Certificate */
 
 /** @param {number | null} latencyMs */
 const formatLatency = (latencyMs) => (latencyMs === null ? "–" : `${latencyMs.toFixed(0)} ms`);
@@ -30,42 +32,44 @@ function renderStatus(status) {
   });
 }
 
-/** Highlights no member unless `isCurrent`, because an old signer may have stopped.
- * @param {string} name @param {Committee} committee @param {boolean} isCurrent */
-function renderCommittee(name, { memberCount, signers, proposer }, isCurrent) {
+/** Highlights no signer without a `certificate`, because an old signer may have stopped.
+ * @param {string} name @param {MemberStatus[]} members @param {Certificate} [certificate] */
+function renderCommittee(name, members, { signers, proposer } = { signers: new Set() }) {
   /** @param {number} index */
-  const getClassName = (index) =>
-    index === proposer ? "proposer" : signers.has(index) ? "signer" : "";
-  renderMembers(getElement(name.toLowerCase()), memberCount, isCurrent ? getClassName : () => "");
-  const summary =
-    isCurrent && signers.size > 0
-      ? `${signers.size} of ${memberCount} signed`
-      : "no recent certificate";
-  getElement(`${name.toLowerCase()}-caption`).textContent = `${name}: ${summary}`;
-}
-
-/** @param {number} memberCount @param {Block} block @returns {Committee} */
-function getValidators(memberCount, { signer_bitmap, proposer }) {
-  /** @param {number} index */
-  const isSigner = (index) =>
-    (parseInt(signer_bitmap.slice(2 * (index >> 3), 2 * (index >> 3) + 2), 16) >> (index % 8)) & 1;
-  return {
-    memberCount,
-    signers: new Set([...Array(memberCount).keys()].filter(isSigner)),
-    proposer,
+  const getClassName = (index) => {
+    if (signers.has(index) || index === proposer) return index === proposer ? "proposer" : "signer";
+    return members[index].state === "down" ? "down" : "";
   };
+  renderMembers(getElement(name.toLowerCase()), members.length, getClassName);
+  const summary =
+    signers.size > 0 ? `${signers.size} of ${members.length} signed` : "no recent certificate";
+  setText(getElement(`${name.toLowerCase()}-caption`), `${name}: ${summary}`);
 }
 
-/** Returns the signers of the last receipt certificate in `block`, or no signer without a block.
- * @param {Block | undefined} block @returns {Promise<Committee>} */
-async function fetchMatchers(block) {
-  const run = block && (await getJson(`blocks/${block.height}`)).batch_runs.at(-1);
-  /** @type {Epoch[]} */
-  const epochs = await getJson("epochs");
-  const epoch = epochs.findLast(({ epoch, status }) =>
-    run ? epoch === run.epoch : status !== null,
-  );
-  return { memberCount: epoch?.members.length ?? 0, signers: new Set(run?.certificate.signers) };
+/** Names each member that does not vote. The chain has no names, so it gives index and address.
+ * @param {MemberReport | null} report */
+function renderProblems(report) {
+  /** @param {string} role @param {MemberStatus[]} members */
+  const listProblems = (role, members) =>
+    members.flatMap(({ state, client_address }, index) =>
+      state === "voting"
+        ? []
+        : `${role} ${index} (${client_address}) is ${state.replace("_", " ")}`,
+    );
+  const problems = report && [
+    ...listProblems("Validator", report.validators),
+    ...listProblems("Matcher", report.matchers),
+  ];
+  const element = getElement("member-problems");
+  element.classList.toggle("failure", Boolean(problems?.length));
+  setText(element, problems ? problems.join("\n") || "Every member votes" : "Asking the members");
+}
+
+/** Returns the signers of the last receipt certificate in `block`.
+ * @param {Block} block @returns {Promise<Certificate>} */
+async function fetchMatcherCertificate(block) {
+  const run = (await getJson(`blocks/${block.height}`)).batch_runs.at(-1);
+  return { signers: new Set(run?.certificate.signers) };
 }
 
 /** @param {Map<number, number>} fillCounts @param {number} lastSecond */
@@ -124,23 +128,34 @@ export async function showCluster(stream) {
   });
   setInterval(() => health.renderState(), RENDER_INTERVAL_MS);
 
-  const validatorCount = (await waitForJson("validators")).length;
+  /** @type {MemberReport | undefined} */
+  let members;
+  const refreshMembers = async () => {
+    const report = await getJson("members");
+    members = report ?? members;
+    renderProblems(report);
+  };
+  startPolling(getElement("member-problems"), refreshMembers, undefined, MEMBER_INTERVAL_MS);
+
   /** @type {{blocks: Block[]}} */
   const { blocks } = await waitForJson("blocks?limit=1000");
   blocks.forEach((block) => history.addBlock(block));
   stream.subscribe("blocks", (_, block) => history.addBlock(block), {
     after: history.lastBlock?.height,
   });
-  /** @type {Committee | undefined} */
-  let matchers;
+  /** @type {Certificate | undefined} */
+  let matcherCertificate;
   startPolling(getElement("matchers"), async () => {
-    matchers = await fetchMatchers(history.findRecentReceiptBlock());
+    const block = history.findRecentReceiptBlock();
+    matcherCertificate = block && (await fetchMatcherCertificate(block));
   });
   setInterval(() => {
+    if (!members) return;
     const isCurrent = health.isAdvancing("validators") && health.isAdvancing("stream");
-    if (history.lastBlock)
-      renderCommittee("Validators", getValidators(validatorCount, history.lastBlock), isCurrent);
-    if (matchers)
-      renderCommittee("Matchers", matchers, isCurrent && health.isAdvancing("matchers"));
+    const block = isCurrent ? history.lastBlock : undefined;
+    const certificate = block && { ...block, signers: new Set(listSigners(block.signer_bitmap)) };
+    renderCommittee("Validators", members.validators, certificate);
+    const isMatching = isCurrent && health.isAdvancing("matchers");
+    renderCommittee("Matchers", members.matchers, isMatching ? matcherCertificate : undefined);
   }, RENDER_INTERVAL_MS);
 }

@@ -28,10 +28,43 @@ export function createRow(cells) {
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
-/** @param {HTMLElement} table @param {string[]} headings @param {Node[]} rows */
+/** Returns the table's body.
+ * @param {HTMLElement} table @param {string[]} headings @param {Node[]} rows */
 export function renderTable(table, headings, rows) {
   const cells = headings.map((heading) => createElement("th", {}, heading));
-  table.replaceChildren(createElement("tr", {}, ...cells), ...rows);
+  const body = createElement("tbody", {}, ...rows);
+  table.replaceChildren(createElement("thead", {}, createElement("tr", {}, ...cells)), body);
+  return body;
+}
+
+/** Returns the table inside an element that scrolls.
+ * @param {string[]} headings @param {Node[]} rows */
+export function createTable(headings, rows) {
+  const table = createElement("table", {});
+  renderTable(table, headings, rows);
+  return createElement("div", { className: "scroll" }, table);
+}
+
+/** An assignment of equal text would clear a selection, and repeat a screen reader's announcement.
+ * @param {Element} element @param {string} text */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** @param {string} path A record of the explorer. @param {string} text */
+export const createLink = (path, text) => createElement("a", { href: `#/${path}` }, text);
+
+/** Points the link `id` at a record of the explorer, or hides it.
+ * @param {string} id @param {string} [path] */
+export function setLink(id, path) {
+  Object.assign(getElement(id), { href: `#/${path ?? ""}`, hidden: path === undefined });
+}
+
+/** @param {Record<string, Node | string>} fields */
+export function createFieldList(fields) {
+  const list = createElement("dl", {});
+  renderFields(list, fields);
+  return list;
 }
 
 /** @param {HTMLElement} list @param {Record<string, Node | string>} fields */
@@ -64,19 +97,6 @@ export function createScheduler(render, signal) {
       if (!signal.aborted) render();
     });
   };
-}
-
-/** Calls `onSelect` with the nearest element that matches `selector`. A live row can be replaced
- * between a press and its release, which would cancel a click.
- * @param {HTMLElement} parent @param {string} selector
- * @param {(element: HTMLElement) => void} onSelect @param {AbortSignal} signal */
-export function listenForPress(parent, selector, onSelect, signal) {
-  /** @param {MouseEvent} event */
-  const handlePress = (event) => {
-    const element = findTarget(event, selector);
-    if (element && event.button === 0 && event.detail <= 1) onSelect(element);
-  };
-  parent.addEventListener("mousedown", handlePress, { signal });
 }
 
 /** Discards a held Enter key, and the second click of a double click on `selector`.

@@ -5,6 +5,7 @@ const message = "Create text nodes, so that data cannot become markup.";
 const markupProperties = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 
 export default [
+  { ignores: ["vendor"] },
   js.configs.recommended,
   {
     languageOptions: { globals: globals.browser },

@@ -1,6 +1,6 @@
 // Decides whether the page is live. It is live only while it observes both chains advance.
 
-import { getElement } from "./dom.js";
+import { getElement, setText } from "./dom.js";
 import { STALE_AFTER_MS, hasStaleElement } from "./polling.js";
 
 /** The times at which each source last advanced, on the browser's monotonic clock. */
@@ -64,7 +64,6 @@ export class Health {
     document.body.classList.toggle("outdated", problem !== undefined && !isStarting);
     const label = getElement("connection");
     label.className = state === "live" ? state : "";
-    // A screen reader announces each assignment.
-    if (label.textContent !== state) label.textContent = state;
+    setText(label, state);
   }
 }

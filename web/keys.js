@@ -1,6 +1,8 @@
-// Chooses the account and its signing key. The page stores the account's number, never a key.
+// Chooses the account and its signing key. The page stores the account's number, and no key
+// but that of a demo account.
 
 import { getErrorCode, getJson, waitForJson } from "./api.js";
+import { getDemoSeed } from "./demo.js";
 import { getElement, getField } from "./dom.js";
 import { reportOutcome } from "./outcomes.js";
 import { importSeed } from "./signing.js";
@@ -28,7 +30,7 @@ async function createSigner(seed, accountText) {
       throw new Error(`this trading key of account ${account} has expired`);
     }
   }
-  return { account, ...keys };
+  return { account, ...keys, isOwner: keys.publicKey === owner_key };
 }
 
 /** Calls `onChange` with the account to show, and with its signer if a key is loaded.
@@ -37,12 +39,13 @@ export async function manageKeys(onChange) {
   const details = /** @type {HTMLDetailsElement} */ (getElement("key-details"));
   let loadCount = 0;
   /** The previous key is unloaded first, so that no order after a failure uses its account.
-   * @param {string} seed @param {string} accountText @param {boolean} isDemo */
-  const loadKey = (seed, accountText, isDemo) =>
-    reportOutcome(async () => {
+   * @param {() => Promise<string> | string} getSeed @param {string} accountText @param {boolean} isDemo */
+  const loadKey = (getSeed, accountText, isDemo) =>
+    reportOutcome(async (showProgress) => {
       const loadIndex = ++loadCount;
       onChange();
-      const signer = await createSigner(seed, accountText);
+      if (isDemo) showProgress("Opening your demo account");
+      const signer = await createSigner(await getSeed(), accountText);
       if (loadIndex !== loadCount) return "";
       for (const storage of [sessionStorage, localStorage]) {
         if (isDemo) storage.removeItem(ACCOUNT_STORAGE_KEY);
@@ -60,7 +63,7 @@ export async function manageKeys(onChange) {
       getField(form.id, name).value.trim(),
     );
     form.reset();
-    loadKey(seed, accountText, false);
+    loadKey(() => seed, accountText, false);
   };
   getElement("load-key").removeAttribute("disabled");
 
@@ -72,7 +75,7 @@ export async function manageKeys(onChange) {
   }
   const demoKey = await waitForJson("demo-key");
   if (demoKey) {
-    const loadDemoKey = () => loadKey(demoKey.seed, "", true);
+    const loadDemoKey = () => loadKey(() => getDemoSeed(demoKey.seed), "", true);
     Object.assign(getElement("load-demo-key"), { hidden: false, onclick: loadDemoKey });
     const isUserLoadingKey = loadCount > 0 || getField(form.id, "seed").value !== "";
     if (storedAccount === null && !isUserLoadingKey) loadDemoKey();

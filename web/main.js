@@ -4,9 +4,13 @@ import { clearAccount, showAccount } from "./account.js";
 import { Catalog } from "./catalog.js";
 import { showCluster } from "./cluster.js";
 import { createElement, getElement } from "./dom.js";
+import { startExplorer } from "./explorer.js";
+import { FundsDialog } from "./funds.js";
 import { manageKeys } from "./keys.js";
 import { showMarket } from "./market.js";
+import { OpenOrders } from "./orders.js";
 import { startPolling } from "./polling.js";
+import { enableArrowKeys } from "./rows.js";
 import { Stream } from "./stream.js";
 import { Ticket } from "./ticket.js";
 
@@ -14,6 +18,10 @@ const CATALOG_INTERVAL_MS = 3000;
 const MARKET_STORAGE_KEY = "market";
 
 const [stream, catalog, ticket] = [new Stream(), new Catalog(), new Ticket()];
+const [funds, sources] = [
+  new FundsDialog(catalog),
+  { stream, catalog, openOrders: new OpenOrders() },
+];
 const marketMenu = /** @type {HTMLSelectElement} */ (getElement("market"));
 let [marketController, accountController] = [new AbortController(), new AbortController()];
 
@@ -23,7 +31,9 @@ function selectMarket() {
   marketController.abort();
   marketController = new AbortController();
   ticket.setMarket(market);
-  showMarket({ stream, catalog, signal: marketController.signal }, market);
+  showMarket({ ...sources, signal: marketController.signal }, market, (price) =>
+    ticket.setPrice(price),
+  );
 }
 
 function addMarketOptions() {
@@ -41,15 +51,18 @@ function selectAccount(account, signer, isDemo) {
   accountController.abort();
   accountController = new AbortController();
   ticket.setSigner(signer);
+  funds.setSigner(signer);
   clearAccount();
   if (account === undefined) return;
-  const note = isDemo ? ", shared demo" : signer ? "" : ", read-only";
+  const note = isDemo ? ", demo" : signer ? "" : ", read-only";
   getElement("account-name").textContent = `Account ${account}${note}`;
-  showAccount({ stream, catalog, signal: accountController.signal }, account, signer);
+  showAccount({ ...sources, signal: accountController.signal }, account, signer);
 }
 
 marketMenu.onchange = selectMarket;
 catalog.addEventListener("change", addMarketOptions);
 startPolling(marketMenu, () => catalog.refreshListings(), undefined, CATALOG_INTERVAL_MS);
+for (const id of ["trades-area", "fills-area"]) enableArrowKeys(getElement(id));
+startExplorer(catalog);
 showCluster(stream);
 manageKeys(selectAccount);

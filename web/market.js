@@ -3,10 +3,9 @@
 import { getJson } from "./api.js";
 import { showBook } from "./book.js";
 import { showChart } from "./chart.js";
-import { createSpan, getElement, getField, renderFields } from "./dom.js";
-import { showFills } from "./fills.js";
+import { createSpan, getElement, renderFields, setLink } from "./dom.js";
+import { TRADE_COLUMNS, showFills } from "./fills.js";
 import { startPolling } from "./polling.js";
-import { formatTime } from "./units.js";
 
 /** @param {Market} market @param {AbortSignal} signal */
 async function refreshTicker({ market, tick, lot, tickLot, base, quote, ...listing }, signal) {
@@ -28,9 +27,9 @@ async function refreshTicker({ market, tick, lot, tickLot, base, quote, ...listi
   });
 }
 
-/** @param {PanelContext} context @param {Market} market */
-export function showMarket(context, market) {
-  const { stream, catalog, signal } = context;
+/** @param {PanelContext} context @param {Market} market @param {(price: string) => void} onPriceSelect */
+export function showMarket(context, market, onPriceSelect) {
+  const { catalog, signal } = context;
   document.title = `${market.symbol} · Bexley`;
   getElement("last-price").textContent = "–";
   getElement("ticker").replaceChildren();
@@ -40,16 +39,9 @@ export function showMarket(context, market) {
     signal,
   );
   showChart(market, signal);
-  showBook(stream, market, (price) => (getField("ticket", "price").value = price), signal);
-  showFills(context, {
-    table: getElement("trades"),
-    path: `markets/${market.market}/trades`,
-    topic: `trades:${market.market}`,
-    headings: ["Price", "Size", "Time"],
-    createCells: (fill) => [
-      createSpan(fill.taker_side, market.tick.formatCount(fill.price_ticks)),
-      market.lot.formatCount(fill.quantity_lots),
-      formatTime(fill.time_us),
-    ],
-  });
+  showBook(context, market, onPriceSelect);
+  const path = `markets/${market.market}/trades`;
+  setLink("older-trades", path);
+  const topic = `trades:${market.market}`;
+  showFills(context, { table: getElement("trades"), path, topic, columns: TRADE_COLUMNS });
 }

@@ -1,56 +1,73 @@
-// The account's open orders. A row stays in the document while its order is open, so that an
-// update between a press and its release does not discard the click.
+// The account's open orders.
 
 import {
-  DOUBLE_CLICK_MS,
   createElement,
   createRow,
+  createScheduler,
   createSpan,
   getElement,
   ignoreRepeatedInput,
   renderTable,
+  setText,
 } from "./dom.js";
+import { RowList } from "./rows.js";
 import { cancelOrder } from "./ticket.js";
 
 const SIZE_COLUMN_INDEX = 3;
 
+/** The resting orders of the shown account. It dispatches `change`. */
+export class OpenOrders extends EventTarget {
+  /** @type {Order[]} */
+  list = [];
+
+  /** @param {Order[]} list */
+  replaceOrders(list) {
+    this.list = list;
+    this.dispatchEvent(new Event("change"));
+  }
+}
+
 /** @param {Order} order @param {Market} market @param {Signer} [signer] */
 function createOrderRow(order, { symbol, tick }, signer) {
   const price = tick.formatCount(order.price_ticks);
-  const button = createElement("button", { disabled: !signer }, "Cancel");
+  const subject = `${order.side} ${symbol} at ${price}`;
+  const properties = { disabled: !signer, ariaLabel: `Cancel ${subject}` };
+  const button = createElement("button", properties, "Cancel");
+  const row = createRow([symbol, createSpan(order.side, order.side), price, "", button]);
+  // A disabled button would lose the keyboard focus.
   button.onclick = async () => {
-    if (!signer) return;
-    button.disabled = true;
-    // The next row moves under the pointer when this one is removed.
-    const table = getElement("orders");
-    table.inert = true;
-    setTimeout(() => (table.inert = false), DOUBLE_CLICK_MS);
-    await cancelOrder(signer, order, `${order.side} ${symbol} at ${price}`);
-    button.disabled = false;
+    if (!signer || button.ariaDisabled || row.className === "closed") return;
+    button.ariaDisabled = "true";
+    await cancelOrder(signer, order, subject);
+    button.ariaDisabled = null;
   };
-  return createRow([symbol, createSpan(order.side, order.side), price, "", button]);
+  return row;
 }
 
 /** @param {PanelContext} context @param {number} account @param {Signer} [signer] */
-export function showOrders({ stream, catalog, signal }, account, signer) {
+export function showOrders({ stream, catalog, openOrders, signal }, account, signer) {
   const table = getElement("orders");
   /** @type {Map<string, Order>} */
   const orders = new Map();
-  /** @type {Map<string, HTMLTableRowElement>} */
-  let rows = new Map();
-  const renderOrders = () => {
-    const previousRows = rows;
-    rows = new Map();
-    for (const order of orders.values()) {
-      const market = catalog.markets[order.market];
-      if (!market) continue;
-      const key = [order.client_order_id, order.market, order.side, order.price_ticks].join();
-      const row = previousRows.get(key) ?? table.appendChild(createOrderRow(order, market, signer));
-      row.cells[SIZE_COLUMN_INDEX].textContent = market.lot.formatCount(order.resting_lots);
-      rows.set(key, row);
-    }
-    previousRows.forEach((row, key) => rows.has(key) || row.remove());
-  };
+  /** @param {Order} order */
+  const getKey = (order) =>
+    [order.client_order_id, order.market, order.side, order.price_ticks].join();
+  const scheduleRender = createScheduler(() => {
+    openOrders.replaceOrders([...orders.values()].filter(({ market }) => catalog.markets[market]));
+    rows.renderItems(new Map(openOrders.list.map((order) => [getKey(order), order])));
+  }, signal);
+  /** @type {RowList<Order, HTMLTableRowElement>} */
+  const rows = new RowList(renderTable(table, ["Market", "Side", "Price", "Resting", ""], []), {
+    area: table,
+    signal,
+    onRelease: scheduleRender,
+    createRow: (order) => createOrderRow(order, catalog.markets[order.market], signer),
+    updateRow: (row, order) => {
+      const size = order && catalog.markets[order.market].lot.formatCount(order.resting_lots);
+      setText(row.cells[SIZE_COLUMN_INDEX], size ?? "closed");
+      row.className = order ? "" : "closed";
+    },
+  });
   /** @param {string} type @param {{orders: Order[]}} data */
   const applyMessage = (type, data) => {
     if (type === "orders_snapshot") orders.clear();
@@ -59,10 +76,10 @@ export function showOrders({ stream, catalog, signal }, account, signer) {
       // A rejected order may have the ID of a resting one.
       else if (order.status !== "rejected") orders.delete(order.client_order_id);
     }
-    renderOrders();
+    scheduleRender();
   };
-  renderTable(table, ["Market", "Side", "Price", "Resting", ""], []);
   ignoreRepeatedInput(table, "button", signal);
-  catalog.addEventListener("change", renderOrders, { signal });
+  catalog.addEventListener("change", scheduleRender, { signal });
+  signal.addEventListener("abort", () => openOrders.replaceOrders([]));
   stream.subscribe(`orders:${account}`, applyMessage, { signal });
 }

@@ -3,6 +3,8 @@
 import { getErrorMessage } from "./api.js";
 import { getElement } from "./dom.js";
 
+export const RETRY_TEXT = "No confirmation yet, and it may have executed. Checking";
+
 /** @type {{text: string, isPending: boolean, isFailure: boolean}[]} */
 let outcomes = [];
 

@@ -1,6 +1,7 @@
 // Signs an action once, and determines its outcome even if responses are lost.
 
 import {
+  CallError,
   RETRY_DELAY_MS,
   getErrorCode,
   getErrorMessage,
@@ -56,7 +57,7 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
       refusal ||= ` (${getErrorMessage(error)})`;
     });
     const result = ack?.results?.[0];
-    if (result?.type === "error") throw new Error(result.message);
+    if (result?.type === "error") throw new CallError(result);
     if (result) return { result };
     onRetry();
     if (performance.now() > expiresAtMs) {

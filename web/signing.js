@@ -1,12 +1,14 @@
-// Encodes requests with Borsh, and signs them with WebCrypto. See docs/protocol.md.
+// Encodes requests and transactions with Borsh, and signs them with WebCrypto. See docs/protocol.md.
 
 const PKCS8_ED25519_PREFIX = "302e020100300506032b657004220420";
-const REQUEST_DOMAIN = 0;
+const DOMAINS = { request: 0, owner: 1, deposit: 2 };
+const TRANSACTION_TAGS = { deposit: 0, owner: 1 };
+const OPERATION_TAGS = { withdraw: 0, lock: 2 };
 /** @type {Record<string, number>} */
 const SIDE_TAGS = { buy: 0, sell: 1 };
 /** @type {Record<string, number>} */
 const TIME_IN_FORCE_TAGS = { gtc: 0, ioc: 2, fok: 3, post_only: 4 };
-const ACTION_TAGS = { place: 0, cancel: 2 };
+const ACTION_TAGS = { place: 0, cancel: 2, unlock: 5 };
 const CANCEL_MAKER_TAG = 0;
 
 /** @param {string} text */
@@ -14,7 +16,7 @@ const decodeHex = (text) => (text.match(/../g) ?? []).map((digits) => parseInt(d
 /** @param {number[]} bytes */
 const encodeHex = (bytes) => bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("");
 
-/** @param {bigint | number} value @param {number} byteCount */
+/** @param {bigint | number | string} value @param {number} byteCount */
 function encodeInteger(value, byteCount) {
   /** @param {unknown} _ @param {number} index */
   const getByte = (_, index) => Number((BigInt(value) >> BigInt(8 * index)) & 255n);
@@ -22,6 +24,7 @@ function encodeInteger(value, byteCount) {
 }
 
 export const generateId = () => crypto.getRandomValues(new BigUint64Array(1))[0];
+export const generateSeed = () => encodeHex([...crypto.getRandomValues(new Uint8Array(32))]);
 
 /** @param {{clientOrderId: bigint, market: number, side: string, timeInForce: string,
  *   priceTicks: bigint, quantityLots: bigint}} order */
@@ -48,6 +51,24 @@ export function encodePlace({
 /** @param {bigint} clientOrderId @param {number} market */
 export function encodeCancel(clientOrderId, market) {
   return [ACTION_TAGS.cancel, ...encodeInteger(clientOrderId, 8), ...encodeInteger(market, 2)];
+}
+
+/** @param {number} asset @param {bigint} atoms */
+const encodeFunds = (asset, atoms) => [...encodeInteger(asset, 2), ...encodeInteger(atoms, 8)];
+
+/** @param {number} asset @param {bigint} atoms */
+export const encodeUnlock = (asset, atoms) => [ACTION_TAGS.unlock, ...encodeFunds(asset, atoms)];
+
+/** @param {number} asset @param {bigint} atoms @param {bigint} deadlineLedgerUs */
+export function encodeLock(asset, atoms, deadlineLedgerUs) {
+  return [OPERATION_TAGS.lock, ...encodeFunds(asset, atoms), ...encodeInteger(deadlineLedgerUs, 8)];
+}
+
+/** @param {number} asset @param {bigint} atoms @param {string} destination */
+export function encodeWithdrawal(asset, atoms, destination) {
+  const bytes = new TextEncoder().encode(destination);
+  const text = [...encodeInteger(bytes.length, 4), ...bytes];
+  return [OPERATION_TAGS.withdraw, ...encodeFunds(asset, atoms), ...text];
 }
 
 /** Returns a private key that cannot be exported, and the public key in hexadecimal.
@@ -77,13 +98,41 @@ export async function signRequest({ account, privateKey, publicKey }, status, ex
     ...encodeInteger(1, 4),
     ...action,
   ];
+  return encodeHex([...request, ...(await signPayload(privateKey, status, "request", request))]);
+}
+
+/** Returns a `Transaction` in hexadecimal, like `signDeposit`.
+ * @param {Signer} signer @param {Status} status @param {Uint64} nonce @param {number[]} operation */
+export function signOwnerCommand(signer, status, nonce, operation) {
+  const command = [...encodeInteger(signer.account, 4), ...encodeInteger(nonce, 8), ...operation];
+  return signTransaction(signer, status, "owner", command);
+}
+
+/** @param {KeyPair} issuer @param {Status} status @param {Asset} asset @param {string} ownerKey
+ * @param {bigint} atoms */
+export function signDeposit(issuer, status, asset, ownerKey, atoms) {
+  return signTransaction(issuer, status, "deposit", [
+    ...encodeInteger(asset.asset, 2),
+    ...encodeInteger(asset.next_deposit_sequence, 8),
+    ...decodeHex(ownerKey),
+    ...encodeInteger(atoms, 8),
+  ]);
+}
+
+/** @param {KeyPair} keys @param {Status} status @param {"owner" | "deposit"} kind @param {number[]} payload */
+async function signTransaction({ privateKey, publicKey }, status, kind, payload) {
+  const signature = await signPayload(privateKey, status, kind, payload);
+  return encodeHex([TRANSACTION_TAGS[kind], ...payload, ...decodeHex(publicKey), ...signature]);
+}
+
+/** @param {CryptoKey} privateKey @param {Status} status @param {keyof DOMAINS} domain @param {number[]} payload */
+async function signPayload(privateKey, status, domain, payload) {
   const message = new Uint8Array([
     ...new TextEncoder().encode("\0bexley"),
     ...encodeInteger(status.protocol_version, 2),
-    REQUEST_DOMAIN,
+    DOMAINS[domain],
     ...decodeHex(status.chain_id),
-    ...request,
+    ...payload,
   ]);
-  const signature = await crypto.subtle.sign("Ed25519", privateKey, message);
-  return encodeHex([...request, ...new Uint8Array(signature)]);
+  return new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, message));
 }

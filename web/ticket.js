@@ -2,11 +2,11 @@
 
 import { sleep } from "./api.js";
 import { DOUBLE_CLICK_MS, getElement, getField, ignoreRepeatedInput } from "./dom.js";
-import { reportOutcome } from "./outcomes.js";
+import { rewordError } from "./messages.js";
+import { RETRY_TEXT, reportOutcome } from "./outcomes.js";
 import { submitAction } from "./requests.js";
 import { encodeCancel, encodePlace, generateId } from "./signing.js";
-
-const RETRY_TEXT = "No confirmation yet, and it may have executed. Checking";
+import { formatAmount } from "./units.js";
 
 /** Sends one order at a time, with the values that the form has when it is submitted. */
 export class Ticket {
@@ -19,12 +19,15 @@ export class Ticket {
   constructor() {
     const form = getElement("ticket");
     ignoreRepeatedInput(form, "#submit");
+    form.oninput = () => this.#renderEstimate();
     form.onsubmit = async (event) => {
       event.preventDefault();
       const [signer, market] = [this.#signer, this.#market];
       if (this.#isBusy || !signer || !market) return;
       this.#setBusy(true);
-      const placement = reportOutcome((showProgress) => placeOrder(signer, market, showProgress));
+      const placement = reportOutcome((showProgress) =>
+        placeOrder(signer, market, showProgress).catch(rewordError({ market })),
+      );
       await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
       this.#setBusy(false);
     };
@@ -39,10 +42,30 @@ export class Ticket {
   /** @param {Market} market */
   setMarket(market) {
     this.#market = market;
-    getField("ticket", "price").value = "";
+    this.setPrice("");
     getElement("price-unit").textContent = market.quote.symbol;
     getElement("quantity-unit").textContent = market.base.symbol;
     this.#renderButton();
+  }
+
+  /** @param {string} price */
+  setPrice(price) {
+    getField("ticket", "price").value = price;
+    this.#renderEstimate();
+  }
+
+  #renderEstimate() {
+    let text = "";
+    try {
+      if (this.#market) {
+        const { priceTicks, quantityLots } = parseTerms(this.#market);
+        const atoms = priceTicks * quantityLots * BigInt(this.#market.quote_atoms_per_tick_lot);
+        text = `Value ${formatAmount(atoms, this.#market.quote)}`;
+      }
+    } catch {
+      // The submission reports an invalid field.
+    }
+    getElement("order-value").textContent = text;
   }
 
   /** @param {boolean} isBusy */
@@ -59,15 +82,19 @@ export class Ticket {
   }
 }
 
-/** @param {Signer} signer @param {Market} market @param {(text: string) => void} showProgress */
-async function placeOrder(signer, { market, symbol, tick, lot }, showProgress) {
-  const [side, timeInForce, price, quantity] = ["side", "timeInForce", "price", "quantity"].map(
-    (name) => getField("ticket", name).value,
-  );
-  const [priceTicks, quantityLots] = [
-    tick.parseCount("price", price),
-    lot.parseCount("size", quantity),
-  ];
+/** @param {Market} market */
+function parseTerms({ tick, lot }) {
+  return {
+    priceTicks: tick.parseCount("price", getField("ticket", "price").value),
+    quantityLots: lot.parseCount("size", getField("ticket", "quantity").value),
+  };
+}
+
+/** @param {Signer} signer @param {Market} listing @param {(text: string) => void} showProgress */
+async function placeOrder(signer, listing, showProgress) {
+  const { market, symbol, tick, lot } = listing;
+  const [side, timeInForce] = ["side", "timeInForce"].map((name) => getField("ticket", name).value);
+  const { priceTicks, quantityLots } = parseTerms(listing);
   const clientOrderId = generateId();
   const action = encodePlace({
     clientOrderId,

@@ -8,6 +8,8 @@ interface Status {
   protocol_version: number;
   server_time_us: Uint64;
   is_ready: boolean;
+  settlement_time_us: Uint64;
+  ledger_clock_us: Uint64;
   matcher_epoch: Uint64;
   book_generation: number;
   height: Uint64;
@@ -21,6 +23,8 @@ interface Status {
 interface Block {
   height: Uint64;
   time_us: Uint64;
+  digest: string;
+  ledger_clock_us: Uint64;
   proposer: number;
   signer_bitmap: string;
   receipt_count: number;
@@ -34,7 +38,20 @@ interface Epoch {
   members: unknown[];
 }
 
+interface MemberStatus {
+  client_address: string;
+  state: "voting" | "not_voting" | "syncing" | "down";
+}
+
+interface MemberReport {
+  validators: MemberStatus[];
+  matchers: MemberStatus[];
+}
+
 interface Asset {
+  asset: number;
+  issuer_key: string;
+  next_deposit_sequence: Uint64;
   symbol: string;
   decimals: number;
 }
@@ -70,7 +87,9 @@ interface Balance {
 
 interface Account {
   account: number;
+  height: Uint64;
   owner_key: string;
+  lock_deadline_ledger_us: Uint64;
   trading_keys: { public_key: string; expires_at_us: Uint64 | null }[];
   balances: Balance[];
 }
@@ -95,8 +114,25 @@ interface Fill {
   quantity_lots: Uint64;
   taker_side: Side;
   taker_account: number;
+  maker_account: number;
+  taker_fee_ppm: number;
+  maker_fee_ppm: number;
   receipt_sequence: Uint64;
   height: Uint64 | null;
+}
+
+interface Receipt {
+  market: number;
+  epoch: Uint64;
+  status: string;
+  rejection_reason: string | null;
+  height: Uint64;
+  batch_digest: string;
+  certified_batch_digest: string;
+  deadline_ledger_us: Uint64;
+  certificate: { signers: number[]; signature: string };
+  fills: Fill[];
+  unlock: { account: number; asset: number; amount: Uint64 } | null;
 }
 
 // The page's own types.
@@ -105,15 +141,31 @@ type Market = ReturnType<typeof import("./units.js").describeMarket>;
 type Catalog = import("./catalog.js").Catalog;
 type Stream = import("./stream.js").Stream;
 
-interface Signer {
-  account: number;
+interface KeyPair {
   privateKey: CryptoKey;
   publicKey: string;
 }
 
+interface Signer extends KeyPair {
+  account: number;
+  isOwner: boolean;
+}
+
+interface RecordContext {
+  catalog: Catalog;
+  signal: AbortSignal;
+}
+
+/** Loads a page of the explorer. It runs again until `isFinal`. */
+type RecordLoader = (
+  context: RecordContext,
+  ...values: string[]
+) => Promise<{ content: Node[]; isFinal: boolean }>;
+
 /** What a panel reads from. `signal` aborts when the panel's market or account is replaced. */
 interface PanelContext {
   stream: Stream;
+  openOrders: import("./orders.js").OpenOrders;
   catalog: Catalog;
   signal: AbortSignal;
 }

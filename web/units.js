@@ -69,10 +69,35 @@ export function describeMarket(market, assets) {
   return { ...market, base, quote, tick, lot, tickLot };
 }
 
+/** Returns text such as "12.5 USD".
+ * @param {bigint | Uint64} atoms @param {Asset} asset */
+export function formatAmount(atoms, asset) {
+  const text = Unit.forAsset(asset).formatTrimmed(atoms, 0).replace(/\.$/, "");
+  return `${text} ${asset.symbol}`;
+}
+
 /** Includes the date unless it is today.
- * @param {Uint64} timeUs */
+ * @param {Uint64 | bigint | number} timeUs */
 export function formatTime(timeUs) {
   const time = new Date(Number(timeUs) / 1000);
   const isToday = time.toDateString() === new Date().toDateString();
   return isToday ? time.toLocaleTimeString("en-GB") : time.toLocaleString("en-GB");
+}
+
+/** @param {Uint64 | bigint} timeUs */
+export const formatExactTime = (timeUs) =>
+  new Date(Number(timeUs) / 1000).toISOString().replace("T", " ").replace("Z", " UTC");
+
+/** Returns the Unix time of `ledgerTimeUs`, if the ledger clock does not pause between it and a block.
+ * @param {Uint64} ledgerTimeUs @param {Uint64} blockClockUs @param {Uint64} blockTimeUs */
+export const convertLedgerTime = (ledgerTimeUs, blockClockUs, blockTimeUs) =>
+  BigInt(ledgerTimeUs) - BigInt(blockClockUs) + BigInt(blockTimeUs);
+
+/** Returns the indexes of the set bits.
+ * @param {string} bitmap In hexadecimal. */
+export function listSigners(bitmap) {
+  /** @param {number} index */
+  const isSigner = (index) =>
+    (parseInt(bitmap.slice(2 * (index >> 3), 2 * (index >> 3) + 2), 16) >> (index % 8)) & 1;
+  return [...Array(4 * bitmap.length).keys()].filter(isSigner);
 }

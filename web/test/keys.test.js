@@ -1,21 +1,21 @@
 // The key never leaves the page, and the page trades only the account that the user chose.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { Cluster, holdResponses } from "./support.js";
 
 const cluster = new Cluster();
 
-/** Returns a function that makes a page's gateway offer the key of a new account. */
-function createDemoAccount() {
-  const { seed, publicKey } = cluster.createKey();
-  cluster.runCommand(`account deposit --asset 0 --amount 900 --owner ${publicKey}`);
-  return (page, released) =>
-    page.route(/demo-key/, async (route) => {
-      await released;
-      await route.fulfill({ json: { seed } });
-    });
+/** Makes the gateway of `page` offer the issuer's key, as that of `bexley demo` does. */
+function offerDemoKey(page, released) {
+  const seed = readFileSync(join(cluster.directory, "keys/issuer.key"), "utf8").trim();
+  return page.route(/demo-key/, async (route) => {
+    await released;
+    await route.fulfill({ json: { seed } });
+  });
 }
 
 const SYNCING = { status: 503, json: { code: "syncing", message: "the gateway is syncing" } };
@@ -65,10 +65,10 @@ test("refuses a wrong or expired key, and unloads the previous one", async (cont
 test("a reload keeps the account and the market, and loads no demo key", async (context) => {
   const [trader, tab] = [
     await cluster.createTrader(),
-    await cluster.openTab(context, createDemoAccount()),
+    await cluster.openTab(context, offerDemoKey),
   ];
   const { page } = tab;
-  await tab.waitForText("#balances", "USD0.0000.0000.0009");
+  await tab.waitForText("#balances", "USD90000.0000.00010000.000");
   await tab.loadKey(trader);
   await page.selectOption("#market", "COIN1/USD");
   await page.reload();
@@ -79,14 +79,26 @@ test("a reload keeps the account and the market, and loads no demo key", async (
   const storage = await page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
   assert.ok(!storage.includes(trader.seed));
   await page.click("#load-demo-key");
-  await tab.waitForText("#account-name", "shared demo");
+  await tab.waitForText("#account-name", ", demo");
+});
+
+test("each demo visitor gets an account, and keeps it after a reload", async (context) => {
+  const tabs = await Promise.all([0, 1].map(() => cluster.openTab(context, offerDemoKey)));
+  const readName = async (tab) => {
+    await tab.waitForText("#balances", "COIN0900.0000.000100.000");
+    return tab.page.textContent("#account-name");
+  };
+  const names = await Promise.all(tabs.map(readName));
+  assert.notEqual(names[0], names[1]);
+  await tabs[0].page.reload();
+  assert.equal(await readName(tabs[0]), names[0]);
 });
 
 test("a slow demo key does not replace the user's key", async (context) => {
   let release;
   const released = new Promise((resolve) => (release = resolve));
-  const [trader, offerKey] = [await cluster.createTrader(), createDemoAccount()];
-  const tab = await cluster.openTab(context, (page) => offerKey(page, released));
+  const trader = await cluster.createTrader();
+  const tab = await cluster.openTab(context, (page) => offerDemoKey(page, released));
   await tab.loadKey(trader);
   release();
   await tab.waitForPolls(/ticker/);

@@ -42,7 +42,7 @@ async function placeOrder(side, price, quantity, expectedResult) {
 before(async () => {
   [url, directory] = await startDemo();
   browser = await launchBrowser();
-  page = await browser.newPage({ viewport: { width: 1600, height: 900 } });
+  page = await browser.newPage({ viewport: { width: 1440, height: 700 } });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => problems.push(error.stack));
   page.on("request", (request) => request.url().includes(url) || problems.push(request.url()));
@@ -82,7 +82,7 @@ test("shows a fill as certified until the validators settle it", async () => {
 
 test("shows a receipt's signers, and downloads a proof that verifies", async () => {
   await page.locator("#fills [data-fill-id]").first().click();
-  await waitForText("#receipt[open]", "of 12, quorum 9");
+  await waitForText("#record[open]", "of 12, quorum 9");
   assert.ok((await page.locator("#receipt-signers .signer").count()) >= 9);
   const [download] = await Promise.all([
     page.waitForEvent("download"),
@@ -98,13 +98,19 @@ test('signs "25.2" and "25.20" as the same price, and cancels', async () => {
   const rows = page.locator("#orders tr", { hasText: "COIN0/USDbuy25.2001.000" });
   await rows.nth(1).waitFor();
   await rows.first().getByRole("button").click();
+  await page.mouse.move(0, 0);
   await rows.nth(1).waitFor({ state: "detached" });
   assert.equal(await rows.count(), 1);
 });
 
 test("shows errors, and keeps markup in them as text", async () => {
-  await placeOrder("Sell", "9000", "999.999", "999.999 resting");
-  await placeOrder("Sell", "9000", "999.999", "are spendable");
+  await placeOrder("Sell", "9000", "899", "899.000 resting");
+  await placeOrder(
+    "Sell",
+    "9000",
+    "899",
+    "it needs 899 COIN0, but only 1.001999 COIN0 is tradable",
+  );
   await page.locator("#orders tr", { hasText: "9000.000" }).getByRole("button").click();
   await waitForText("#ticket-result", "Cancelled");
   const markup = "<img src=x onerror=alert(1)>";

@@ -39,6 +39,22 @@ test("is never live if it opens on a halted chain", async (context) => {
   });
 });
 
+test("names the members that are down", async (context) => {
+  const tab = await cluster.openTab(context);
+  await tab.waitForText("#member-problems", "Every member votes");
+  const stopped = cluster.nodes.filter(({ name }) => ["validator-2", "matcher-1"].includes(name));
+  stopped.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  try {
+    const [matcher, validator] = stopped.map(({ client_address }) => client_address);
+    const text = `Validator 2 \\(${validator}\\) is down\\sMatcher 1 \\(${matcher}\\) is down`;
+    await tab.waitForText("#member-problems", new RegExp(`^${text}$`));
+    await tab.page.locator("#validators :nth-child(3).down").waitFor();
+  } finally {
+    stopped.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+  }
+  await tab.waitForText("#member-problems", "Every member votes");
+});
+
 test("replaces a WebSocket that stops delivering", async (context) => {
   const sockets = [];
   const tab = await cluster.openTab(context, (page) =>
@@ -68,10 +84,10 @@ test("an open receipt follows its fill to settlement", async (context) => {
   await cluster.runWhilePaused("validator", async () => {
     await tab.placeOrder("0.7");
     await page.click("#fills tr:has(.certified)");
-    await tab.waitForText("#receipt[open]", "certified, not final");
+    await tab.waitForText("#record[open]", "certified, not final");
     await page.route(/\/proof/, sendBadGateway, { times: 1 });
   });
-  await tab.waitForText("#receipt[open]", "Statussettled");
+  await tab.waitForText("#record[open]", "Statussettled");
   await page.locator("#receipt-proof").waitFor();
 });
 

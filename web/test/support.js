@@ -2,15 +2,20 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
 export const { BEXLEY } = process.env;
 export const TIMEOUT_MS = Number(process.env.TIMEOUT_MS ?? 120_000);
+const [FIRST_PORT, BLOCK_PORT_COUNT] = [10_240, 64];
+const POLL_INTERVAL_MS = 100;
 const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update"];
 
 export const launchBrowser = () =>
@@ -22,15 +27,31 @@ export function runBexley(directory, ...commandArguments) {
   return JSON.parse(execFileSync(BEXLEY, [...commandArguments, "--json"], options));
 }
 
+/** Returns a bound socket, whose port starts a block that is reserved as in crates/cluster/src/ports.rs.
+ * Otherwise two files that start together could choose the same ports. */
+async function reservePorts(port = FIRST_PORT) {
+  const socket = createSocket("udp4").bind(port, "127.0.0.1");
+  const isBound = await once(socket, "listening").then(
+    () => true,
+    () => false,
+  );
+  if (isBound) return socket;
+  socket.close();
+  return reservePorts(port + BLOCK_PORT_COUNT);
+}
+
 /** Runs for the tests of one file. */
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "bexley-web-"));
   #nextAccount = 0;
   #fileCount = 0;
+  #ports;
 
   constructor() {
     before(async () => {
-      this.runCommand("cluster init --directory . --matchers 4 --result-retention-ms 60000");
+      this.#ports = await reservePorts();
+      const options = `--result-retention-ms 60000 --base-port ${this.#ports.address().port}`;
+      this.runCommand(`cluster init --directory . --matchers 4 ${options}`);
       this.runCommand("cluster start");
       this.nodes = this.runCommand("cluster status").nodes;
       this.url = this.nodes.find(({ role }) => role === "gateway").url;
@@ -39,6 +60,7 @@ export class Cluster {
     after(async () => {
       await this.browser?.close();
       this.runCommand("cluster stop");
+      this.#ports.close();
       rmSync(this.directory, { recursive: true });
     });
   }
@@ -63,6 +85,14 @@ export class Cluster {
     return trader;
   }
 
+  /** Returns a new account with 100 USD, none of it locked, and its owner key. */
+  async createOwner() {
+    const owner = this.createKey();
+    this.runCommand(`account deposit --asset 0 --amount 100000000 --owner ${owner.publicKey}`);
+    const { account } = await this.waitForJson(`owners/${owner.publicKey}`, (it) => it.balances);
+    return { ...owner, account };
+  }
+
   placeOrder(account, side, priceTicks, market = 0) {
     const terms = `--market ${market} --side ${side} --price-ticks ${priceTicks} --quantity-lots 1`;
     return this.runCommand(`order place --account ${account} ${terms}`);
@@ -76,12 +106,27 @@ export class Cluster {
       this.runCommand(`governance sign ${proposal} --key ${key} --output ${index}-${proposal}`);
       return `${index}-${proposal}`;
     });
-    this.runCommand(`governance submit ${proposal} --approvals ${approvals.join(" ")}`);
+    return this.runCommand(`governance submit ${proposal} --approvals ${approvals.join(" ")}`);
   }
 
   async getJson(path) {
     const response = await fetch(`${this.url}/v1/${path}`, { headers: { connection: "close" } });
     return response.json();
+  }
+
+  async waitForJson(path, isExpected) {
+    const deadlineMs = performance.now() + TIMEOUT_MS;
+    for (; ; await sleep(POLL_INTERVAL_MS)) {
+      const body = await this.getJson(path);
+      if (isExpected(body)) return body;
+      assert.ok(performance.now() < deadlineMs, `${path} stays ${JSON.stringify(body)}`);
+    }
+  }
+
+  /** Waits until the matchers have the settlement block `height`, or else the gateway's last one. */
+  async waitForMatchers(height) {
+    height ??= (await this.getJson("status")).height;
+    await this.waitForJson("status", (it) => BigInt(it.log_settlement_height) >= BigInt(height));
   }
 
   /** Reads from the matchers, so it includes every acked request. */
@@ -102,7 +147,7 @@ export class Cluster {
 
   /** `prepare` runs before the page loads. The tab fails its test if it raises an exception. */
   async openTab(testContext, prepare, contextOptions) {
-    const viewport = { width: 1600, height: 900 };
+    const viewport = { width: 1440, height: 700 };
     const context = await this.browser.newContext({ viewport, ...contextOptions });
     const [page, exceptions] = [await context.newPage(), []];
     page.setDefaultTimeout(TIMEOUT_MS);
@@ -117,8 +162,9 @@ export class Cluster {
     return new Tab(page);
   }
 
-  async openTraderTab(testContext) {
-    const [trader, tab] = [await this.createTrader(), await this.openTab(testContext)];
+  async openTraderTab(testContext, trader, contextOptions) {
+    trader ??= await this.createTrader();
+    const tab = await this.openTab(testContext, undefined, contextOptions);
     await tab.loadKey(trader);
     return { trader, tab, page: tab.page };
   }
@@ -155,6 +201,24 @@ class Tab {
     await this.waitForText("#ticket-result", `Loaded the key of account ${trader.account}`);
   }
 
+  /** `button` is Lock, Unlock or Withdraw. */
+  async moveFunds(button, fields) {
+    await this.page.locator("#funds-buttons").getByText(button, { exact: true }).click();
+    for (const [name, value] of Object.entries(fields))
+      await this.page.fill(`#funds [name=${name}]`, value);
+    await this.page.click("#funds-submit");
+  }
+
+  async search(query) {
+    await this.page.fill("[name=query]", query);
+    await this.page.press("[name=query]", "Enter");
+  }
+
+  /** A list under the pointer holds its rows. */
+  movePointerAway() {
+    return this.page.mouse.move(0, 0);
+  }
+
   async placeOrder(price = "0.005") {
     await this.page.fill("[name=price]", price);
     await this.page.click("#submit");
@@ -177,3 +241,11 @@ export async function holdResponses(page, pattern) {
 
 export const sendBadGateway = (route) =>
   route.fulfill({ status: 502, contentType: "text/html", body: "<h1>Bad Gateway</h1>" });
+
+/** Each replaces the response to a call that the gateway has executed. */
+export const RESPONSE_FAULTS = {
+  lost: (route) => route.abort(),
+  "a 502": sendBadGateway,
+  truncated: (route) => route.fulfill({ body: '{"log_height":' }),
+  "withheld forever": () => {},
+};

@@ -1,11 +1,10 @@
-// One user action sends one request, and the page reports its true outcome.
+// One user action sends one request, and a panel shows only what the user selected last.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Cluster, holdResponses, sendBadGateway } from "./support.js";
+import { Cluster, holdResponses } from "./support.js";
 
-const RELAY = /v1\/requests/;
 const cluster = new Cluster();
 
 /** Clicks twice at one position, with the ack between the clicks. */
@@ -54,74 +53,9 @@ test("a double click cancels one order", async (context) => {
   for (const priceTicks of [1, 2, 3]) cluster.placeOrder(trader.account, "buy", priceTicks);
   const buttons = page.locator("#orders button");
   await buttons.nth(2).waitFor();
-  await clickTwice(page, buttons.first(), () => buttons.nth(2).waitFor({ state: "detached" }));
+  await clickTwice(page, buttons.first(), () => tab.waitForText("#orders", "closed"));
   await tab.waitForPolls(/ticker/);
   assert.equal(cluster.countOpenOrders(trader), 2);
-});
-
-const RESPONSE_FAULTS = {
-  lost: (route) => route.abort(),
-  "a 502": sendBadGateway,
-  truncated: (route) => route.fulfill({ body: '{"log_height":' }),
-  "withheld forever": () => {},
-};
-for (const [name, failResponse] of Object.entries(RESPONSE_FAULTS)) {
-  test(`reports an order and a cancel whose first response is ${name}`, async (context) => {
-    const { trader, tab, page } = await cluster.openTraderTab(context);
-    const failOnce = () =>
-      page.route(RELAY, (route) => route.fetch().then(() => failResponse(route)), { times: 1 });
-    await failOnce();
-    await tab.placeOrder();
-    await tab.waitForText("#ticket-result:not(.failure)", "Accepted: 0.000 filled, 1.000 resting");
-    assert.equal(cluster.countOpenOrders(trader), 1);
-    await failOnce();
-    await page.click("#orders button");
-    await tab.waitForText("#ticket-result:not(.failure)", "Cancelled");
-    assert.equal(cluster.countOpenOrders(trader), 0);
-  });
-}
-
-test("looks an order up if every retry is refused", async (context) => {
-  const { trader, tab, page } = await cluster.openTraderTab(context);
-  const refusal = { status: 429, json: { code: "rate_limited", message: "retry" } };
-  await page.route(RELAY, (route) => route.fulfill(refusal));
-  await page.route(RELAY, (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await tab.placeOrder();
-  await tab.waitForText("#ticket-result", "may have executed");
-  assert.ok(await page.isDisabled("#submit"));
-  await tab.waitForText("#ticket-result:not(.failure)", "1.000 resting");
-  assert.equal(cluster.countOpenOrders(trader), 1);
-});
-
-test("reports an order and a cancel that never reached the gateway", async (context) => {
-  const { trader, tab, page } = await cluster.openTraderTab(context);
-  cluster.placeOrder(trader.account, "buy", 1);
-  await page.route(RELAY, sendBadGateway);
-  await tab.placeOrder();
-  await page.click("#orders button");
-  await tab.waitForText("#ticket-result.failure", /Not placed: buy 1.000[^]*Still open: buy/);
-  assert.equal(cluster.countOpenOrders(trader), 1);
-});
-
-test("shows why the gateway refused an order", async (context) => {
-  const { tab, page } = await cluster.openTraderTab(context);
-  const json = { code: "rate_limited", message: "the account is above its allowance" };
-  await page.route(RELAY, (route) => route.fulfill({ status: 429, json }));
-  await tab.placeOrder();
-  await tab.waitForText("#ticket-result.failure", json.message);
-  await page.route(RELAY, sendBadGateway, { times: 1 });
-  await tab.placeOrder();
-  await tab.waitForText("#ticket-result.failure", /Not placed.*above its allowance/);
-});
-
-test("does not send an order late after the gateway hung", async (context) => {
-  const { trader, tab } = await cluster.openTraderTab(context);
-  await cluster.runWhilePaused("gateway", async () => {
-    await tab.placeOrder();
-    await tab.waitForText("#ticket-result.failure", "Not sent");
-  });
-  await tab.waitForState("live");
-  assert.equal(cluster.countOpenOrders(trader), 0);
 });
 
 test("a slow response does not replace the open receipt", async (context) => {
@@ -143,7 +77,8 @@ test("a slow response does not replace the open receipt", async (context) => {
   await page.locator("#receipt-proof").waitFor();
   release();
   await tab.waitForPolls(/ticker/);
-  assert.ok((await page.textContent("#receipt-fields")).startsWith(`Fill${openId}Status`));
+  assert.equal(await page.textContent("#record-title"), `Fill ${openId}`);
+  assert.match(await page.textContent("#record table"), new RegExp(`fee of${openId}91taker`));
   assert.equal(await page.getAttribute("#receipt-proof", "download"), `fill-${openId}.json`);
 });
 

@@ -1,0 +1,57 @@
+// Opens an account for a visitor of `bexley demo`, whose gateway publishes the issuer's key.
+
+import { CallError, RETRY_DELAY_MS, getJson, sleep, waitForJson } from "./api.js";
+import { lockFunds } from "./funds.js";
+import { generateSeed, importSeed, signDeposit } from "./signing.js";
+import { submitTransaction } from "./transactions.js";
+
+/** In units. Asset 0 is the quote asset of every demo market. */
+const [QUOTE_DEPOSIT, BASE_DEPOSIT] = [100_000n, 1000n];
+/** The rest stays unlocked, so that the visitor can try a lock and a withdrawal. */
+const LOCKED_PERCENT = 90n;
+const LOCK_DAYS = 7n;
+
+const ignoreRetry = () => {};
+
+/** @param {Asset} asset */
+const getDepositAtoms = ({ asset, decimals }) =>
+  (asset === 0 ? QUOTE_DEPOSIT : BASE_DEPOSIT) * 10n ** BigInt(decimals);
+
+/** Returns the account. Another visitor may take the deposit's sequence first.
+ * @param {KeyPair} issuer @param {Status} status @param {Asset} asset @param {string} ownerKey
+ * @returns {Promise<number>} */
+async function depositAsset(issuer, status, asset, ownerKey) {
+  try {
+    const transaction = await signDeposit(issuer, status, asset, ownerKey, getDepositAtoms(asset));
+    return Number((await submitTransaction(transaction, ignoreRetry)).account);
+  } catch (error) {
+    if (!(error instanceof CallError && error.reason === "sequence_used")) throw error;
+    await sleep(Math.random() * RETRY_DELAY_MS);
+    return depositAsset(issuer, status, (await getJson("assets"))[asset.asset], ownerKey);
+  }
+}
+
+/** Returns the owner key of this browser's demo account, which it opens on the first call. The key
+ * guards nothing of value, so it is stored.
+ * @param {string} issuerSeed */
+export async function getDemoSeed(issuerSeed) {
+  /** @type {[Status, Asset[]]} */
+  const [status, allAssets] = await Promise.all([waitForJson("status"), waitForJson("assets")]);
+  const storageKey = `demo-seed-${status.chain_id}`;
+  const storedSeed = localStorage.getItem(storageKey);
+  if (storedSeed !== null) return storedSeed;
+  const seed = generateSeed();
+  const [issuer, owner] = await Promise.all([issuerSeed, seed].map(importSeed));
+  const assets = allAssets.filter(({ issuer_key }) => issuer_key === issuer.publicKey);
+  if (assets.length === 0) throw new Error("the gateway's demo key issues no asset");
+  const [account] = await Promise.all(
+    assets.map((asset) => depositAsset(issuer, status, asset, owner.publicKey)),
+  );
+  const signer = { ...owner, account, isOwner: true };
+  for (const asset of assets) {
+    const atoms = (getDepositAtoms(asset) * LOCKED_PERCENT) / 100n;
+    await lockFunds({ signer, asset, atoms, onRetry: ignoreRetry }, LOCK_DAYS);
+  }
+  localStorage.setItem(storageKey, seed);
+  return seed;
+}

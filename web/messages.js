@@ -1,0 +1,61 @@
+// Words the protocol's errors in the units that the page shows, instead of atoms, ticks and lots.
+
+import { CallError } from "./api.js";
+import { formatAmount } from "./units.js";
+
+/** @param {CallError} error @param {Market} market */
+function describeOrderError({ reason, details }, { base, quote, symbol, tick, lot }) {
+  /** @param {string} ticks */
+  const formatPrice = (ticks) => `${tick.formatCount(ticks)} ${quote.symbol}`;
+  /** @param {string} lots */
+  const formatSize = (lots) => `${lot.formatCount(lots)} ${base.symbol}`;
+  switch (reason) {
+    case "invalid_price":
+      return `the price must be from ${tick.formatCount(1)} to ${formatPrice(details.max_price_ticks)}`;
+    case "invalid_quantity":
+      return `the size must be from ${lot.formatCount(1)} to ${formatSize(details.max_quantity_lots)}`;
+    case "below_min_notional":
+      return `an order must be worth at least ${formatAmount(details.min_notional, quote)}`;
+    case "outside_price_band":
+      return `the price is too far from the market; the limit is now ${formatPrice(details.edge_ticks)}`;
+    case "key_limit_exceeded":
+      return details.max_quantity_lots === "0"
+        ? `this key may not trade ${symbol}`
+        : `this key may trade at most ${formatSize(details.max_quantity_lots)} per order`;
+    case "market_not_open":
+      return `${symbol} takes no new orders`;
+    case "post_only_would_cross":
+      return "a post-only order at this price would trade at once";
+    case "fok_not_fillable":
+      return "the book cannot fill the whole size at this price";
+    default:
+      return undefined;
+  }
+}
+
+/** @param {CallError} error @param {Asset | undefined} asset */
+function describeFundsError({ reason, details }, asset) {
+  if (reason === "insufficient_funds" && asset) {
+    const [atoms, column] =
+      "spendable" in details ? [details.spendable, "tradable"] : [details.available, "unlocked"];
+    const required = formatAmount(details.required, asset);
+    return `it needs ${required}, but only ${formatAmount(atoms, asset)} is ${column}`;
+  }
+  if (reason === "invalid_amount") return "the amount is zero or too large";
+  if (reason === "lock_deadline_too_near")
+    return "no funds are locked, or the lock ends too soon; use Lock, with the owner key";
+  return undefined;
+}
+
+/** Returns a rejection handler that rewords an error about `market`, or else about `asset`.
+ * @param {{market?: Market, asset?: Asset}} subject @returns {(error: unknown) => never} */
+export const rewordError =
+  ({ market, asset }) =>
+  (error) => {
+    if (!(error instanceof CallError)) throw error;
+    const isBase = Number(error.details.asset) === market?.base_asset;
+    const text =
+      (market && describeOrderError(error, market)) ??
+      describeFundsError(error, asset ?? (isBase ? market?.base : market?.quote));
+    throw text ? new Error(`Refused: ${text}`) : error;
+  };

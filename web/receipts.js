@@ -1,0 +1,121 @@
+// The explorer's pages of a fill and of a receipt: what the matchers' certificate binds.
+
+import { getErrorCode, getJson } from "./api.js";
+import {
+  createElement,
+  createFieldList,
+  createLink,
+  createRow,
+  createTable,
+  renderMembers,
+} from "./dom.js";
+import { describeLeg } from "./legs.js";
+import { convertLedgerTime, formatAmount, formatExactTime } from "./units.js";
+
+/** The object URL of the last proof. */
+let proofUrl = "";
+
+/** @param {number} account */
+const createAccountLink = (account) => createLink(`accounts/${account}`, String(account));
+
+/** @param {Fill[]} fills @param {Market} market */
+function createLegTable(fills, market) {
+  /** @param {Fill} fill @param {"maker" | "taker"} role */
+  const createLegRow = (fill, role) => {
+    const { account, side, paid, received, fee } = describeLeg(fill, market, role);
+    const link = createLink(`fills/${fill.id}`, fill.id);
+    const price = market.tick.formatCount(fill.price_ticks);
+    return createRow([
+      link,
+      createAccountLink(account),
+      `${role}, ${side}`,
+      price,
+      paid,
+      received,
+      fee,
+    ]);
+  };
+  const rows = fills.flatMap((fill) => [createLegRow(fill, "taker"), createLegRow(fill, "maker")]);
+  return createTable(["Fill", "Account", "Role", "Price", "Pays", "Gets", "Less a fee of"], rows);
+}
+
+/** @param {Catalog} catalog @param {number} market */
+async function findMarket(catalog, market) {
+  if (!catalog.markets[market]) await catalog.refreshListings();
+  return catalog.markets[market];
+}
+
+/** @param {Receipt} receipt @param {Catalog} catalog @returns {Promise<[string, Node]>} */
+async function describeBody({ market: marketId, fills, unlock }, catalog) {
+  if (!unlock) {
+    const market = await findMarket(catalog, marketId);
+    return [market.symbol, createLegTable(fills, market)];
+  }
+  await catalog.refreshListings();
+  const amount = formatAmount(unlock.amount, catalog.assets[unlock.asset]);
+  const row = createRow([createAccountLink(unlock.account), amount]);
+  return ["none: an unlock", createTable(["Account", "Unlocks"], [row])];
+}
+
+/** @type {RecordLoader} */
+export async function loadReceipt({ catalog, signal }, market, sequence) {
+  /** @type {Receipt} */
+  const receipt = await getJson(`receipts/${market}/${sequence}`, signal);
+  /** @type {[Epoch[], {blocks: Block[]}, [string, Node]]} */
+  const [epochs, { blocks }, [marketName, body]] = await Promise.all([
+    getJson("epochs", signal),
+    getJson(`blocks?after=${BigInt(receipt.height) - 1n}&limit=1`, signal),
+    describeBody(receipt, catalog),
+  ]);
+  const [{ time_us, ledger_clock_us }] = blocks;
+  const deadlineUs = convertLedgerTime(receipt.deadline_ledger_us, ledger_clock_us, time_us);
+  const marginS = Number(deadlineUs - BigInt(time_us)) / 1e6;
+  const margin = `${Math.abs(marginS).toFixed(1)} s ${marginS < 0 ? "before" : "after"} that block`;
+  const summary = createFieldList({
+    Status: [receipt.status, receipt.rejection_reason].filter(Boolean).join(": "),
+    Market: marketName,
+    Receipt: createLink(`receipts/${market}/${sequence}`, `${market}/${sequence}`),
+    ...(receipt.fills[0] && { Matched: formatExactTime(receipt.fills[0].time_us) }),
+    "Final in block": createLink(`blocks/${receipt.height}`, receipt.height),
+    Deadline: `${formatExactTime(deadlineUs)}, ${margin}`,
+  });
+  const { members, quorum_size } = /** @type {Epoch} */ (
+    epochs.find(({ epoch }) => epoch === receipt.epoch)
+  );
+  const { signers, signature } = receipt.certificate;
+  const grid = createElement("div", { id: "receipt-signers", className: "members" });
+  renderMembers(grid, members.length, (index) => (signers.includes(index) ? "signer" : ""));
+  const certificate = createFieldList({
+    Batch: receipt.batch_digest,
+    "Signed batch": receipt.certified_batch_digest,
+    "BLS signature": signature,
+    Signers: `${signers.length} of ${members.length}, quorum ${quorum_size}: ${signers.join(", ")}`,
+    [`Matchers of epoch ${receipt.epoch}`]: grid,
+  });
+  return { content: [summary, body, certificate], isFinal: true };
+}
+
+/** @type {RecordLoader} */
+export async function loadFill(context, fillId) {
+  const { catalog, signal } = context;
+  /** @type {Fill | undefined} */
+  const fill = await getJson(`fills/${fillId}`, signal).catch((error) => {
+    if (getErrorCode(error) !== "fill_void") throw error;
+  });
+  if (!fill) return { content: [createFieldList({ Status: "void" })], isFinal: true };
+  if (fill.height === null) {
+    const market = await findMarket(catalog, fill.market);
+    const summary = createFieldList({ Status: `${fill.status}, not final`, Market: market.symbol });
+    return { content: [summary, createLegTable([fill], market)], isFinal: false };
+  }
+  const [{ content }, proof] = await Promise.all([
+    loadReceipt(context, String(fill.market), fill.receipt_sequence),
+    getJson(`fills/${fillId}/proof`, signal),
+  ]);
+  signal.throwIfAborted();
+  URL.revokeObjectURL(proofUrl);
+  proofUrl = URL.createObjectURL(new Blob([JSON.stringify({ fill: proof.json })]));
+  const properties = { id: "receipt-proof", href: proofUrl, download: `fill-${fillId}.json` };
+  const link = createElement("a", properties, "Download the proof, for bexley proof verify");
+  return { content: [...content, createElement("p", {}, link)], isFinal: true };
+}

@@ -1,0 +1,103 @@
+// An owner locks, unlocks and withdraws, each once, and reads every message in the market's units.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster, RESPONSE_FAULTS, sendBadGateway } from "./support.js";
+
+const RELAY = /v1\/transactions$/;
+const cluster = new Cluster();
+
+const openOwnerTab = async (context) => cluster.openTraderTab(context, await cluster.createOwner());
+
+function getAvailableAtoms({ account }) {
+  return cluster.runCommand(`account show --account ${account}`).account.balances[0].available;
+}
+
+/** Accepts the adjacent dates too, because the test may run at midnight. */
+function waitForLockEnd(tab, dayCount) {
+  const formatDate = (offset) =>
+    new Date(Date.now() + (dayCount + offset) * 86_400_000).toLocaleDateString("en-GB");
+  return tab.waitForText("#lock-deadline", new RegExp([-1, 0, 1].map(formatDate).join("|")));
+}
+
+test("locks, trades, unlocks and withdraws", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  await tab.placeOrder("1");
+  await tab.waitForText("#ticket-result.failure", /Lock|tradable/);
+  await tab.moveFunds("Lock", { amount: "60.5", days: "3" });
+  await tab.waitForText("#ticket-result", "Locked 60.5 USD");
+  await tab.waitForText("#balances", "USD60.5000.00039.500");
+  await waitForLockEnd(tab, 3);
+  await cluster.waitForMatchers();
+  await tab.placeOrder("135");
+  await tab.waitForText("#ticket-result", "it needs 135 USD, but only 60.5 USD is tradable");
+  await tab.placeOrder("10");
+  await tab.waitForText("#balances", "USD50.50010.00039.500");
+  await tab.moveFunds("Unlock", { amount: "51" });
+  await tab.waitForText("#ticket-result", "it needs 51 USD, but only 50.5 USD is tradable");
+  await page.click("button[value=unlock]");
+  await page.click("#funds-all");
+  await page.waitForFunction(() => document.querySelector("#funds-amount").value === "50.5");
+  await page.click("#funds-submit");
+  await tab.waitForText("#ticket-result", "Unlocked 50.5 USD");
+  await tab.moveFunds("Withdraw", { amount: "91", destination: "bank" });
+  await tab.waitForText("#ticket-result", "it needs 91 USD, but only 90 USD is unlocked");
+  await tab.moveFunds("Withdraw", { amount: "89.25", destination: "Zürich <b>" });
+  await tab.waitForText("#ticket-result", "Withdrew 89.25 USD to Zürich <b>, in block");
+  assert.equal(getAvailableAtoms(trader), "750000");
+  await tab.moveFunds("Lock", { amount: "0", days: "800" });
+  await waitForLockEnd(tab, 800);
+});
+
+test("keeps the dialog open on invalid input, and sends nothing", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  for (const [button, fields, message] of [
+    ["Withdraw", { amount: "1,5", destination: "bank" }, "not a decimal number"],
+    ["Withdraw", { amount: "0.0000001", destination: "bank" }, "not a multiple of 0.000001"],
+    ["Withdraw", { amount: "1", destination: " " }, "the destination must have 1 to 128 bytes"],
+    ["Unlock", { amount: "0" }, "the amount is zero"],
+    ["Lock", { amount: "1", days: "0" }, "days must be from 1"],
+  ]) {
+    await tab.moveFunds(button, fields);
+    await tab.waitForText("#funds[open] #funds-error", message);
+    await page.keyboard.press("Escape");
+  }
+  assert.equal((await cluster.getJson(`accounts/${trader.account}`)).next_nonce, "0");
+});
+
+test("withdraws once, whatever happens to the first response", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  for (const [name, failResponse] of Object.entries(RESPONSE_FAULTS)) {
+    await page.route(RELAY, (route) => route.fetch().then(() => failResponse(route)), { times: 1 });
+    await tab.moveFunds("Withdraw", { amount: "10", destination: name });
+    await tab.waitForText("#ticket-result:not(.failure)", `Withdrew 10 USD to ${name}`);
+  }
+  assert.equal(getAvailableAtoms(trader), "60000000");
+});
+
+test("allows no second withdrawal while the outcome of one is unknown", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  await page.route(RELAY, sendBadGateway);
+  await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
+  await tab.waitForText("#ticket-result", "may have executed");
+  assert.ok(await page.isDisabled("button[value=withdraw]"));
+  await page.unroute(RELAY);
+  await tab.waitForText("#ticket-result", "Withdrew 10 USD");
+  assert.equal(getAvailableAtoms(trader), "90000000");
+});
+
+test("a trading key moves no funds, and gets the market's limits in units", async (context) => {
+  const { tab, page } = await cluster.openTraderTab(context);
+  assert.ok(await page.isDisabled("button[value=withdraw]"));
+  assert.ok(await page.isVisible("#funds-note"));
+  await tab.placeOrder("10000.001");
+  await tab.waitForText("#ticket-result", "the price must be from 0.001 to 10000.000 USD");
+  cluster.passProposal("set-market-limits --market 0 --min-notional 2500000");
+  const { height } = cluster.passProposal("set-reference-price --market 0 --price-ticks 100000");
+  await cluster.waitForMatchers(height);
+  await tab.placeOrder("1");
+  await tab.waitForText("#ticket-result", "an order must be worth at least 2.5 USD");
+  await tab.placeOrder("200");
+  await tab.waitForText("#ticket-result", /the limit is now \d+\.\d{3} USD/);
+});
