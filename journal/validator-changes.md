@@ -37,7 +37,9 @@ have voted, so the member also skips the recovery round, whose retry interval is
 
 A planted bug survived 600 seeds: a member that had reported trusted any vote log, even one that it lost afterwards. It signs a
 conflicting vote only if views also stall at the one in which it had voted. The checker now tests the cause instead: a node whose
-log was erased must store a floor above its lost votes before it signs again.
+log was erased must store a floor before it signs again. Requiring that only of a node that had lost votes caught the bug at seed 1955, and after
+the next change not in 3,000 seeds, because peers usually show a node its lost vote, and it then stores a floor anyway. So a fault now erases a
+member's disk between its report and its first vote, and the checker covers that member too.
 
 ## Retired keys
 

@@ -41,6 +41,7 @@ pub(crate) enum Event {
     RefreshLinks(Option<NodeId>),
     InjectFault,
     CrashNodes(Vec<NodeId>),
+    EraseValidatorDisk,
     HealFaults,
     RunClient,
     Tick,
@@ -144,6 +145,7 @@ impl Simulation {
             Event::RefreshLinks(None) => (0..self.nodes.len()).for_each(|n| self.refresh_links(n)),
             Event::InjectFault => self.inject_fault(),
             Event::CrashNodes(nodes) => self.crash_nodes(&nodes),
+            Event::EraseValidatorDisk => self.erase_disk_at_handover(),
             Event::HealFaults => self.heal_faults(),
             Event::RunClient => self.run_client(),
             Event::Tick => {

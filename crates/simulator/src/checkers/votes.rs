@@ -28,6 +28,7 @@ pub(crate) enum RecordSummary {
     LogPrecedesEnd(Epoch),
     Gap(Epoch),
     Floor(Epoch, View),
+    VoteLogNonce(Epoch),
     Other,
 }
 
@@ -36,6 +37,7 @@ impl RecordSummary {
         match decode_value(bytes).expect("a replica appends valid records") {
             Record::Settlement(record) => Self::from_record(record),
             Record::OrderLog(record) => Self::from_record(record),
+            Record::VoteLogNonce { epoch, .. } => Self::VoteLogNonce(epoch),
             Record::LogPrecedesEnd(epoch) => Self::LogPrecedesEnd(epoch),
             _ => Self::Other,
         }
@@ -200,7 +202,7 @@ impl VoteChecker {
         );
         earlier_votes.push(vote);
         check_durability(sender, committee, vote)?;
-        self.lost_logs.check_vote(sender, epoch, view)?;
+        self.lost_logs.check_vote(sender, (committee.get_tier(), epoch), view)?;
         Ok(Some((epoch, view)) > voter.lost_view)
     }
 

@@ -286,6 +286,17 @@ impl Simulation {
         }
     }
 
+    /// At the start of its epoch, a member has reported its readiness, and no peer holds a vote that
+    /// would show it that its log is incomplete.
+    pub fn erase_disk_at_handover(&mut self) {
+        let members = self.list_active_validators();
+        let node = self.random.choose_item(&members);
+        let until_us = self.draw_fault_end();
+        if !self.is_healed() && self.fail_disk(node, Fault::EmptyDisk, until_us).is_some() {
+            self.coverage.record_path("fault.empty_disk_at_validator_handover");
+        }
+    }
+
     fn crash_node(&mut self, node: NodeId, is_power_loss: bool, until_us: u64) {
         self.stop_node(node, is_power_loss);
         self.nodes[node].down_until_us = until_us;
@@ -312,6 +323,9 @@ impl Simulation {
                 let (targets, delay_us) =
                     (self.choose_target_nodes(), self.random.draw_duration(0..50));
                 self.events.schedule_after(delay_us, Event::CrashNodes(targets));
+                if self.scenario.faults.contains(&Fault::EmptyDisk) {
+                    self.events.schedule_after(0, Event::EraseValidatorDisk);
+                }
                 return true;
             }
             PeerMessage::ReceiptBatch(_) => {
