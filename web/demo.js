@@ -43,7 +43,8 @@ export async function getDemoSeed(issuerSeed) {
   const seed = generateSeed();
   const [issuer, owner] = await Promise.all([issuerSeed, seed].map(importSeed));
   const assets = allAssets.filter(({ issuer_key }) => issuer_key === issuer.publicKey);
-  if (assets.length === 0) throw new Error("the gateway's demo key issues no asset");
+  // A demo key that issues nothing can only share its own account.
+  if (assets.length === 0) return issuerSeed;
   const [account] = await Promise.all(
     assets.map((asset) => depositAsset(issuer, status, asset, owner.publicKey)),
   );

@@ -10,6 +10,7 @@ const SIDE_TAGS = { buy: 0, sell: 1 };
 const TIME_IN_FORCE_TAGS = { gtc: 0, ioc: 2, fok: 3, post_only: 4 };
 const ACTION_TAGS = { place: 0, cancel: 2, unlock: 5 };
 const CANCEL_MAKER_TAG = 0;
+const EXPIRY_TAG = 0xff;
 
 /** @param {string} text */
 const decodeHex = (text) => (text.match(/../g) ?? []).map((digits) => parseInt(digits, 16));
@@ -70,6 +71,10 @@ export function encodeWithdrawal(asset, atoms, destination) {
   const text = [...encodeInteger(bytes.length, 4), ...bytes];
   return [OPERATION_TAGS.withdraw, ...encodeFunds(asset, atoms), ...text];
 }
+
+/** Returns the bytes that precede an owner's operation that expires.
+ * @param {bigint} expiresAtUs */
+export const encodeExpiry = (expiresAtUs) => [EXPIRY_TAG, ...encodeInteger(expiresAtUs, 8)];
 
 /** Returns a private key that cannot be exported, and the public key in hexadecimal.
  * @param {string} seed */

@@ -1,9 +1,11 @@
 // Sends a ledger transaction until its outcome is known. Its nonce lets it execute at most once.
 
 import { RETRY_DELAY_MS, getErrorCode, getJson, relayBytes, sleep } from "./api.js";
-import { signOwnerCommand } from "./signing.js";
+import { encodeExpiry, signOwnerCommand } from "./signing.js";
 
 const RELAY_TIMEOUT_MS = 10_000;
+const COMMAND_LIFETIME_US = 3_600_000_000n;
+const FIRST_RULES_VERSION_WITH_EXPIRY = 2;
 /** The codes with which the gateway reports that it did not relay this copy. */
 const REFUSAL_CODES = ["invalid_argument", "rate_limited"];
 
@@ -34,12 +36,15 @@ export async function submitTransaction(transaction, onRetry) {
  * @param {Signer} signer @param {(status: Status) => number[]} createOperation
  * @param {() => void} onRetry */
 export async function submitOwnerCommand(signer, createOperation, onRetry) {
-  const paths = ["status", `accounts/${signer.account}?min_height=${lastHeight}`];
-  const [status, { next_nonce }] = await Promise.all(paths.map((path) => getJson(path))).catch(
-    (error) => {
-      throw new Error(`Not sent: ${error.message}`);
-    },
-  );
-  const transaction = await signOwnerCommand(signer, status, next_nonce, createOperation(status));
+  const paths = ["status", "rules", `accounts/${signer.account}?min_height=${lastHeight}`];
+  const [status, { rules_version }, { next_nonce }] = await Promise.all(
+    paths.map((path) => getJson(path)),
+  ).catch((error) => {
+    throw new Error(`Not sent: ${error.message}`);
+  });
+  const expiresAtUs = BigInt(status.server_time_us) + COMMAND_LIFETIME_US;
+  const expiry = rules_version < FIRST_RULES_VERSION_WITH_EXPIRY ? [] : encodeExpiry(expiresAtUs);
+  const operation = [...expiry, ...createOperation(status)];
+  const transaction = await signOwnerCommand(signer, status, next_nonce, operation);
   return submitTransaction(transaction, onRetry);
 }

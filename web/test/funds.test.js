@@ -87,6 +87,18 @@ test("allows no second withdrawal while the outcome of one is unknown", async (c
   assert.equal(getAvailableAtoms(trader), "90000000");
 });
 
+test("a withdrawal expires after an hour", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  await page.route(/v1\/status/, async (route) => {
+    const json = await (await route.fetch()).json();
+    const server_time_us = String(BigInt(json.server_time_us) - 3_700_000_000n);
+    await route.fulfill({ json: { ...json, server_time_us } });
+  });
+  await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
+  await tab.waitForText("#ticket-result.failure", "expires_at has passed");
+  assert.equal(getAvailableAtoms(trader), "100000000");
+});
+
 test("a trading key moves no funds, and gets the market's limits in units", async (context) => {
   const { tab, page } = await cluster.openTraderTab(context);
   assert.ok(await page.isDisabled("button[value=withdraw]"));
