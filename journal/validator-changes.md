@@ -57,3 +57,10 @@ A retired archive that lost its disk would find itself in the genesis set withou
 
 A proof of an ended epoch still trusts that epoch's keys: removing that needs an accumulator of all block digests, and
 a path to it in each proof.
+
+## Replacing 30% under load
+
+`bexley-scenario run rotate-validators`, release build, one run each on an idle 32-core machine that held every node. The longest gap between
+final fills in two changes was 359 ms with 100 validators at 20,000 fills/s, and 439 ms with 250 at 5,000. With 1,000 and 300 standbys at 1,000
+fills/s it was 2,525 ms, against 1,395 ms in 40 blocks without a change: that machine has a core for every 41 nodes, so the run shows that the
+change works at that size, and not its pause on real hardware. No receipt expired, and each audit passed.
