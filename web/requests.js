@@ -42,7 +42,9 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
   const status = await getJson("status", AbortSignal.timeout(STATUS_TIMEOUT_MS)).catch((error) => {
     throw new Error(`Not sent: ${getErrorMessage(error)}`);
   });
-  const expiresAtUs = BigInt(status.server_time_us) + BigInt(1000 * REQUEST_LIFETIME_MS);
+  // The log's time stays ahead for a while after the matchers' clocks were.
+  const nowUs = Math.max(Number(status.server_time_us), Number(status.log_time_us));
+  const expiresAtUs = BigInt(nowUs) + BigInt(1000 * REQUEST_LIFETIME_MS);
   const expiresAtMs = performance.now() + REQUEST_LIFETIME_MS;
   const signedRequest = await signRequest(signer, status, expiresAtUs, action);
   const orderPath = `accounts/${signer.account}/orders/${clientOrderId}`;

@@ -7,6 +7,7 @@ interface Status {
   chain_id: string;
   protocol_version: number;
   server_time_us: Uint64;
+  log_time_us: Uint64;
   is_ready: boolean;
   settlement_time_us: Uint64;
   ledger_clock_us: Uint64;
