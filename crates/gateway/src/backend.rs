@@ -1,6 +1,6 @@
 //! The gateway's access to its own follower node and to the cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bexley_client::{
     Anchor, Client, ClientError, ClientOptions, FinalTransaction, NodeConnection, NodeEndpoint,
@@ -50,6 +50,14 @@ pub trait Backend: Send + Sync {
         &self,
         from_height: BlockHeight,
     ) -> BoxStream<'_, Arc<SettlementBlock>>;
+
+    /// Like `stream_archived_blocks`, but faster for many blocks. It may end after `heights`.
+    fn stream_archived_range(
+        &self,
+        heights: Range<BlockHeight>,
+    ) -> BoxStream<'_, Arc<SettlementBlock>> {
+        self.stream_archived_blocks(heights.start)
+    }
 
     /// Waits, for a limited time, until the two calls below can reach the cluster.
     fn wait_for_connection(&self) -> BoxFuture<'_, Result<(), CallError>> {
@@ -196,6 +204,14 @@ impl Backend for NodeBackend {
             let blocks = self.client.wait().await.stream_blocks(from_height);
             stream::unfold(blocks, |mut blocks| async { Some((blocks.recv().await, blocks)) })
         };
+        open_stream.flatten_stream().boxed()
+    }
+
+    fn stream_archived_range(
+        &self,
+        heights: Range<BlockHeight>,
+    ) -> BoxStream<'_, Arc<SettlementBlock>> {
+        let open_stream = async move { self.client.wait().await.stream_block_range(heights) };
         open_stream.flatten_stream().boxed()
     }
 

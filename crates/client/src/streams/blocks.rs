@@ -75,6 +75,11 @@ impl ChainReader {
         Self { client, subscriber, market, next_height: from_height.max(FIRST_HEIGHT) }
     }
 
+    /// Readers with different indexes start at different nodes.
+    pub fn set_first_node(&mut self, index: usize) {
+        self.subscriber.set_node_index(index);
+    }
+
     pub fn seek_height(&mut self, height: BlockHeight) {
         self.subscriber.unsubscribe();
         self.next_height = height.max(FIRST_HEIGHT);

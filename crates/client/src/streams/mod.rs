@@ -1,5 +1,6 @@
 //! Streams that resume across failover with no gap and no duplicate.
 
+mod block_range;
 mod blocks;
 mod fill_proof;
 mod fill_tracker;

@@ -81,6 +81,11 @@ impl Subscriber {
         &self.source.as_ref().expect("a response was received").node
     }
 
+    /// Selects the node, and the archive, of the next subscription.
+    pub fn set_node_index(&mut self, index: usize) {
+        (self.node_index, self.archive_index) = (index, index);
+    }
+
     pub fn record_progress(&mut self) {
         self.failure_count = 0;
     }

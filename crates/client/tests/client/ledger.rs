@@ -150,6 +150,22 @@ async fn block_stream_reads_pruned_heights_from_an_archive() {
 }
 
 #[tokio::test]
+async fn block_range_has_each_height_once_despite_pruned_and_forging_nodes() {
+    use futures_util::StreamExt;
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.commit_empty_blocks(660));
+    cluster.set_fault(ALL_NODES, Fault::PrunedBelow(600));
+    cluster.set_fault([VALIDATORS.start], Fault::None);
+    cluster.set_fault([VALIDATORS.start + 1], Fault::ForgesBlocks);
+    let client = cluster.connect().await;
+    for (start, end) in [(0, 650), (7, 8), (9, 9)] {
+        let blocks = client.stream_block_range(BlockHeight(start)..BlockHeight(end));
+        let heights: Vec<_> = blocks.map(|block| block.block.get_header().height.0).collect().await;
+        assert_eq!(heights, Vec::from_iter(start.max(1)..end));
+    }
+}
+
+#[tokio::test]
 async fn block_stream_learns_the_set_of_a_new_epoch() {
     let cluster = MockCluster::start().await;
     let mut stream = cluster.connect().await.stream_blocks(BlockHeight(3));

@@ -101,9 +101,9 @@ impl Indexer<'_> {
                 archived_blocks = None;
                 Arc::new(block)
             } else {
-                let blocks =
-                    archived_blocks.get_or_insert_with(|| backend.stream_archived_blocks(height));
-                blocks.next().await.expect("the stream of archived blocks never ends")
+                let blocks = archived_blocks
+                    .get_or_insert_with(|| backend.stream_archived_range(height..end_height));
+                blocks.next().await.expect("the stream reaches end_height")
             };
             self.apply_block(&block).await;
             // Lets the thread see its stop signal.
