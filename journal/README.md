@@ -63,6 +63,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [book-start-durability](book-start-durability.md) | Why a matcher stores its first books, and a sealed block, before it signs |
 | [rules-versions](rules-versions.md) | How the rules change on a running chain |
 | [history-retention](history-retention.md) | How archives keep every block |
+| [history-store](history-store.md) | Old blocks in an object store, and audits in ranges |
 
 ## Inside a node
 
