@@ -1,12 +1,10 @@
 //! The Bexley books alone: no funds, retry record, order records or receipts, and no prefetching.
 
-use std::time::Instant;
-
 use bexley_matching::book::{BookListener, Order, OrderBooks};
 use bexley_types::{Action, Fill, MarketId, NewOrder, Timestamp, client_protocol::OrderStatus};
 use bexley_workload::{GenerateArguments, trace::TraceRow};
 
-use crate::Replay;
+use crate::{Replay, get_thread_time};
 
 struct FillList(Vec<(MarketId, Fill)>);
 
@@ -53,11 +51,11 @@ pub fn remove_self_trades(rows: Vec<TraceRow>, trace: &GenerateArguments) -> Vec
 
 pub fn replay_trace(rows: &[TraceRow], trace: &GenerateArguments) -> Replay {
     let (mut books, mut fills) = (create_books(trace), FillList(Vec::with_capacity(rows.len())));
-    let started_at = Instant::now();
+    let started_at = get_thread_time();
     for row in rows {
         execute_row(&mut books, row, &mut fills);
     }
-    Replay { elapsed: started_at.elapsed(), fills: fills.0 }
+    Replay { elapsed: get_thread_time() - started_at, fills: fills.0 }
 }
 
 fn execute_row(

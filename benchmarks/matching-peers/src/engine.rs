@@ -16,9 +16,8 @@ use bexley_workload::{
     GenerateArguments,
     trace::{TraceRow, compute_trace_funding},
 };
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::Replay;
+use crate::{Replay, get_thread_time};
 
 const LOG_BLOCK_INTERVAL_US: u64 = 10 * MILLISECOND_US;
 const SETTLEMENT_INTERVAL_US: u64 = 30 * MILLISECOND_US;
@@ -77,11 +76,6 @@ pub fn build_log(rows: &[TraceRow], genesis: &TestGenesis) -> Result<Vec<LogBloc
         .collect::<Result<Vec<_>>>()?;
     log.push(builder.build_block(builder.header.timestamp.add_us(SETTLEMENT_INTERVAL_US), &[])?);
     Ok(log)
-}
-
-/// Unlike wall time, it excludes the time for which other work has the core.
-fn get_thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a clock is not negative")
 }
 
 pub fn replay_log(log: &[LogBlock], genesis: &TestGenesis, takes_snapshot: bool) -> Result<Replay> {

@@ -19,6 +19,7 @@ use bexley_workload::{
     trace::{TraceReader, TraceRow},
 };
 use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,6 +46,11 @@ pub struct Replay {
     pub elapsed: Duration,
     /// In match order within each market.
     pub fills: Vec<(MarketId, Fill)>,
+}
+
+/// Unlike wall time, it excludes the time for which other work has the core.
+pub fn get_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a clock is not negative")
 }
 
 fn main() -> Result<()> {

@@ -1,17 +1,14 @@
 //! `orderbook-rs`, with one book per market. Its self-trade prevention is off, which favors it:
 //! its `CancelMaker` scans whole levels and cancels orders that the taker does not reach.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Instant,
-};
+use std::sync::{Arc, Mutex};
 
 use bexley_types::{AccountId, Action, ClientOrderId, Fill, MarketId, NewOrder, Side, TimeInForce};
 use bexley_workload::trace::TraceRow;
 use orderbook_rs::{DefaultOrderBook, TradeResult};
 use pricelevel::{Hash32, Id, OrderUpdate, Price, Quantity};
 
-use crate::Replay;
+use crate::{Replay, get_thread_time};
 
 /// A trace's client order IDs count up within an account, so 40 bits hold them.
 const CLIENT_ORDER_ID_BITS: u32 = 40;
@@ -47,9 +44,12 @@ pub fn replay_trace(rows: &[TraceRow], market_count: u16) -> Replay {
         DefaultOrderBook::with_trade_listener(&market.to_string(), Arc::new(record_trades))
     };
     let books: Vec<_> = (0..market_count).map(MarketId).map(create_book).collect();
-    let started_at = Instant::now();
+    let started_at = get_thread_time();
     rows.iter().for_each(|row| execute_row(&books, row));
-    Replay { elapsed: started_at.elapsed(), fills: std::mem::take(&mut fills.lock().unwrap()) }
+    Replay {
+        elapsed: get_thread_time() - started_at,
+        fills: std::mem::take(&mut fills.lock().unwrap()),
+    }
 }
 
 fn convert_trade(trade: &pricelevel::Trade) -> Fill {
