@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use bexley_client::{ClientError, FinalTransaction, SubmitError};
+use bexley_client::{ClientError, FinalTransaction, NodeEndpoint, SubmitError};
 use bexley_gateway::{Backend, Gateway};
 use bexley_ledger::fixtures::TestConfig;
 use bexley_node::{GatewaySettings, Staleness};
@@ -34,6 +34,10 @@ struct FixedBackend {
 }
 
 impl Backend for FixedBackend {
+    fn probe_node(&self, endpoint: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>> {
+        self.cluster.probe_node(endpoint)
+    }
+
     fn get_genesis(&self) -> Arc<GenesisHeader> {
         self.genesis.clone()
     }
