@@ -39,7 +39,18 @@ other work overloaded.
 | The adapter wakes only the next waiting call, not all | `d89fdbe` | 97, 146, 160 ms | 92, 124, 164 ms: no measurable gain. It stays because the old cost was quadratic in up to 4,096 calls. |
 | The adapter's listen backlog is 4,096, not 128 | `dcee4dc` | The slowest batch took 1.1 s, a retransmitted SYN, in two of the three idle runs | 165 to 167 ms in all three |
 
-The adapter still takes 0.35 ms per order. That includes the Python client that drives it, and was not broken down.
+That left 0.35 ms per order. A profile then showed that the adapter used 142 to 186 ms of processor time for 256 orders, led by
+context switches and wake-ups: its runtime had a thread for each of 32 cores, and one account's calls share a lock and are sent in
+sequence. The Python program that drives it needs 31 ms, which is this benchmark's floor. In two alternating runs on a loaded machine:
+
+| Threads | 32 | 4 | 2 | 1 |
+|---|---|---|---|---|
+| Processor time, ms | 157, 142 | 81, 84 | 54, 55 | 46, 43 |
+| p50, ms | 132, 119 | 80, 81 | 45, 59 | 61, 55 |
+
+The adapter now has two, so that one long read does not hold up every order. On the idle machine, in three alternating runs of 20
+requests in the release profile, 256 orders took 101, 101 and 89 ms with 32 threads, and 68, 68 and 56 ms with two. One order took 10 to 12 ms
+with both. Joining waiting orders into one signed request was not built: each has its own `recvWindow`, and one refusal would fail them all.
 
 Python's `submit_request` stays on HTTP. A shared socket would not survive a `fork`, which a released program may do, and it
 would save under 1 ms on loopback.
