@@ -70,3 +70,15 @@ alternating runs of 15 s in the development profile:
 
 One amplifier remains. The SDK verifies a transaction by subscribing to whole blocks from its height, so a client that is late
 also receives the later blocks until its unsubscription arrives.
+
+## At 60,000 actions a second on one machine
+
+`scripts/benchmark` with 12 matchers, 16 validators and 200,000 accounts, on one otherwise idle 32-core machine, in three alternating
+runs of 20 s in the release profile. Only the runs with 10,008 connections had the 100 transactions a second. No request or transaction failed.
+
+| Connections | Ack p99 | Final p50 | Final p99 | Ratio of final p99 |
+|--:|---|---|---|---|
+| 12 | 144, 82, 68 | 134, 111, 102 | 232, 158, 144 | |
+| 10,008 | 218, 156, 169 | 205, 158, 167 | 305, 236, 253 | 1.31, 1.49, 1.75 |
+
+That misses the target of 1.3. The load generator shared its cores with all 28 nodes.
