@@ -190,6 +190,10 @@ they had lost. It did count them, but the product could have kept the batch, at 
 new check requires the last block on the disk of every matcher that supports a seal, and fails 5 scripted tests without the fix. A
 member that has promised nothing can still lose that block, and then stops counting as a holder until it publishes the batch again.
 
+**Seed 1310001071 was a mistake of the simulated network.** A paused node's inputs were scheduled again for the end of the pause. When a
+second fault extended it, the older inputs were scheduled behind newer ones, so a link's loss arrived after its return. Three honest validators
+then skipped each other as unreachable for good. The transport reports a link's changes in order, so a paused process now has one queue.
+
 ## Known gaps
 
 - An archive cannot tell that it lacks the last blocks of a closed generation unless a peer lists them.

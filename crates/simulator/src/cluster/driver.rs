@@ -16,6 +16,8 @@ const MAX_IDLE_POLL_COUNT: u32 = 5_000;
 pub(crate) enum ProcessEvent {
     Input(Box<Input>),
     Poll,
+    /// Ends a pause, unless it was extended.
+    Resume,
     RunJob(Job),
     /// Covers the disk's first `write_count` writes, and the process's first `record_count` records.
     SyncVoteLog {
@@ -36,6 +38,8 @@ pub(crate) struct Process {
     pub replica: Box<dyn Replica>,
     started_at_us: u64,
     poll_at_us: u64,
+    /// The events that arrived during a pause, oldest first.
+    deferred_events: Vec<ProcessEvent>,
     /// The consecutive polls that had no output and left the deadline in the past.
     idle_poll_count: u32,
     /// The disk's write count at the start, and after each record of this process.
@@ -87,6 +91,7 @@ impl Simulation {
             replica,
             started_at_us: now_us,
             poll_at_us: u64::MAX,
+            deferred_events: Vec::new(),
             idle_poll_count: 0,
             record_ends: vec![write_count],
             requested_record_count: 0,
@@ -148,11 +153,25 @@ impl Simulation {
         if machine.process.is_none() || machine.start_count != start_count {
             return Ok(());
         }
-        if self.get_now_us() < machine.paused_until_us {
-            self.schedule_process_event(node, machine.paused_until_us, event);
-            return Ok(());
+        let paused_until_us = machine.paused_until_us;
+        let is_paused = self.get_now_us() < paused_until_us;
+        let deferred_events = &mut self.get_process(node).deferred_events;
+        if !is_paused {
+            let mut events = std::mem::take(deferred_events).into_iter().chain([event]);
+            return events.try_for_each(|event| self.apply_process_event(node, event));
         }
+        let needs_resume = deferred_events.is_empty() || matches!(event, ProcessEvent::Resume);
+        deferred_events.push(event);
+        if needs_resume {
+            self.schedule_process_event(node, paused_until_us, ProcessEvent::Resume);
+        }
+        Ok(())
+    }
+
+    fn apply_process_event(&mut self, node: NodeId, event: ProcessEvent) -> CheckResult {
+        let machine = &self.nodes[node];
         let input = match event {
+            ProcessEvent::Resume => return Ok(()),
             ProcessEvent::Poll => return self.poll_replica(node),
             ProcessEvent::Input(input) => *input,
             ProcessEvent::RunJob(job) => self.run_job(node, job)?,

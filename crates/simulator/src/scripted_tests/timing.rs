@@ -235,3 +235,22 @@ fn trading_resumes_after_all_matchers_restart_while_the_validators_are_paused() 
         }
     }
 }
+
+/// Node 0 loses its links and regains them while it is paused. Its vote is needed afterwards.
+#[test]
+fn a_pause_that_is_extended_keeps_the_order_of_link_changes() {
+    run_script(false, |simulation| {
+        simulation.measure_trade_us();
+        let (validators, now_us) = ([0, 1, 2], simulation.get_now_us());
+        simulation.destroy_node(3);
+        simulation.pause_nodes(&validators, now_us + 3 * SECOND_US);
+        simulation.nodes[0].partition_side = 1;
+        simulation.conditions.partition_until_us = now_us + SECOND_US;
+        simulation.refresh_links(0);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.pause_nodes(&validators, now_us + 5 * SECOND_US);
+        simulation.refresh_links(0);
+        simulation.advance_time(4 * SECOND_US);
+        simulation.assert_trades_settle(5 * SECOND_US);
+    });
+}
