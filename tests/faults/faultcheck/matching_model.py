@@ -12,7 +12,7 @@ from .log_filter import decode_requests
 from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
-CANCEL_ACTIONS = ("Cancel", "CancelAll")
+CANCEL_ACTIONS = ("Cancel", "CancelAll", "ScheduleCancelAll")
 
 
 class MatchingModel:
@@ -29,6 +29,7 @@ class MatchingModel:
         self.acks: dict[tuple[int, int], Struct] = {}
         self.unlocks: list[tuple[int, int, int]] = []
         self.order_retention_ends: dict[tuple[int, int], int] = {}
+        self.cancel_triggers: dict[int, int] = {}
         self.height = self.log_time = self.settlement_height = 0
         self.ledger_states: dict[int, Struct] = {}
         self.receipt_contents: dict[tuple[int, int], Sequence[object]] = {}
@@ -61,10 +62,27 @@ class MatchingModel:
             self.unresolved_batches + self.closed_batches[compute_digest("BlockHeader", header)]
         )
         self.unresolved_batches = [batch for batch in batches if batch[0] > self.settlement_height]
+        self.fire_cancel_triggers()
         for name, payload in block["payloads"]:
             if name == "Requests":
                 for request in decode_requests(payload):
                     self.apply_request(request)
+
+    def fire_cancel_triggers(self) -> None:
+        for account, trigger_at in list(self.cancel_triggers.items()):
+            if trigger_at < self.log_time:
+                del self.cancel_triggers[account]
+                for book in self.books.values():
+                    book.cancel_all_orders(account)
+
+    def schedule_cancel(self, account: int, trigger_at: int | None) -> Variant:
+        if trigger_at is None:
+            self.cancel_triggers.pop(account, None)
+        elif trigger_at <= self.log_time:
+            return create_error("TimeInPast")
+        else:
+            self.cancel_triggers[account] = trigger_at
+        return Variant("Ok", Variant("CancelScheduled"))
 
     def has_applied(self, log_height: int) -> bool:
         return log_height <= self.log_ends.get(log_height // GENERATION_SIZE, 0)
@@ -72,7 +90,7 @@ class MatchingModel:
     def start_generation(self, book_generation: int) -> None:
         self.book_generation, self.unresolved_batches = book_generation, []
         self.books = {market: BookModel() for market in self.books}
-        self.unlocks, self.order_retention_ends = [], {}
+        self.unlocks, self.order_retention_ends, self.cancel_triggers = [], {}, {}
         self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
         for market, book in self.books.items():
             self.receipt_contents[book_generation, market] = book.fills
@@ -115,6 +133,8 @@ class MatchingModel:
         if name == "Unlock":
             self.unlocks.append((account, fields["asset"], fields["amount"]))
             return Variant("Ok", Variant("UnlockIssued", {"unlock": self.unlocks[-1]}))
+        if name == "ScheduleCancelAll":
+            return self.schedule_cancel(account, fields["trigger_at"])
         if name == "CancelAll":
             markets = list(self.books) if fields["market"] is None else [fields["market"]]
             counts = [self.books[market].cancel_all_orders(account) for market in markets]
