@@ -46,6 +46,6 @@ def check_rules_versions(history: History) -> Iterator[str]:
     last_height = max(get_header(block)["height"] for block in list_chain(history, "Settlement"))
     for event, view in history.list_responses("Ledger"):
         height, actual = view["height"], view["rules_version"]
-        expected = max(value for first, value in versions.items() if first <= height + 1)
+        expected = max(value for first, value in versions.items() if first <= height)
         if actual != expected and history.setup["ledger"]["height"] <= height <= last_height:
             yield f"{event['node']} has rules {actual} after block {height}, expected {expected}"
