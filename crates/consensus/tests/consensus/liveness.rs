@@ -315,14 +315,18 @@ fn member_that_is_still_verifying_skips_the_notarization_unless_its_vote_is_need
     let pairings_per_block = (cluster.keys.get_pairing_count() - pairing_count) as f64 / 20.0;
     assert!(pairings_per_block < 2.0 * 36.0 - 6.0, "{pairings_per_block} pairings per block");
 
-    // Five prompt members withhold their finalize votes, so the quorum of 25 needs the late ones.
+    // Eleven prompt members withhold their finalize votes, so the quorum of 25 needs the late ones.
+    // The next block comes later than the postponement ends, so its notarization does not end that.
+    cluster.build_delay_us = 150 * MILLISECOND_US;
     let prompt_members = (0..36).filter(|member| !late_members.contains(member));
-    let withholders: Vec<_> = prompt_members.take(5).map(|it| MemberIndex(it as u16)).collect();
+    let withholders: Vec<_> = prompt_members.take(11).map(|it| MemberIndex(it as u16)).collect();
     cluster.filter = Box::new(move |sender, _, message| {
         !withholders.contains(&sender)
             || !matches!(message, Message::Vote(SignedVote { vote: Vote::Finalize(_), .. }))
     });
     cluster.wait_for_blocks(20);
+    let gap_ms = cluster.find_longest_gap_us(height) / MILLISECOND_US;
+    assert!(gap_ms < 280, "a gap of {gap_ms} ms");
     assert_eq!(cluster.count_lost_views(height), 0);
 }
 
