@@ -1,27 +1,38 @@
 //! The unsent requests that wait for capacity in each link's window.
 //!
 //! This is controlled delay: a burst may queue, but a queue that never drains only adds latency.
-//! No operation visits more requests than it removes, so a long queue does not slow the client.
+//! Only `promote_accounts` visits more requests than it removes, so a long queue does not slow the client.
 
 use std::{
     collections::{VecDeque, hash_map::Entry},
     time::Duration,
 };
 
-use bexley_types::{AccountId, Request};
-use foldhash::HashMap;
+use bexley_types::{AccountId, Action, Request};
+use foldhash::{HashMap, HashSet};
 use tokio::time::Instant;
 
 use super::{conflicts::ConflictIndex, pending::PendingRequest};
 
 /// The limit on an order's wait under sustained overload.
 pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Refusals can empty a queue, so an overload ends only once none has been needed for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+/// A promotion takes up to 0.1 µs per waiting request, so this limits promotions to 10% of the task.
+const PROMOTION_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 struct Queue {
-    /// Oldest first.
+    /// Oldest first, apart from promoted accounts.
     requests: VecDeque<Box<PendingRequest>>,
     nonempty_since: Option<Instant>,
+    overloaded_until: Option<Instant>,
+}
+
+impl Queue {
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.overloaded_until.is_some_and(|until| now < until)
+    }
 }
 
 /// All of an account's waiting requests are in one queue, even if the account changes its link.
@@ -32,6 +43,9 @@ pub struct Backlogs {
     /// Each account's link index and request count.
     accounts: HashMap<AccountId, (usize, usize)>,
     conflicts: ConflictIndex,
+    /// The accounts that have queued a `cancel_all` since the last promotion.
+    cancelling_accounts: HashSet<AccountId>,
+    next_promotion_at: Option<Instant>,
 }
 
 impl Backlogs {
@@ -60,16 +74,37 @@ impl Backlogs {
     pub fn push_request(&mut self, link_index: usize, pending: Box<PendingRequest>) {
         self.accounts.entry(pending.get_account()).or_insert((link_index, 0)).1 += 1;
         self.conflicts.add_request(&pending.request.request);
+        let is_cancel_all = |action: &Action| matches!(action, Action::CancelAll { .. });
+        if pending.is_cancel_only() && pending.request.request.actions.iter().any(is_cancel_all) {
+            self.cancelling_accounts.insert(pending.get_account());
+        }
         self.queues[link_index].requests.push_back(pending);
     }
 
-    /// Removes the link's oldest request if `predicate` holds for it.
-    pub fn pop_oldest_if(
-        &mut self,
-        link_index: usize,
-        predicate: impl FnOnce(&mut PendingRequest) -> bool,
-    ) -> Option<Box<PendingRequest>> {
-        let pending = self.queues[link_index].requests.pop_front_if(|oldest| predicate(oldest))?;
+    /// Moves the requests of each account with a new `cancel_all` to the front. It may not pass them,
+    /// and its account's resting orders can fill while it waits.
+    pub fn promote_accounts(&mut self, now: Instant) {
+        if self.cancelling_accounts.is_empty() || self.next_promotion_at > Some(now) {
+            return;
+        }
+        let (accounts, mut request_count) = (std::mem::take(&mut self.cancelling_accounts), 0);
+        for Queue { requests, .. } in &mut self.queues {
+            request_count += requests.len() as u32;
+            let (mut promoted, mut others): (VecDeque<_>, _) =
+                requests.drain(..).partition(|pending| accounts.contains(&pending.get_account()));
+            promoted.append(&mut others);
+            *requests = promoted;
+        }
+        self.next_promotion_at = Some(now + PROMOTION_INTERVAL_PER_REQUEST * request_count);
+    }
+
+    pub fn get_oldest(&self, link_index: usize) -> Option<&PendingRequest> {
+        self.queues[link_index].requests.front().map(AsRef::as_ref)
+    }
+
+    /// The link must have a request.
+    pub fn pop_oldest(&mut self, link_index: usize) -> Box<PendingRequest> {
+        let pending = self.queues[link_index].requests.pop_front().expect("the link has a request");
         self.conflicts.remove_request(&pending.request.request);
         if let Entry::Occupied(mut account) = self.accounts.entry(pending.get_account()) {
             account.get_mut().1 -= 1;
@@ -77,7 +112,7 @@ impl Backlogs {
                 account.remove();
             }
         }
-        Some(pending)
+        pending
     }
 
     /// Removes the link's oldest request if it must be refused.
@@ -92,13 +127,26 @@ impl Backlogs {
             queue.nonempty_since = None;
             return None;
         }
-        let is_sustained = now - *queue.nonempty_since.get_or_insert(now) >= max_burst;
-        self.pop_oldest_if(link_index, |oldest| {
-            oldest.has_waited_too_long(now)
-                || (is_sustained
-                    && now - oldest.submitted_at >= OVERLOAD_QUEUE_DELAY
-                    && !oldest.is_cancel_only())
-        })
+        let is_sustained =
+            now - *queue.nonempty_since.get_or_insert(now) >= max_burst || queue.is_overloaded(now);
+        let oldest = &queue.requests[0];
+        let is_shed = is_sustained
+            && now - oldest.submitted_at >= OVERLOAD_QUEUE_DELAY
+            && !oldest.is_cancel_only();
+        if is_shed {
+            queue.overloaded_until = Some(now + OVERLOAD_MEMORY);
+        }
+        (is_shed || queue.requests[0].has_waited_too_long(now)).then(|| self.pop_oldest(link_index))
+    }
+
+    /// Returns how many links have had to refuse an order recently.
+    pub fn count_overloaded_links(&self, now: Instant) -> usize {
+        self.queues.iter().filter(|queue| queue.is_overloaded(now)).count()
+    }
+
+    /// An outage is no overload, so it does not count toward `max_burst`.
+    pub fn restart_bursts(&mut self) {
+        self.queues.iter_mut().for_each(|queue| queue.nonempty_since = None);
     }
 
     /// Empties every queue, and returns the requests in submission order.
@@ -108,5 +156,63 @@ impl Backlogs {
         let mut unsent: Vec<_> = queues.flat_map(|queue| queue.requests.drain(..)).collect();
         unsent.sort_by_key(|pending| pending.submitted_at);
         unsent.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::{
+        Amount, AssetId, BookGeneration, Ed25519PublicKey, Ed25519Signature, SECOND_US,
+        SignedRequest, Timestamp,
+    };
+
+    use super::*;
+
+    fn create_order(now: Instant) -> Box<PendingRequest> {
+        let request = Request {
+            book_generation: BookGeneration(0),
+            account: AccountId(0),
+            public_key: Ed25519PublicKey([0; 32]),
+            request_id: 0,
+            expires_at: Timestamp(60 * SECOND_US),
+            actions: vec![Action::Unlock { asset: AssetId(0), amount: Amount(1) }],
+        };
+        let signed = SignedRequest { request, signature: Ed25519Signature::ZERO };
+        Box::new(PendingRequest::new((signed, Box::new(drop)), Timestamp(0), now))
+    }
+
+    #[test]
+    fn a_cancel_all_moves_its_accounts_requests_to_the_front_in_order() {
+        let (mut backlogs, now) = (Backlogs::default(), Instant::now());
+        backlogs.set_link_count(1);
+        for (request_id, account) in (0..).zip([1, 2, 1, 2, 2]) {
+            let mut pending = create_order(now);
+            let request = &mut pending.request.request;
+            (request.account, request.request_id) = (AccountId(account), request_id);
+            if request_id == 4 {
+                request.actions = vec![Action::CancelAll { market: None }];
+            }
+            backlogs.push_request(0, pending);
+        }
+        backlogs.promote_accounts(now);
+        let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).request.request.request_id);
+        assert_eq!(request_ids, [1, 3, 4, 0, 2]);
+    }
+
+    #[test]
+    fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
+        let (mut backlogs, mut now) = (Backlogs::default(), Instant::now());
+        let max_burst = Duration::from_secs(4);
+        backlogs.set_link_count(1);
+        for (wait, is_refused) in
+            [(max_burst, true), (OVERLOAD_QUEUE_DELAY, true), (OVERLOAD_MEMORY, false)]
+        {
+            backlogs.push_request(0, create_order(now));
+            assert!(backlogs.pop_overdue(0, max_burst, now).is_none());
+            now += wait;
+            assert_eq!(backlogs.pop_overdue(0, max_burst, now).is_some(), is_refused, "{wait:?}");
+            assert!(backlogs.pop_overdue(0, max_burst, now).is_none());
+            assert_eq!(backlogs.count_overloaded_links(now), usize::from(is_refused));
+        }
     }
 }

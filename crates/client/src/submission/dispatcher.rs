@@ -32,6 +32,10 @@ use crate::{
 
 /// The limit on a cancel's wait behind orders that the matchers refuse.
 const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
+/// While more started requests await a resend, new ones stay in the backlogs. Each resend visits all
+/// started requests, so without a limit the client would stop reading answers in an overload. It is
+/// above what a gateway admits, so that its users cannot block each other.
+const MAX_UNSENT_STARTED_COUNT: usize = 16_384;
 /// A scan takes up to 0.5 µs per pending request, so this interval limits scans to 5% of the task.
 const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 
@@ -120,6 +124,7 @@ impl<'a> Dispatcher<'a> {
     /// A matcher refuses only after it has queued a burst itself, so half of the time remains.
     fn is_overloaded(&self, now: Instant) -> bool {
         self.congestion.is_overloaded(self.router.directory.options.max_burst_duration / 2, now)
+            || self.backlogs.count_overloaded_links(now) >= self.router.thresholds.rejection_count
     }
 
     pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
@@ -133,17 +138,32 @@ impl<'a> Dispatcher<'a> {
 
     /// Sends a request that has had no attempt, or appends it to its link's backlog.
     fn route_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
-        let (signed, account) = (&pending.request, pending.get_account());
-        if !self.backlogs.permits_overtaking(&signed.request)
-            && let Some(index) =
-                self.backlogs.find_link_index(account).or_else(|| self.router.select_link(account))
-            && (self.backlogs.has_requests(index)
-                || !self.router.links[index].has_capacity_for(signed))
-        {
-            pending.wait_for_window();
-            return self.backlogs.push_request(index, pending);
+        let account = pending.get_account();
+        if !self.backlogs.permits_overtaking(&pending.request.request) {
+            let index = (self.backlogs.find_link_index(account))
+                .or_else(|| self.router.select_link(account))
+                .unwrap_or(account.0 as usize % self.router.links.len());
+            if self.backlogs.has_requests(index) || !self.may_start(index, &pending) {
+                pending.wait_for_window();
+                return self.backlogs.push_request(index, pending);
+            }
         }
         self.start_request(pending, now);
+    }
+
+    /// The requests of an unusable link start on another one, or wait for one as started requests.
+    fn may_start(&self, link_index: usize, pending: &PendingRequest) -> bool {
+        let link = &self.router.links[link_index];
+        (!link.is_usable || link.has_capacity_for(&pending.request))
+            && (pending.is_cancel_only() || !self.has_resend_backlog())
+    }
+
+    fn has_resend_backlog(&self) -> bool {
+        let Some(excess_count) = self.requests.len().checked_sub(MAX_UNSENT_STARTED_COUNT) else {
+            return false;
+        };
+        let usable_links = self.router.links.iter().filter(|link| link.is_usable);
+        excess_count >= usable_links.map(Link::count_unanswered).sum()
     }
 
     fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
@@ -160,14 +180,20 @@ impl<'a> Dispatcher<'a> {
             true => Duration::ZERO,
             false => self.router.directory.options.max_burst_duration,
         };
+        if !self.router.links.iter().any(|link| link.is_usable) {
+            self.backlogs.restart_bursts();
+        }
         for index in 0..self.router.links.len() {
             loop {
                 if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {
                     let error = pending.create_expiry_error();
                     self.report_outcome(pending, Err(error));
-                } else if let Some(pending) = self.backlogs.pop_oldest_if(index, |oldest| {
-                    self.router.links[index].has_capacity_for(&oldest.request)
-                }) {
+                } else if self
+                    .backlogs
+                    .get_oldest(index)
+                    .is_some_and(|it| self.may_start(index, it))
+                {
+                    let pending = self.backlogs.pop_oldest(index);
                     self.start_request(pending, now);
                 } else {
                     break;
@@ -207,6 +233,7 @@ impl<'a> Dispatcher<'a> {
             self.apply_timeouts(now);
         }
         self.refuse_held_orders(now);
+        self.backlogs.promote_accounts(now);
         match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
             true => self.resend_requests(now),
             false => self.resend_held_requests(now),

@@ -116,6 +116,10 @@ impl Link {
         (self.used_window_count, self.has_blocked_request) = (self.unanswered_count, false);
     }
 
+    pub fn count_unanswered(&self) -> usize {
+        self.unanswered_count
+    }
+
     pub fn send_request(&mut self, call_id: u64, query: Query, now: Instant) {
         if self.unanswered_count == 0 {
             self.idle_since = now;

@@ -130,6 +130,24 @@ async fn moves_a_backlog_of_orders_in_order() {
 }
 
 #[tokio::test]
+async fn sends_the_orders_of_an_outage_in_order_and_refuses_none() {
+    let cluster = MockCluster::start().await;
+    let max_burst_duration = Duration::from_secs(60);
+    let options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Syncing));
+    // More than may await a resend, so the others wait in a backlog.
+    let outcomes: Vec<_> =
+        (0..20_000).map(|id| client.submit_request(create_order_request(id))).collect();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    cluster.set_fault(MATCHERS, Fault::None);
+    for outcome in outcomes {
+        limit_time(outcome).await.unwrap();
+    }
+    check_execution_order(&cluster);
+}
+
+#[tokio::test]
 async fn refuses_orders_under_sustained_overload_long_before_they_expire() {
     // Request 12,288 exceeds the window.
     for (fault, index) in
