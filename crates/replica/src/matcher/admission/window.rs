@@ -14,13 +14,20 @@ const OVERLOAD_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
+/// One period raises the base latency by at most a quarter and this.
+const BASE_STEP_US: u64 = 5 * MILLISECOND_US;
 
-/// The latency without a queue of this matcher's making: the lowest mean of any period since the
-/// last one in which the matcher used about the least window.
+/// The latency without a queue: the lowest mean of a period.
+///
+/// It rises only on evidence that the log is slower without load: toward the mean while the matcher
+/// uses about the least window, and toward the lowest sample since it last used a small one. A stall
+/// or other matchers' queues look the same for a moment, so it rises in steps.
 #[derive(Default)]
 struct BaseLatency {
     estimate_us: u64,
+    lowest_us: u64,
     period_ends_at: MonotonicTime,
+    period_lowest_us: Option<u64>,
     sample_count: usize,
     latency_sum_us: u64,
     window_sum: usize,
@@ -28,32 +35,44 @@ struct BaseLatency {
 
 impl BaseLatency {
     fn record_sample(&mut self, now: MonotonicTime, latency_us: u64, used_window: usize) {
+        let period_lowest_us = self.period_lowest_us.unwrap_or(u64::MAX).min(latency_us);
+        self.period_lowest_us = Some(period_lowest_us);
         self.sample_count += 1;
         self.latency_sum_us += latency_us;
         self.window_sum += used_window;
-        if now >= self.period_ends_at {
-            let mean_us = self.latency_sum_us / self.sample_count as u64;
-            let is_minimal = self.window_sum / self.sample_count <= MIN_WINDOW_WORK * 2;
-            let estimate_us = if is_minimal { mean_us } else { mean_us.min(self.estimate_us) };
-            let period_ends_at = now.add_us(LATENCY_PERIOD_US);
-            *self = Self { estimate_us, period_ends_at, ..Self::default() };
+        if now < self.period_ends_at {
+            return;
         }
+        let mean_us = self.latency_sum_us / self.sample_count as u64;
+        let mean_window = self.window_sum / self.sample_count;
+        let lowest_us = match mean_window <= 2 * MIN_WINDOW_WORK {
+            true => period_lowest_us,
+            false => period_lowest_us.min(self.lowest_us),
+        };
+        let max_us = match mean_window <= MIN_WINDOW_WORK * 3 / 2 {
+            true => mean_us,
+            false => lowest_us.max(self.estimate_us).min(mean_us),
+        };
+        let estimate_us = (self.estimate_us * 5 / 4 + BASE_STEP_US).min(max_us);
+        let period_ends_at = now.add_us(LATENCY_PERIOD_US);
+        *self = Self { estimate_us, lowest_us, period_ends_at, ..Self::default() };
     }
 }
 
 #[derive(Default)]
 pub(super) struct Window {
     base_latency: BaseLatency,
-    /// The time and the work of each recent result. Their sum is the throughput times the
-    /// target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it shrinks gradually as the
-    /// latency passes the target.
+    /// The time and the work of each recent result, and their sum.
     completions: VecDeque<(MonotonicTime, usize)>,
     completed_work: usize,
+    /// The throughput times the target latency. The window exceeds it by `MIN_WINDOW_WORK`, so it
+    /// shrinks gradually as the latency passes the target.
+    target_work: usize,
 }
 
 impl Window {
     pub fn get_size(&self) -> usize {
-        self.completed_work + MIN_WINDOW_WORK
+        self.target_work + MIN_WINDOW_WORK
     }
 
     /// Adapts to a batch of `work` that executed `latency_us` after its release.
@@ -71,10 +90,14 @@ impl Window {
         self.completed_work += work;
         let delay_us = if is_overloaded { OVERLOAD_DELAY_TARGET_US } else { BUSY_DELAY_TARGET_US };
         let target_us = base_us + delay_us.max(base_us / 2);
+        // A block's results arrive together. Over less than a batch's latency, one large block would
+        // pass for a high throughput, and so cause the next large block.
+        let period_us = target_us.max(latency_us);
         while let Some((_, expired_work)) =
-            self.completions.pop_front_if(|(at, _)| now.get_us_since(*at) > target_us)
+            self.completions.pop_front_if(|(at, _)| now.get_us_since(*at) >= period_us)
         {
             self.completed_work -= expired_work;
         }
+        self.target_work = (self.completed_work as u64 * target_us / period_us) as usize;
     }
 }
