@@ -51,7 +51,7 @@ const MAX_WAIT_US: u64 = 1_500 * MILLISECOND_US;
 /// A queue that has not drained for this long only adds latency, so it keeps `SUSTAINED_WAIT_US`.
 const MAX_BURST_US: u64 = 2 * SECOND_US;
 const SUSTAINED_WAIT_US: u64 = 150 * MILLISECOND_US;
-/// A sustained overload ends once the normal lane has had no queue for this long.
+/// A sustained overload ends once no request has expired for this long.
 const OVERLOAD_MEMORY_US: u64 = SECOND_US;
 pub(super) const EXPIRY_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The time in which the excess lane's queue usually drains.
@@ -242,32 +242,34 @@ impl Admission {
         {
             self.release_request(now, waiting, lane);
         } else {
-            self.queue_request(now, waiting, false);
+            self.queue_request(now, waiting);
         }
     }
 
-    /// The requests that the cancel must follow move up with it. Above the allowance or in a
-    /// sustained overload they are refused, or else a cancel would be a way around the queue.
+    /// The requests that the cancel must follow enter with it if there is room. Otherwise they are
+    /// refused, or else a cancel would be a way around the queue.
     fn add_cancel(&mut self, now: MonotonicTime, cancel: WaitingRequest, lane: Lane) {
         if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
-            if lane == Lane::Normal && !self.is_overload_sustained(now) {
-                return self.queue_request(now, cancel, true);
-            }
+            let is_refused = lane == Lane::Excess
+                || (self.is_overload_sustained(now)
+                    && self.pipeline.normal >= self.window.get_size() * 3 / 2);
             let key = cancel.get_flow_key();
-            let is_refused =
-                lane == Lane::Excess || self.pipeline.normal >= self.window.get_size() * 3 / 2;
-            while let Some(waiting) = self.queue.pop_oldest(&self.meter, key, last_sequence) {
-                match is_refused || !self.has_cancel_capacity() {
-                    true => self.refuse_queued(&waiting, lane),
-                    false => self.release_request(now, waiting, Lane::Normal),
+            while is_refused || self.has_cancel_capacity() {
+                match self.queue.pop_oldest(&self.meter, key, last_sequence) {
+                    Some(waiting) if is_refused => self.refuse_queued(&waiting, lane),
+                    Some(waiting) => self.release_request(now, waiting, Lane::Normal),
+                    None => break,
                 }
+            }
+            if self.queue.find_last_predecessor(&cancel).is_some() {
+                return self.queue_request(now, cancel);
             }
         }
         self.release_request(now, cancel, Lane::Normal);
     }
 
-    fn queue_request(&mut self, now: MonotonicTime, waiting: WaitingRequest, is_urgent: bool) {
-        self.queue.push_request(&self.meter, waiting, is_urgent);
+    fn queue_request(&mut self, now: MonotonicTime, waiting: WaitingRequest) {
+        self.queue.push_request(&self.meter, waiting);
         for (lane, max_work) in
             [(Lane::Normal, MAX_NORMAL_QUEUE_WORK), (Lane::Excess, MAX_EXCESS_QUEUE_WORK)]
         {
@@ -364,14 +366,14 @@ impl Admission {
     pub fn expire_requests(&mut self, now: MonotonicTime) {
         let is_sustained = self.is_overload_sustained(now);
         let max_wait_us = if is_sustained { SUSTAINED_WAIT_US } else { MAX_WAIT_US };
-        if is_sustained && self.queue.get_lane_work(Lane::Normal) > 0 {
-            self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
-        }
         for (key, lane, received_at) in self.queue.refresh_flows(&self.meter) {
             while now.get_us_since(received_at) > max_wait_us
                 && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
             {
                 self.refuse_queued(&waiting, lane);
+                if is_sustained && lane == Lane::Normal {
+                    self.overloaded_until = now.add_us(OVERLOAD_MEMORY_US);
+                }
             }
         }
         self.release_queued(now);

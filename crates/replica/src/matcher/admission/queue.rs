@@ -9,13 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bexley_types::{ClientOrderId, MonotonicTime, Request};
 
-use super::{
-    FlowKey, Lane, WaitingRequest,
-    meter::{Standing, UsageMeter},
-};
-
-/// A flow with a waiting cancel ranks like one with a quarter of its use.
-const CANCEL_LEVEL_DISCOUNT: u32 = 2;
+use super::{FlowKey, Lane, WaitingRequest, meter::UsageMeter};
 
 /// A lane, a level and an arrival sequence.
 type Rank = (Lane, u32, u64);
@@ -25,21 +19,6 @@ struct Flow {
     /// With their arrival sequences.
     requests: VecDeque<(u64, WaitingRequest)>,
     work: usize,
-    /// The last cancel that waits only because it must follow the flow's earlier requests.
-    urgent_sequence: Option<u64>,
-}
-
-impl Flow {
-    fn compute_rank(&self, standing: Standing) -> Option<Rank> {
-        let &(sequence, _) = self.requests.front()?;
-        let penalty =
-            if self.urgent_sequence >= Some(sequence) { 0 } else { CANCEL_LEVEL_DISCOUNT };
-        Some((
-            standing.select_lane(self.work),
-            standing.compute_level(self.work) + penalty,
-            sequence,
-        ))
-    }
 }
 
 #[derive(Default)]
@@ -80,7 +59,10 @@ impl FairQueue {
             flow
         });
         let output = update(&mut flow);
-        if let Some(rank) = flow.compute_rank(meter.get_standing(key.account)) {
+        if let Some(&(sequence, _)) = flow.requests.front() {
+            let standing = meter.get_standing(key.account);
+            let rank =
+                (standing.select_lane(flow.work), standing.compute_level(flow.work), sequence);
             *self.get_lane_work_mut(rank.0) += flow.work;
             self.ranking.insert(rank, key);
             self.flows.insert(key, (rank, flow));
@@ -92,14 +74,13 @@ impl FairQueue {
         if lane == Lane::Normal { &mut self.normal_work } else { &mut self.excess_work }
     }
 
-    pub fn push_request(&mut self, meter: &UsageMeter, waiting: WaitingRequest, is_urgent: bool) {
+    pub fn push_request(&mut self, meter: &UsageMeter, waiting: WaitingRequest) {
         let (key, sequence) = (waiting.get_flow_key(), self.next_sequence);
         self.next_sequence += 1;
         self.named_orders
             .extend(iter_order_ids(&waiting.signed.request).map(|id| (key, id, sequence)));
         self.update_flow(meter, key, |flow| {
             flow.work += waiting.estimate_work();
-            flow.urgent_sequence = flow.urgent_sequence.max(is_urgent.then_some(sequence));
             flow.requests.push_back((sequence, waiting));
         });
     }
@@ -166,8 +147,9 @@ impl FairQueue {
 
     /// Ranks every flow again, because debts drain. Returns each with its lane and oldest arrival.
     pub fn refresh_flows(&mut self, meter: &UsageMeter) -> Vec<(FlowKey, Lane, MonotonicTime)> {
-        let has_stale_rank = |(key, (rank, flow)): &(&FlowKey, &(Rank, Flow))| {
-            flow.compute_rank(meter.get_standing(key.account)) != Some(*rank)
+        let has_stale_rank = |(key, ((lane, level, _), flow)): &(&FlowKey, &(Rank, Flow))| {
+            let standing = meter.get_standing(key.account);
+            (standing.select_lane(flow.work), standing.compute_level(flow.work)) != (*lane, *level)
         };
         let stale_keys: Vec<_> =
             self.flows.iter().filter(has_stale_rank).map(|(key, _)| *key).collect();

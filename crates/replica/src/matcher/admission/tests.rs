@@ -142,26 +142,14 @@ impl TestMatcher {
 fn a_cancel_overtakes_queued_orders_but_follows_the_one_that_it_names() {
     let mut matcher = TestMatcher::new();
     let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
-    let other_id = matcher.send_actions(FLOODER, vec![create_amend(0)]);
-    let actions = [1, 2].map(create_amend).into_iter().chain([0, 2].map(create_cancel));
-    let actions = actions.chain([CANCEL_ALL, create_amend(4)]);
+    let actions = [1, 2, 3].map(create_amend).into_iter().chain([0, 2].map(create_cancel));
     let ids: Vec<_> = actions.map(|action| matcher.send_actions(TRADER, vec![action])).collect();
-    assert_eq!(matcher.take_released_ids(), [ids[2]]);
+    assert_eq!(matcher.take_released_ids(), [ids[3], ids[0], ids[1], ids[4]]);
+    let [cancel_all, last] =
+        [CANCEL_ALL, create_amend(4)].map(|it| matcher.send_actions(TRADER, vec![it]));
+    assert_eq!(matcher.take_released_ids(), [ids[2], cancel_all]);
     matcher.admission.finish_work(START, work);
-    assert_eq!(matcher.take_released_ids(), [ids[0], ids[1], ids[3], ids[4], other_id, ids[5]]);
-}
-
-#[test]
-fn cancels_do_not_keep_the_heaviest_account_from_being_refused_first() {
-    let mut matcher = TestMatcher::new();
-    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
-    let id = matcher.send_actions(TRADER, vec![create_amend(0)]);
-    for _ in 0..200 {
-        matcher.send_actions(MAKER, vec![create_amend(0); 256]);
-        matcher.send_actions(MAKER, vec![CANCEL_ALL]);
-    }
-    let refusals = matcher.take_refusals();
-    assert!(!refusals.is_empty() && refusals.iter().all(|(refused_id, _)| *refused_id != id));
+    assert_eq!(matcher.take_released_ids(), [last]);
 }
 
 #[test]
@@ -328,7 +316,9 @@ fn the_window_covers_the_round_trip_and_a_bounded_queue() {
 #[test]
 fn large_slow_blocks_shrink_the_window_and_do_not_become_the_base_latency() {
     let (mut window, mut now) = (Window::default(), START);
-    // A stall, and then blocks that each take the whole window, at 20 µs for each action.
+    // A calm batch, a stall, and then blocks that each take the whole window, at 20 µs for each action.
+    window.record_batch(now, 10_000, 1, 1, false);
+    now = now.add_us(SECOND_US);
     window.record_batch(now, SECOND_US, 1, 1, false);
     let mut work = 20_000;
     for _ in 0..5_000 {
@@ -337,7 +327,7 @@ fn large_slow_blocks_shrink_the_window_and_do_not_become_the_base_latency() {
         window.record_batch(now, latency_us, work, work, true);
         work = window.get_size();
     }
-    assert!(work < 4_000, "{work}");
+    assert!(work < 6_000, "{work}");
 }
 
 #[test]

@@ -14,18 +14,21 @@ const OVERLOAD_DELAY_TARGET_US: u64 = 25 * MILLISECOND_US;
 /// Twelve such windows carry 60,000 actions/s at a latency 100 ms above the target.
 pub(super) const MIN_WINDOW_WORK: usize = 512;
 const LATENCY_PERIOD_US: u64 = 500 * MILLISECOND_US;
+/// More periods with a small window than one stall spans.
+const MIN_SMALL_PERIOD_COUNT: u64 = 4;
 /// One period raises the base latency by at most a quarter and this.
 const BASE_STEP_US: u64 = 5 * MILLISECOND_US;
 
 /// The latency without a queue: the lowest mean of a period.
 ///
 /// It rises only on evidence that the log is slower without load: toward the mean while the matcher
-/// uses about the least window, and toward the lowest sample since it last used a small one. A stall
+/// uses about the least window, and toward the lowest sample since it kept to a small one. A stall
 /// or other matchers' queues look the same for a moment, so it rises in steps.
 #[derive(Default)]
 struct BaseLatency {
     estimate_us: u64,
-    lowest_us: u64,
+    lowest_us: Option<u64>,
+    small_period_count: u64,
     period_ends_at: MonotonicTime,
     period_lowest_us: Option<u64>,
     sample_count: usize,
@@ -45,17 +48,23 @@ impl BaseLatency {
         }
         let mean_us = self.latency_sum_us / self.sample_count as u64;
         let mean_window = self.window_sum / self.sample_count;
-        let lowest_us = match mean_window <= 2 * MIN_WINDOW_WORK {
-            true => period_lowest_us,
-            false => period_lowest_us.min(self.lowest_us),
-        };
+        let is_small = mean_window <= 2 * MIN_WINDOW_WORK;
+        let small_period_count = if is_small { self.small_period_count + 1 } else { 0 };
+        let earlier_us = self.lowest_us.filter(|_| small_period_count < MIN_SMALL_PERIOD_COUNT);
+        let lowest_us = period_lowest_us.min(earlier_us.unwrap_or(u64::MAX));
         let max_us = match mean_window <= MIN_WINDOW_WORK * 3 / 2 {
             true => mean_us,
             false => lowest_us.max(self.estimate_us).min(mean_us),
         };
         let estimate_us = (self.estimate_us * 5 / 4 + BASE_STEP_US).min(max_us);
         let period_ends_at = now.add_us(LATENCY_PERIOD_US);
-        *self = Self { estimate_us, lowest_us, period_ends_at, ..Self::default() };
+        *self = Self {
+            estimate_us,
+            lowest_us: Some(lowest_us),
+            small_period_count,
+            period_ends_at,
+            ..Self::default()
+        };
     }
 }
 
@@ -90,9 +99,9 @@ impl Window {
         self.completed_work += work;
         let delay_us = if is_overloaded { OVERLOAD_DELAY_TARGET_US } else { BUSY_DELAY_TARGET_US };
         let target_us = base_us + delay_us.max(base_us / 2);
-        // A block's results arrive together. Over less than a batch's latency, one large block would
-        // pass for a high throughput, and so cause the next large block.
-        let period_us = target_us.max(latency_us);
+        // A block's results arrive together. Over a fixed period, one large block would pass for a
+        // high throughput, and so cause the next. Below twice the target, that is left as slack.
+        let period_us = target_us.max(latency_us / 2);
         while let Some((_, expired_work)) =
             self.completions.pop_front_if(|(at, _)| now.get_us_since(*at) >= period_us)
         {
