@@ -33,6 +33,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [fair-admission](fair-admission.md) | Allowances, and who is refused under overload |
 | [calls-that-execute-nothing](calls-that-execute-nothing.md) | Limiting refusals and replays, and shares of common queues |
 | [bounded-removals](bounded-removals.md) | Bounding `cancel_all` and sweeps per block |
+| [flood-latency](flood-latency.md) | Why five floods raised honest latency |
+| [cancels-under-overload](cancels-under-overload.md) | The queues that delay a cancel |
 
 ## Consensus and cryptography
 

@@ -1,0 +1,51 @@
+# Five floods that raised honest latency
+
+## Problem
+
+With a machine for each matcher, five floods of `scripts/scenario flood` raised other accounts' ack p99 above 1.5 times calm
+([the runs](calls-that-execute-nothing.md#results)). Only the cause of `mass-cancels` was known.
+
+## Method
+
+`--size full --validators 4 --pin-nodes` on one 32-core virtual machine. 12 matchers then have 2 cores each and are about two thirds busy
+in calm, so any processor time shows. 4 matchers have 6 cores each. A new `control` sends almost nothing, and the scenario prints each
+second's slowest ack. Each figure is one run: the direct path's p99 over the calm one.
+
+| | 12 matchers, `19c09d5` | 4 matchers, `19c09d5` | 12 matchers, after all changes, on a busy host |
+|---|--:|--:|--:|
+| Calm p99 | 33 to 38 ms | 13 ms | 38 ms |
+| `control` | 1.00 | 1.19 | |
+| `idle-iocs` | 1.11 | 1.15 | |
+| `invalid-signatures` | 2.09 | 1.27 | 1.60 |
+| `account-views` | 1.32 | 1.21 | |
+| `colluding-orders` | 2.10 | 1.59 | 3.71 |
+| `mass-cancels` | 1.52 | 1.58 | 1.60 |
+
+`19c09d5` has the first version of [bounded removals](bounded-removals.md), in the development profile. The last column is a release build whose cores waited
+68 s for their host, against 4 s in the first, so it shows no gain and no loss. [Performance](../docs/performance.md#floods) has the latest run.
+
+## Causes
+
+- **`idle-iocs` and `invalid-signatures`: most likely the measurement.** Both were single stalls: 147 ms about 52 s into a run, 284 ms at about 104 s,
+  and here 126 ms at about 52 s. The honest client kept its samples in a vector under a lock, which doubled at just those times. In a different
+  position of the list, `idle-iocs` had no stall. The samples are now in a tree. I first suspected the release of paused connections, and checkpoints.
+- **`account-views`: the shared link.** On loopback it passes with no change. Its 650 answers of 0.5 MB a second had shared the honest
+  client's link. A node still sends one address up to 50 MB/s.
+- **`mass-cancels`: removals in the ack's block.** Bounding them to 2,048 a block gave the first two columns. Later blocks now remove 512, and a
+  large `cancel_all` gets no free removals.
+- **`colluding-orders`: a steady delay, not fully explained.** The median ack rose from 21 to 35 ms with 12 matchers. Each matcher had a window of
+  its own for accounts above their allowance, so together they added 118,000 units a second. Each now slows down by what it sees of the others'
+  in the log. That gave 78,000 with 12 matchers, where the formula predicts 41,000, and 41,000 instead of 92,000 with 4. The median did not
+  improve with 12, so refusing 7,000 calls a second may cost more than executing the rest. That was not measured.
+
+One bucket for all matchers would be exact, but they would all release at the moment that it opens, in one block. It was not built.
+
+## Many sessions of one address
+
+`fuzz/probe-limits` now opens 3,000 sessions from one address, and each sends 16,384 empty frames.
+
+| | Another address's answer | Peak memory |
+|---|--:|--:|
+| A connection paused only after its whole buffer | Over 20 s | |
+| It pauses at its next frame | 0.01 s | 2,789 MiB of decoded frames |
+| And it is closed if more than 512 frames wait | 0.05 s | 147 MiB |
