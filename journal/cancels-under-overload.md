@@ -13,9 +13,9 @@ offered 120,000/s. Both sides logged their queues. These are single runs on a lo
 | | Acked a second | Cancel ack p50; p99 | Missed cancels |
 |---|--:|--:|--:|
 | Before | 8,000 | 8,978 ms; miss | 29,901 |
-| The SDK's changes (`568a824`) | 29,000 | 451; 2,048 | 0 |
+| The SDK's changes (`55288dd`) | 29,000 | 451; 2,048 | 0 |
 | And a strict window, in its first form | 37,000 | 220; 397 | 0 |
-| The strict window of `26c3aab`, at a load average of 270 | 19,000 | 516; 7,307 | 0 |
+| The strict window of `13bd907`, at a load average of 270 | 19,000 | 516; 7,307 | 0 |
 
 1. **The SDK collapsed while the matchers were idle.** Once every link had timed out, its whole backlog became started requests, up to 540,000. Every
    tick and every change of a link visits those, so it stopped reading answers, and the links timed out again. New requests now stay in the backlog while 16,384 await a resend.
@@ -40,10 +40,10 @@ So no order of service meets 100 ms below about 350,000/s.
 
 ## What failed
 
-`26c3aab` kept the pipeline at one window, and ranked a flow with a waiting cancel ahead in the queue instead. Its window followed the target exactly, and an overload stayed
+`13bd907` kept the pipeline at one window, and ranked a flow with a waiting cancel ahead in the queue instead. Its window followed the target exactly, and an overload stayed
 sustained while any queue remained. One run each: release builds, 4 matchers on 4 cores each, no IFMA, on a host that withheld up to a quarter of the time.
 
-| | Before | `26c3aab` | With a 50 ms target |
+| | Before | `13bd907` | With a 50 ms target |
 |---|--:|--:|--:|
 | `bursty`: cancel ack p99; final p99 | 434; 1,016 | 938; 1,319 | 655; 1,147 |
 | `fill-heavy` at 150,000/s: refused | 0 | 200,243 | |

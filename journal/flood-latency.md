@@ -11,7 +11,7 @@ With a machine for each matcher, five floods of `scripts/scenario flood` raised 
 in calm, so any processor time shows. 4 matchers have 6 cores each. A new `control` sends almost nothing, and the scenario prints each
 second's slowest ack. Each figure is one run: the direct path's p99 over the calm one.
 
-| | 12 matchers, `19c09d5` | 4 matchers, `19c09d5` | 12 matchers, after all changes, on a busy host |
+| | 12 matchers, `b6f5e08` | 4 matchers, `b6f5e08` | 12 matchers, after all changes, on a busy host |
 |---|--:|--:|--:|
 | Calm p99 | 33 to 38 ms | 13 ms | 38 ms |
 | `control` | 1.00 | 1.19 | |
@@ -21,7 +21,7 @@ second's slowest ack. Each figure is one run: the direct path's p99 over the cal
 | `colluding-orders` | 2.10 | 1.59 | 3.71 |
 | `mass-cancels` | 1.52 | 1.58 | 1.60 |
 
-`19c09d5` has the first version of [bounded removals](bounded-removals.md), in the development profile. The last column is a release build whose cores waited
+`b6f5e08` has the first version of [bounded removals](bounded-removals.md), in the development profile. The last column is a release build whose cores waited
 68 s for their host, against 4 s in the first, so it shows no gain and no loss. [Performance](../docs/performance.md#floods) has the latest run.
 
 ## Causes
@@ -35,7 +35,7 @@ second's slowest ack. Each figure is one run: the direct path's p99 over the cal
   large `cancel_all` gets no free removals.
 - **`colluding-orders`: a steady delay, not fully explained.** The median ack rose from 21 to 35 ms with 12 matchers. Each matcher had a window of
   its own for accounts above their allowance, so together they added 118,000 units a second. Each now slows down by what it sees of the others'
-  in the log. That gave 78,000 with 12 matchers, where the formula predicts 41,000, and 41,000 instead of 92,000 with 4. The median did not
+  in the log. That gave 78,000 with 12 matchers, where the formula predicts 41,000, and 41,000 to 53,000 instead of 92,000 with 4. It also slows honest bulk: the scenario's 900,000 orders take about 34 s to place, where they took under 10. The median did not
   improve with 12, so refusing 7,000 calls a second may cost more than executing the rest. That was not measured.
 
 One bucket for all matchers would be exact, but they would all release at the moment that it opens, in one block. It was not built.
