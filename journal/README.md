@@ -100,6 +100,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [settlement-ahead-of-the-proposal](settlement-ahead-of-the-proposal.md) | Executing batches before their block, and what did not shorten a view or a checkpoint |
 | [validator-cost-per-block](validator-cost-per-block.md) | What a block costs a validator, and what was taken off it |
 | [slow-validators](slow-validators.md) | Why slow validators do not lead, and how they keep up |
+| [matcher-restart](matcher-restart.md) | Where a restart spends its time, and why a rotation left orders without an ack |
 | [catch-up-under-load](catch-up-under-load.md) | Why a restarted matcher stayed behind |
 | [runs-against-0.1.0](runs-against-0.1.0.md) | Alternating runs against release 0.1.0, and under stress |
 | [release-0.1.0-runs](release-0.1.0-runs.md) | The runs behind the figures of release 0.1.0 |

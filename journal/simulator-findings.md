@@ -29,6 +29,7 @@ A seed reproduces a bug only on a commit before its fix, because every change mo
 | 1110008098, 1110019168 | Trading never resumes after a forced closure and a restart of more than `f` matchers. | They had a settlement snapshot from after the book start, and had only hashed the start's order log state. In the second seed, the members that had stored a state restarted exactly at it, and so served no tip. | See [book-start-durability.md](book-start-durability.md). |
 | 1010066156 | After a power loss and the destruction of the new set, a sealed backlog never settles. | The old members signed the seal with its last block unsynced. All seven surviving matchers stayed one block short, and held a certificate without its batch. | An old member signs only once its disk holds the block and the certificates. |
 | 1300011208 | The order log never commits again, and a final block with its acked orders is lost. | A power loss took the block from every block log, and a validator change from the matchers' settlement chains. So its embedded settlement block failed its check and was discarded, and the next compaction of the vote log omitted the now incomplete block. | A compaction copies a block exactly as it was logged. |
+| 522 with `--rotate-validators`, and by their traces 1310016103, 1310028115 and 1310037055 | A restarted archive never repairs a block. | Its replay, newly on the executor's thread, committed the last blocks of two validator epochs before it executed the first. It paired the first change with the second proof, and then refused every block between them. | A replay commits nothing after an epoch's last block until that block has executed. |
 
 Each row from 910063319 on has a test that fails without the fix. A first scripted test for 970013281 passed without the fix. The
 present one stops the archive once it knows the schedule, and erases the blocks of the set after the next.
@@ -193,6 +194,7 @@ member that has promised nothing can still lose that block, and then stops count
 **Seed 1310001071 was a mistake of the simulated network.** A paused node's inputs were scheduled again for the end of the pause. When a
 second fault extended it, the older inputs were scheduled behind newer ones, so a link's loss arrived after its return. Three honest validators
 then skipped each other as unreachable for good. The transport reports a link's changes in order, so a paused process now has one queue.
+In seeds 1310046962 and 1310063872, the validators split in the same way, along a partition during an extended pause.
 
 ## Known gaps
 

@@ -25,7 +25,7 @@ impl<A: Application> Chain<A> {
 
     /// Decodes the next stored blocks for the executor's jobs, which run meanwhile.
     pub fn poll_startup(&mut self, context: &mut Context<'_>, application: &mut A) {
-        while self.is_starting() && self.count_queued_blocks() < MAX_QUEUED_REPLAY_BLOCK_COUNT {
+        while self.is_starting() && self.count_queued_blocks() < self.get_replay_queue_limit() {
             if !self.replay_next_block(context, application) {
                 break;
             }
@@ -33,6 +33,11 @@ impl<A: Application> Chain<A> {
         if self.count_queued_blocks() == 0 || !self.state.is_intact() {
             self.finish_startup(context, application);
         }
+    }
+
+    /// As outside a replay, the application executes an epoch's last block before the next commit.
+    fn get_replay_queue_limit(&self) -> u64 {
+        if self.state.get_header().ends_epoch() { 1 } else { MAX_QUEUED_REPLAY_BLOCK_COUNT }
     }
 
     /// Executes the remaining stored blocks on this thread.

@@ -120,3 +120,24 @@ fn matchers_keep_the_logged_blocks_whose_validators_they_forgot() {
         nodes.into_iter().for_each(|node| simulation.deploy_node(node));
     });
 }
+
+/// The last blocks of both epochs fit in the replay's queue.
+#[test]
+fn a_matcher_that_replays_two_handovers_accepts_the_blocks_between_them() {
+    run_script(false, |simulation| {
+        let (second_archive, tier) = (simulation.add_matchers()[0], Tier::OrderLog);
+        simulation.deploy_node(second_archive);
+        simulation.archives.insert(tier, vec![second_archive, ARCHIVE]);
+        simulation.scenario.replica.settlement.snapshot_stride = u64::MAX;
+        simulation.activate_newest_rules();
+        simulation.replace_validators();
+        simulation.replace_validators();
+        simulation.advance_time(15 * SECOND_US);
+        simulation.restart_nodes(&[ARCHIVE]);
+        simulation.advance_time(SECOND_US);
+        let heights = simulation.nodes[ARCHIVE].disk.list_block_ranges(tier).remove(0);
+        for height in (heights.start.0..heights.end.0 / 2).map(BlockHeight) {
+            simulation.nodes[ARCHIVE].disk.lock_contents().damage_block(tier, height);
+        }
+    });
+}
