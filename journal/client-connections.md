@@ -82,3 +82,14 @@ runs of 20 s in the release profile. Only the runs with 10,008 connections had t
 | 10,008 | 218, 156, 169 | 205, 158, 167 | 305, 236, 253 | 1.31, 1.49, 1.75 |
 
 That misses the target of 1.3. The load generator shared its cores with all 28 nodes.
+
+A second series pinned the load generator to 6 cores and the nodes to the other 26, with 4 validators. The host took cores away from
+the machine in three of its six runs, so it does not decide the target.
+
+| Connections | Final p99 | Seconds that the cores waited for the host | Matchers' client threads, cores | Generator's network threads, cores | TCP segments/s |
+|--:|---|---|---|---|---|
+| 12 | 139, 264, 276 | 2, 27, 80 | 0.6 to 1.1 | 0.7 to 1.0 | 29,000 to 66,000 |
+| 10,008 | 171, 737, 191 | 0, 104, 3 | 2.8 to 3.2 | 3.2 to 4.0 | 180,000 to 189,000 |
+
+The undisturbed runs give 1.23 and 1.38. The connections cost three packets a request, and so about 2 cores on the 12 matchers together
+and 2.5 in the generator, on a machine where signature checks without AVX-512 IFMA already took 12. Nothing was changed for that.

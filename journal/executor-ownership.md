@@ -65,3 +65,6 @@ The executor is `c8b1e28`, and the components are `0a3a7cc`. 500 and 1,500 simul
 The changed timing exposed a race in one scripted test, whose simulated operator could restart the nodes
 that the script had just stopped. Speed was not measured: a settlement proposal now takes one more thread
 hop, and an order that only the engine can judge holds later ones until the executor answers.
+
+The wait of a read was measured later, by `scripts/interface-benchmark`, in one run of 300 reads beside 20,000 actions a second. An order
+lookup on a matcher took 1.4 ms at p50 and 3.8 at p99, against 0.6 and 2.3 for its status, which needs no executor. Reads stay on the executor.
