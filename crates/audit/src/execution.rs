@@ -19,10 +19,9 @@ use super::{
 pub struct ExecutionChecker {
     ledger: Ledger,
     verifier: SignatureVerifier,
-    start_height: BlockHeight,
-    /// From `published_height` on.
+    /// From the height of `published` on.
     checkpoint_roots: BTreeMap<BlockHeight, Digest>,
-    published_height: BlockHeight,
+    published: Option<Checkpoint>,
     checkpoint_count: u64,
 }
 
@@ -32,9 +31,8 @@ impl ExecutionChecker {
         Self {
             verifier: SignatureVerifier::new(NativeCrypto::new_shared(), *ledger.get_chain_id()),
             ledger,
-            start_height: header.height,
             checkpoint_roots: [(header.height, root)].into(),
-            published_height: header.checkpoints.published.map_or(BlockHeight(0), |it| it.height),
+            published: header.checkpoints.published,
             checkpoint_count: 0,
         }
     }
@@ -58,7 +56,7 @@ impl ExecutionChecker {
                 .insert(header.height, compute_checkpoint_root(header, &self.ledger));
         }
         let Some(Checkpoint { height, root }) = header.checkpoints.published else { return Ok(()) };
-        if height < self.start_height && height == self.published_height {
+        if header.checkpoints.published == self.published {
             return Ok(());
         }
         self.checkpoint_roots.retain(|other, _| *other >= height);
@@ -68,8 +66,8 @@ impl ExecutionChecker {
             Checkpoint,
             "height {height} has root {root}, not {expected:?}"
         );
-        self.checkpoint_count += u64::from(height > self.published_height);
-        self.published_height = height;
+        self.checkpoint_count += 1;
+        self.published = header.checkpoints.published;
         Ok(())
     }
 }

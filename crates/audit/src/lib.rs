@@ -3,6 +3,8 @@
 //! It trusts only the genesis header. The epoch rules, the sequences and the balances are
 //! recomputed without the ledger's code, so a ledger bug that every validator shares is found too.
 
+#[cfg(test)]
+mod archive_tests;
 mod bookkeeping;
 mod chain;
 mod epochs;

@@ -339,6 +339,8 @@ fn checks_checkpoint_roots() {
     });
     assert!(genuine.passed && genuine.checkpoint_count == 1, "{genuine}");
     assert_reported(&forged, Check::Checkpoint, "the stored checkpoint has root");
+    // A range that starts after a publication must notice that a later block changes its root.
+    fixture.commit_block(&[], &[]);
     edit_last_block(&mut fixture, &|state| {
         state.published = Some(Checkpoint { height, root: Digest::ZERO })
     });

@@ -6,7 +6,6 @@ mod statement;
 mod table;
 #[cfg(test)]
 mod tests;
-mod verified_chain;
 mod withdrawals;
 
 pub use actions::export_actions;

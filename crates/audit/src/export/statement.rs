@@ -6,17 +6,14 @@ use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_types::{
-    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, Checkpoint, ExecutedTransaction,
-    FillId, ReceiptBatch, ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp,
+    AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, ExecutedTransaction, FillId,
+    ReceiptBatch, ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp,
     client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
-use super::{
-    table::{TableWriter, escape_formula, format_time},
-    verified_chain::VerifiedChain,
-};
-use crate::history::{CheckpointSource, list_archives};
+use super::table::{TableWriter, escape_formula, format_time};
+use crate::history::{ChainReader, CheckpointSource, VerifiedChain, list_archives};
 
 const HEADER: &str = "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,\
                       deposit_sequence,payout_sequence,reference";
@@ -153,18 +150,21 @@ pub fn export_statement(
     let source =
         CheckpointSource::new(cluster, list_archives::<ReceiptBatch>(cluster, BlockHeight(0))?);
     let start = source.restore_published_state(find_height_before(&source, from)?)?;
-    let mut chain = VerifiedChain::resume(&source.archives, &start, "Exporting the statement")?;
-    let checkpoint = Some(Checkpoint { height: start.header.height, root: start.compute_root() });
-    let mut is_start_verified = start.header.height == BlockHeight(0);
+    let is_before_period = |timestamp| from.is_some_and(|from| !is_reached(timestamp, from));
+    let BlockHeader { height, timestamp, .. } = start.header;
+    ensure!(
+        height == BlockHeight(0) || is_before_period(timestamp),
+        "the checkpoint of height {height} is not before the period"
+    );
+    let blocks = ChainReader::open_range(&source.archives, height, source.archives[0].height);
+    let mut chain = VerifiedChain::resume(&start, blocks.with_progress("Exporting the statement"))?;
     let (mut ledger, mut has_later_block) = (start.ledger, false);
     while let Some(block) = chain.read_block()? {
-        let BlockHeader { height, timestamp, checkpoints, .. } = *block.block.get_header();
-        let is_before_period = from.is_some_and(|from| !is_reached(timestamp, from));
-        is_start_verified |= is_before_period && checkpoints.published == checkpoint;
+        let BlockHeader { height, timestamp, .. } = *block.block.get_header();
         has_later_block = to.is_some_and(|to| is_reached(timestamp, to));
         if has_later_block {
             break;
-        } else if !is_before_period {
+        } else if !is_before_period(timestamp) {
             statement.write_opening_balances(&ledger)?;
         }
         (ledger.apply_finalized_block(&block))
@@ -172,7 +172,6 @@ pub fn export_statement(
         statement.write_changes(&ledger, &block)?;
     }
     chain.verify_finality()?;
-    ensure!(is_start_verified, "no block before the period publishes the first checkpoint");
     let last_time = format_time(ledger.get_timestamp())?;
     ensure!(
         to.is_none() || has_later_block,

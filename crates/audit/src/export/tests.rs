@@ -4,10 +4,8 @@ use bexley_crypto::NativeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, order_log::create_request};
 use bexley_types::*;
 
-use super::{
-    actions::{convert_action, list_executed_actions},
-    verified_chain::VerifiedChain,
-};
+use super::actions::{convert_action, list_executed_actions};
+use crate::history::VerifiedChain;
 
 fn create_cancel(id: u64) -> Action {
     Action::Cancel { client_order_id: ClientOrderId(id), market: MarketId(0) }

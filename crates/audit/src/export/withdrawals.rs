@@ -9,10 +9,8 @@ use bexley_types::{
     Withdrawal, WithdrawalProof,
 };
 
-use super::{
-    table::{TableWriter, escape_formula, format_time},
-    verified_chain::VerifiedChain,
-};
+use super::table::{TableWriter, escape_formula, format_time};
+use crate::history::VerifiedChain;
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
                       payout_sequence,status,resolution_height,reference";

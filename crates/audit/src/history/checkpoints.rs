@@ -13,7 +13,7 @@ use bexley_types::{
     merkle::{MerkleTree, hash_leaf},
 };
 
-use super::{Archive, ChainReader, load_genesis_ledger};
+use super::{Archive, ChainReader, VerifiedChain, load_genesis_ledger};
 
 /// The state after the block `header`.
 #[derive(Clone)]
@@ -84,6 +84,8 @@ impl<'a> CheckpointSource<'a> {
             let files = files.into_iter().flatten().flatten();
             snapshots.extend(files.map(|(height, path)| (height, Snapshot::Local(path))));
         }
+        // `compute_root` does not hash a genesis state. Only `load_genesis_ledger` verifies one.
+        snapshots.retain(|(height, _)| *height > BlockHeight(0));
         snapshots.sort_by_key(|(height, _)| *height);
         Self { cluster, archives, snapshots }
     }
@@ -106,12 +108,26 @@ impl<'a> CheckpointSource<'a> {
         Ok(blocks.next().context("the reader ended")??.block.get_header().clone())
     }
 
-    /// Returns the state whose root the block `height` publishes. The caller must verify the blocks
-    /// from that state up to `height`, and that the last of them publishes that root.
+    /// Returns the genesis state, or the state whose root the final block `height` publishes.
     pub fn restore_published_state(&self, height: BlockHeight) -> Result<LedgerState> {
         let published = self.read_header(height)?.checkpoints.published;
-        let Checkpoint { height, root } = published.context("the block publishes no checkpoint")?;
-        self.restore_state(height, Some(root))
+        let checkpoint = published.context("the block publishes no checkpoint")?;
+        let Checkpoint { height: start_height, root } = checkpoint;
+        let state = self.restore_state(start_height, Some(root))?;
+        if start_height == BlockHeight(0) {
+            return Ok(state);
+        }
+        let blocks = ChainReader::open_range(&self.archives, start_height, height);
+        let (mut chain, mut verified) = (VerifiedChain::resume(&state, blocks)?, None);
+        while let Some(block) = chain.read_block()? {
+            verified = block.block.get_header().checkpoints.published;
+        }
+        chain.verify_finality()?;
+        ensure!(
+            verified == Some(checkpoint),
+            "the final block {height} does not publish a checkpoint of height {start_height} with root {root}"
+        );
+        Ok(state)
     }
 
     /// Starts from the newest snapshot up to `height` that is readable and leads to `expected_root`,

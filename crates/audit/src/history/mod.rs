@@ -7,6 +7,7 @@ mod archive;
 mod checkpoints;
 mod holes;
 mod replay;
+mod verified_chain;
 
 use std::{
     sync::{
@@ -27,6 +28,7 @@ use bexley_types::{
 use indicatif::ProgressBar;
 pub use replay::{OrderLogReplay, load_genesis_ledger};
 
+pub(crate) use self::verified_chain::VerifiedChain;
 pub use self::{
     archive::{Archive, find_last_stored_block, list_archives},
     checkpoints::{CheckpointSource, LedgerState, compute_checkpoint_root},

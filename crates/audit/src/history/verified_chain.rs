@@ -9,11 +9,8 @@ use bexley_types::{
     BlockHeader, BlockHeight, Digest, GenesisHeader, ReceiptBatch, SettlementBlock,
 };
 
-use crate::{
-    chain::BlockChecker,
-    handovers::HandoverChecker,
-    history::{Archive, ChainReader, LedgerState},
-};
+use super::{ChainReader, LedgerState};
+use crate::{chain::BlockChecker, handovers::HandoverChecker};
 
 /// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
 /// that was read may be published before `verify_finality` has passed.
@@ -29,11 +26,10 @@ impl VerifiedChain<ChainReader<ReceiptBatch>> {
         Self::new(&cluster.genesis, ChainReader::open(cluster, BlockHeight(0), message)?)
     }
 
-    /// Reads the blocks after `start`. It is verified only once a later block publishes its root.
-    pub fn resume(archives: &[Archive], start: &LedgerState, message: &str) -> Result<Self> {
-        let blocks = ChainReader::open_range(archives, start.header.height, archives[0].height);
+    /// `blocks` follow `start`, which is verified only once one of them publishes its root.
+    pub fn resume(start: &LedgerState, blocks: ChainReader<ReceiptBatch>) -> Result<Self> {
         Ok(Self {
-            blocks: blocks.with_progress(message),
+            blocks,
             validators: HandoverChecker::from_ledger(&start.ledger)?,
             last_digest: start.header.compute_digest(),
             last_block: None,
