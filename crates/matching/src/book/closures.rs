@@ -44,8 +44,10 @@ impl OrderBooks {
             closed_count += order_count - previous.map_or(0, |previous| previous.order_count);
             if let Some(previous) = previous {
                 closure.request_expires_at = request_expires_at.max(previous.request_expires_at);
-                // An order whose cancel was acked must not become `Expired`.
-                if previous.status == OrderStatus::Cancelled {
+                // An order whose cancel was acked must not become `Expired`, and a call that closes
+                // no order changes no status.
+                if previous.status == OrderStatus::Cancelled || previous.order_count == order_count
+                {
                     closure.status = previous.status;
                 }
             }

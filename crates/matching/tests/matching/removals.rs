@@ -74,6 +74,19 @@ fn a_scheduled_cancel_and_a_request_remove_no_more_than_a_cancel_all() {
 }
 
 #[test]
+fn a_cancel_all_does_not_change_the_status_of_expired_orders() {
+    let mut exchange = create_full_account(RulesVersion::V2, ORDER_COUNT);
+    let operation = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) };
+    exchange.commit_command(ALICE, operation);
+    exchange.advance_settlement(1, &[], 0);
+    exchange.submit_action(ALICE, create_cancel(ORDER_COUNT)).unwrap_err();
+    assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Expired));
+    let result = exchange.submit_action(ALICE, CANCEL_ALL);
+    assert_eq!(result, Ok(ActionEffect::Cancelled { order_count: 0 }));
+    assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Expired));
+}
+
+#[test]
 fn a_sweep_beyond_the_blocks_budget_loses_its_remainder() {
     let [v1, v2] = [RulesVersion::V1, RulesVersion::V2];
     for (rules_version, order_count, is_cancelled, expected_counts) in [
