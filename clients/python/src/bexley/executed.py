@@ -83,6 +83,7 @@ _ISSUER = _define_struct(
 _EFFECTS = _define_variants(
     Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16], Withdrawn=[U64]
 )
+_DEPOSITED = _EFFECTS[1]
 _ERRORS = _define_variants(
     InvalidSignature=[],
     Unauthorized=[],
@@ -136,10 +137,10 @@ class ExecutedTransaction:
         if reason == "rejected":
             return bool(self.outcome.error.field_0 != _TRANSACTION_EXPIRED_CODE)
         if reason == "unknown_asset":
-            return not isinstance(transaction, SignedDeposit)
+            return not isinstance(transaction, (SignedDeposit, _ISSUER))
         return reason not in ("unauthorized", "sequence_used", "sequence_ahead")
 
     def get_credited_account(self) -> int | None:
-        if isinstance(self.outcome, Success) and isinstance(self.transaction, SignedDeposit):
+        if isinstance(self.outcome, Success) and isinstance(self.outcome.effect, _DEPOSITED):
             return int(self.outcome.effect.field_0)
         return None
