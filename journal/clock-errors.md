@@ -42,6 +42,22 @@ In the simulator, every trade settles within 4 s, which is the test's limit:
 | Validators restart at +1 h, and again when corrected | Over 60 s | No stall |
 | Matchers restart at +30 s or +1 h, and are corrected after 20 s | Stalled with the first two changes alone | Resumes with the correction |
 | Matchers start at +1 h while the validators are down | Not measured | **Still stalls** until a forced closure |
-| Both tiers start at +1 h, or keep it for over 60 s | Not measured | **Still stalls** for the hour. Not simulated. |
+| Both tiers start at +1 h, or keep it for over 60 s | Not measured | Stalled for the hour, until the change below |
 
 The cost is that a committee that was behind, and is corrected as a whole, follows up to 60 s later.
+
+## Both tiers ahead
+
+That case remained. A real cluster of 4 and 4 nodes reproduced it: started under `libfaketime` at +1 h and restarted without it, both
+chains ran on at half speed, and every order got `Expired`. Reading the admission rule again showed that the option "let clients sign
+with the log's time" needs no change in the nodes: a matcher already judges an expiry by the later of its clock and the log's time,
+and the backlog rule compares the two chains, which are ahead together.
+
+- The SDK reads a verified order log header while its newest settlement header is over 2 s ahead of the local clock. It counts on from
+  that at half speed. An old header only makes a request expire sooner.
+- Python cannot verify an order log header. It takes the gateway's claim, up to 60 s after the settlement header of a verified balance proof.
+- The SDK still waits for an ack by the local clock, for up to two minutes, so a `Timeout` is still after the expiry.
+- The adapter is unchanged. Binance defines `recvWindow` by the caller's clock, and at half speed the matchers would enforce twice that.
+
+With the same procedure, the commands and Python traded and withdrew at once after the restart. If only the order log is ahead, nothing
+prompts a client to read its header, and the remedy is still a forced closure.

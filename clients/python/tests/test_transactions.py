@@ -193,3 +193,14 @@ def test_repetition_by_nonce_reports_the_payment_that_executed(client, trader):
 def test_time_in_nanoseconds_is_refused(create_value):
     with pytest.raises(bexley.CodecError, match="in nanoseconds"):
         create_value(time.time_ns())
+
+
+def test_only_a_verified_block_moves_the_time_of_an_expiry(client, monkeypatch):
+    status, now = client.get_status(), bexley.UnixTime.now()
+    false_status = replace(status, log_time_us=now + bexley.DAY_US)
+    client.refresh_log_clock(false_status)
+    assert client.get_log_time() <= bexley.UnixTime.now()
+    # Both chains are now a day ahead of this machine.
+    monkeypatch.setattr(bexley.UnixTime, "now", lambda: now + -bexley.DAY_US)
+    client.refresh_log_clock(status)
+    assert status.log_time_us <= client.get_log_time() < now + bexley.DAY_US // 24

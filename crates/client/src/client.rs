@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     BookGeneration, ChainId, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SignedRequest,
+    Timestamp,
 };
 use tokio::sync::oneshot;
 
@@ -77,6 +78,12 @@ impl Client {
     /// Returns the ledger clock of a recent verified header. It does not count from 1970.
     pub fn get_ledger_time(&self) -> LedgerTime {
         self.directory.get_cached_ledger().ledger_clock
+    }
+
+    /// Returns the time from which to compute a request's or an order's expiry: this machine's, or
+    /// the order log's if both chains are ahead of that.
+    pub fn get_log_time(&self) -> Timestamp {
+        self.directory.log_clock.get_time()
     }
 
     /// Queues `request` without waiting, from any thread. The same bytes are retried until

@@ -24,6 +24,7 @@ use tokio::{
 use crate::{
     ClientError, ClientOptions, NodeConnection, NodeEndpoint, Verifier,
     heights::{AckedHeights, SeenHeight},
+    log_clock::LogClock,
     options::compute_failover_delay,
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Directory {
     pub settlement_height: SeenHeight,
     pub log_height: SeenHeight,
     pub acked_heights: AckedHeights,
+    pub log_clock: LogClock,
     pub verifier: Arc<Verifier>,
     pub addresses: RwLock<AddressBook>,
     pub matcher_set: watch::Sender<Arc<MatcherSet>>,
@@ -70,6 +72,7 @@ impl Directory {
             settlement_height: SeenHeight::default(),
             log_height: SeenHeight::default(),
             acked_heights: AckedHeights::default(),
+            log_clock: LogClock::default(),
             verifier: Arc::new(verifier),
             ledger_timestamp: AtomicU64::new(0),
             refresh_signal: Notify::new(),

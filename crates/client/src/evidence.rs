@@ -43,7 +43,7 @@ pub(crate) fn check_min_height(
 
 impl Directory {
     /// Returns `node`'s newest header of `tier`, verified and at or above `claimed`.
-    async fn fetch_final_header(
+    pub async fn fetch_final_header(
         &self,
         node: &NodeConnection,
         tier: Tier,
@@ -171,6 +171,7 @@ impl Directory {
         self.read_ledger().await?;
         self.refresh_addresses().await;
         self.sample_ledgers().await;
+        self.refresh_log_clock().await;
         Ok(())
     }
 
@@ -214,6 +215,7 @@ impl Directory {
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot refresh the matcher set"),
             }
+            self.refresh_log_clock().await;
         }
     }
 }

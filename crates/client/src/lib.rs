@@ -12,6 +12,7 @@ mod directory;
 mod error;
 mod evidence;
 mod heights;
+mod log_clock;
 mod options;
 mod queries;
 mod signing;

@@ -11,8 +11,8 @@ use bexley_types::{
 use tokio::sync::Mutex;
 
 use crate::{
-    AccountCredentials, Client, ClientError, SubmitError, error::match_response, get_wall_time,
-    sign_request, transactions::PendingCommands,
+    AccountCredentials, Client, ClientError, SubmitError, error::match_response, sign_request,
+    transactions::PendingCommands,
 };
 
 const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Trader {
             account: self.account,
             public_key: self.signer.get_public_key(),
             request_id: rand::random(),
-            expires_at: get_wall_time().add_us(lifetime_us),
+            expires_at: self.client.get_log_time().add_us(lifetime_us),
             actions,
         };
         sign_request(self.signer.as_ref(), self.client.get_chain_id(), request)

@@ -38,6 +38,10 @@ from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 # The gateway can learn of a failure before it has indexed the block.
 _FAILURE_PROOF_TIMEOUT_S = 5
+# A smaller lead of the order log's time leaves a request most of its lifetime.
+_MIN_LEAD_US = 2_000_000
+# How far a gateway's claim of that time may exceed the time of a verified settlement block.
+_MAX_UNVERIFIED_LEAD_US = 60_000_000
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
 
 _Result = TypeVar("_Result")
@@ -54,6 +58,7 @@ class Client:
         self._min_height = self._min_log_height = 0
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
+        self._log_clock = (0, time.monotonic())
         self.chain_id = self._verifier.chain_id
         urls = [gateway_url] if isinstance(gateway_url, str) else gateway_url
         self._gateways = Gateways(urls, self.chain_id, timeout_s)
@@ -65,6 +70,22 @@ class Client:
 
     def get_status(self) -> views.Status:
         return decode_json(views.Status, self.get_json("/status"))
+
+    def get_log_time(self) -> UnixTime:
+        """Returns the time from which to compute an expiry: the local one, unless both chains were
+        ahead of that at `refresh_log_clock`. They then advance at half speed."""
+        log_time, read_at = self._log_clock
+        return max(UnixTime.now(), UnixTime(log_time + (time.monotonic() - read_at) * 1e6 / 2))
+
+    def refresh_log_clock(self, status: views.Status) -> None:
+        """Needs a proof, or a false gateway could obtain requests that are valid much later."""
+        log_time = 0
+        if status.log_time_us > (min_time := UnixTime.now() + _MIN_LEAD_US):
+            proof = decode_json(views.Encoded, self.get_json("/accounts/0/proof")).borsh
+            block_time = self._run_verifier(lambda: self._verifier.verify_block_time(proof))
+            if block_time > min_time:
+                log_time = min(status.log_time_us, block_time + _MAX_UNVERIFIED_LEAD_US)
+        self._log_clock = (log_time, time.monotonic())
 
     def get_ledger_time(self) -> LedgerTime:
         """Returns the ledger clock, from which a lock deadline is computed."""
@@ -139,7 +160,7 @@ class Client:
                 ack = decode_json(views.RequestAck, self._call("/requests", encode_borsh(signed)))
             except GatewayError as error:
                 may_have_executed |= error.code in _AMBIGUOUS_ERROR_CODES
-                retry_at = UnixTime.now() + round(error.retry_after_s * 1e6)
+                retry_at = self.get_log_time() + round(error.retry_after_s * 1e6)
                 is_expired = retry_at > signed.request.expires_at
                 if is_expired or error.code not in TEMPORARY_ERROR_CODES:
                     if may_have_executed:

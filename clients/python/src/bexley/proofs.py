@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .codec import U16
+from .codec import U16, U32
 from .executed import ExecutedTransaction
 from .genesis import MatcherSet
 from .hashes import MerklePath
@@ -42,3 +42,20 @@ class TransactionProof:
     header: BlockHeader
     transactions: list[ExecutedTransaction]
     proof: FinalityProof
+
+
+@dataclass(frozen=True)
+class CheckpointHeader:
+    header: BlockHeader
+    path: MerklePath
+
+
+@dataclass(frozen=True)
+class BalanceProof:
+    protocol_version: U16
+    account: U32
+    header: BlockHeader
+    proof: FinalityProof
+    chunk: bytes
+    path: MerklePath
+    checkpoint_header: CheckpointHeader | None

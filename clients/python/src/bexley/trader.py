@@ -18,10 +18,10 @@ from .actions import (
     TimeInForce,
 )
 from .client import Client
-from .errors import ActionError, GatewayError
+from .errors import ActionError, BexleyError, GatewayError
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
-from .times import LedgerTime, UnixTime
+from .times import LedgerTime
 from .transactions import (
     ExpiringOperation,
     Lock,
@@ -53,18 +53,18 @@ class Trader:
     def __init__(self, client: Client, account: int, key: SigningKey) -> None:
         self.account = account
         self._client, self._key = client, key
-        self._book_generation = client.get_status().book_generation
+        self._read_status()
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
         self._operation_lock = threading.Lock()
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
-        """Signs 1 to 256 actions, with a random `request_id` and an expiry by the local clock."""
+        """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s."""
         request = Request(
             book_generation=self._book_generation,
             account=self.account,
             public_key=self._key.public_key,
             request_id=secrets.randbits(64),
-            expires_at=UnixTime.now() + _REQUEST_LIFETIME_US,
+            expires_at=self._client.get_log_time() + _REQUEST_LIFETIME_US,
             actions=actions,
         )
         signature = self._key.sign_value(SigningDomain.REQUEST, self._client.chain_id, request)
@@ -76,7 +76,7 @@ class Trader:
             return self._client.submit_request(self.sign_actions(actions)).results
         except GatewayError as error:
             if error.code in ("request_rejected", "outcome_unknown"):
-                self._refresh_book_generation()
+                self._refresh_status()
             raise
 
     def submit_action(self, action: Action) -> views.ActionResult:
@@ -182,7 +182,8 @@ class Trader:
     def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
         if self._client.get_json("/rules")["rules_version"] < _FIRST_RULES_VERSION_WITH_EXPIRY:
             return operation
-        return ExpiringOperation(UnixTime.now() + _COMMAND_LIFETIME_US, operation)
+        self._read_status()
+        return ExpiringOperation(self._client.get_log_time() + _COMMAND_LIFETIME_US, operation)
 
     def _sign_command(
         self, nonce: int, operation: OwnerOperation | ExpiringOperation
@@ -193,7 +194,12 @@ class Trader:
         )
         return SignedOwnerCommand(command, self._key.public_key, signature)
 
-    def _refresh_book_generation(self) -> None:
-        """Follows a restart of the books. A failure must not hide the error being handled."""
-        with contextlib.suppress(GatewayError):
-            self._book_generation = self._client.get_status().book_generation
+    def _refresh_status(self) -> None:
+        """Follows the books and the log's time. A failure must not hide the error being handled."""
+        with contextlib.suppress(BexleyError):
+            self._read_status()
+
+    def _read_status(self) -> None:
+        status = self._client.get_status()
+        self._book_generation = status.book_generation
+        self._client.refresh_log_clock(status)

@@ -14,7 +14,7 @@ from .executed import AnyTransaction, ExecutedTransaction, Failure
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes, hash_value
 from .headers import BatchRun, SettlementContent
-from .proofs import BatchExtract, BlockExtract, FillProof, TransactionProof
+from .proofs import BalanceProof, BatchExtract, BlockExtract, FillProof, TransactionProof
 from .receipts import (
     FeeRates,
     Fill,
@@ -127,6 +127,15 @@ class Verifier:
             validator_signer_count=validator_signer_count,
             validator_epoch=block.header.epoch,
         )
+
+    def verify_block_time(self, proof_bytes: bytes) -> int:
+        """Returns the timestamp of the final header in a balance proof, or raises `ProofError`."""
+        try:
+            block = decode_borsh(BalanceProof, proof_bytes)
+        except CodecError as error:
+            raise ProofError(str(error)) from error
+        self._validators.verify_finality(block.header, block.proof)
+        return block.header.timestamp
 
     def verify_transaction_proof(self, digest: bytes, proof_bytes: bytes) -> VerifiedTransaction:
         """Verifies the `proof` of `/v1/transactions/{digest}`, or raises `ProofError`."""

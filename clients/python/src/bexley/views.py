@@ -16,6 +16,7 @@ class Status:
     log_height: int
     log_settlement_height: int
     server_time_us: UnixTime64
+    log_time_us: UnixTime64
     ledger_clock_us: LedgerTime64
 
 

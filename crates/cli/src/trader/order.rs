@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Trader, get_wall_time};
+use bexley_client::{Client, Trader};
 use bexley_terminal::output::Output;
 use bexley_types::{
     ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
+    Timestamp,
 };
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
@@ -149,7 +150,7 @@ impl OrderCommand {
         let trader = self.options.create_trader(client);
         let order_count = match self.action {
             OrderAction::Place(options) => {
-                let order = options.into_order()?;
+                let order = options.into_order(client.get_log_time())?;
                 let effect = trader.await?.place_order(order).await;
                 return print_effect(order.client_order_id, effect, output);
             }
@@ -176,7 +177,7 @@ impl OrderCommand {
                 return output.print_result(&order, format_orders(&[order]));
             }
             OrderAction::ScheduleCancelAll { after_s, renew } => {
-                return schedule_cancel_all(&trader.await?, after_s, renew, output).await;
+                return schedule_cancel_all(client, &trader.await?, after_s, renew, output).await;
             }
             OrderAction::Cancel(order) => {
                 trader.await?.cancel_order(order.client_order_id, order.market).await.map(|()| 1)?
@@ -191,6 +192,7 @@ impl OrderCommand {
 }
 
 async fn schedule_cancel_all(
+    client: &Client,
     trader: &Trader,
     after_s: u32,
     renews: bool,
@@ -199,7 +201,7 @@ async fn schedule_cancel_all(
     const RENEWALS_PER_TIMEOUT: u32 = 4;
     ensure!(after_s > 0 || !renews, "--renew needs --after-s above 0");
     let compute_trigger =
-        || (after_s > 0).then(|| get_wall_time().add_us(u64::from(after_s) * SECOND_US));
+        || (after_s > 0).then(|| client.get_log_time().add_us(u64::from(after_s) * SECOND_US));
     let trigger_at = compute_trigger();
     trader.schedule_cancel_all(trigger_at).await?;
     let text = match after_s {
@@ -219,7 +221,7 @@ async fn schedule_cancel_all(
 }
 
 impl PlaceOptions {
-    fn into_order(self) -> Result<NewOrder> {
+    fn into_order(self, now: Timestamp) -> Result<NewOrder> {
         let is_gtc = self.time_in_force == TimeInForceOption::Gtc;
         ensure!(is_gtc || self.lifetime_s.is_none(), "--lifetime-s needs --time-in-force gtc");
         Ok(NewOrder {
@@ -235,7 +237,7 @@ impl PlaceOptions {
             time_in_force: match (self.time_in_force, self.lifetime_s) {
                 (TimeInForceOption::Gtc, None) => TimeInForce::Gtc,
                 (TimeInForceOption::Gtc, Some(lifetime_s)) => TimeInForce::GoodTillTime {
-                    expires_at: get_wall_time().add_us(u64::from(lifetime_s) * SECOND_US),
+                    expires_at: now.add_us(u64::from(lifetime_s) * SECOND_US),
                 },
                 (TimeInForceOption::Ioc, _) => TimeInForce::Ioc,
                 (TimeInForceOption::Fok, _) => TimeInForce::Fok,

@@ -18,6 +18,9 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::AbandonsRequests, response @ Response::Request(_)) => {
             *response = Response::Error(CallError::Unavailable { reason: "no quorum".into() });
         }
+        (Fault::ForgesTimestamps, Response::FinalHeader(tip)) => {
+            tip.header.timestamp = Timestamp::MAX;
+        }
         (Fault::ForgesGeneration, Response::Ledger(view)) => view.book_generation.0 += 1,
         (Fault::HidesRotation, Response::Ledger(view)) => {
             **view = state.chain.genesis.create_ledger().get_view();

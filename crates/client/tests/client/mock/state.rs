@@ -55,6 +55,8 @@ pub enum Fault {
     /// Reports the members of epoch 0 as those of the newest epoch.
     ForgesMatcherSet,
     ForgesGeneration,
+    /// Reports the latest possible time in its final headers.
+    ForgesTimestamps,
     /// Answers `GetLedger` with the genesis state.
     HidesRotation,
     /// Answers each request with `Unavailable`, as a matcher does that has already relayed it.
