@@ -143,3 +143,4 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [fault-findings](fault-findings.md) | Bugs that the black-box fault test found |
 | [money-review](money-review.md) | Two model reviews of the code that guards money |
 | [design-review](design-review.md) | A model review of layout, names and duplication |
+| [feature-review](feature-review.md) | A model review of where the features after 0.1.0 meet |
