@@ -26,38 +26,92 @@ use crate::{
     support::{TestCluster, Workspace, wait_until},
 };
 
-/// A fixture's genesis fixes its ports. Binding this one keeps concurrent test runs off them.
-const LOCK_ADDRESS: &str = "127.0.0.1:20100";
-
-#[test]
-fn opens_the_data_of_every_release() {
+/// A fixture's genesis fixes its ports. Binding the one below keeps concurrent test runs off them.
+fn lock_ports(lock_port: u16) -> TcpListener {
     let mut lock = None;
     wait_until("no other run uses the fixture's ports", || {
-        lock = TcpListener::bind(LOCK_ADDRESS).ok();
+        lock = TcpListener::bind(("127.0.0.1", lock_port)).ok();
         lock.is_some()
     });
+    lock.unwrap()
+}
+
+fn start_fixture(name: &str, fill_count: u64) -> TestCluster {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases");
-    let mut names = list_names(&directory);
-    names.retain(|name| name.as_encoded_bytes().ends_with(b".tar.gz"));
-    assert!(!names.is_empty(), "{} has no fixture", directory.display());
-    for name in names {
-        let test = extract_fixture(&directory.join(name));
-        test.cluster.manifest.nodes.iter().for_each(|node| check_node_alone(&test, node));
-        test.start_nodes(None);
-        check_ledger_and_book(&test);
-        check_gateway_history(&test);
-        check_adapter_and_trade(&test);
-        assert_eq!(test.call("audit --rematch")["fill_count"], 3);
-        check_upgrade(&test);
+    let test = extract_fixture(&directory.join(name));
+    test.cluster.manifest.nodes.iter().for_each(|node| check_node_alone(&test, node, fill_count));
+    test.start_nodes(None);
+    test
+}
+
+#[test]
+fn opens_the_data_of_rules_version_1() {
+    let _lock = lock_ports(20100);
+    let test = start_fixture("0.1.0.tar.gz", 2);
+    check_ledger_and_book(&test);
+    check_gateway_history(&test);
+    check_adapter_and_trade(&test, 3);
+    assert_eq!(test.call("audit --rematch")["fill_count"], 3);
+    check_upgrade(&test, 4);
+}
+
+#[test]
+fn opens_the_data_of_rules_version_2() {
+    let _lock = lock_ports(20150);
+    let test = start_fixture("rules-2.tar.gz", 3);
+    check_book_and_proofs(&test);
+    let page = wait_for_json(&test, "accounts/0/fills", |_| true);
+    assert_eq!(
+        select_fields(&page["fills"], &["id", "status", "quantity_lots"]),
+        json!([["0-0-1", "settled", "4"], ["0-0-2", "settled", "1"], ["1-0-1", "settled", "6"]])
+    );
+    let page = wait_for_json(&test, "withdrawals?after=0", |_| true);
+    assert_eq!(
+        select_fields(&page["withdrawals"], &["amount", "status"]),
+        json!([["70", "refunded"], ["30", "pending"]])
+    );
+    check_adapter_and_trade(&test, 2);
+    check_recorded_payments(&test);
+    assert_eq!(test.call("audit --rematch")["fill_count"], 4);
+    if RulesVersion::NEWEST.0 > 2 {
+        check_upgrade(&test, 5);
     }
 }
 
-fn check_upgrade(test: &TestCluster) {
+/// The journals hold one resolved payment, two that executed without a recorded outcome, and the
+/// deposit of 300 atoms, which no validator has received.
+fn check_recorded_payments(test: &TestCluster) {
+    let list_available_atoms = || {
+        [0, 1, 2, 3].map(|account| {
+            let view = test.call(&format!("account show --account {account}"));
+            view["account"]["balances"][0]["available"].clone()
+        })
+    };
+    assert_eq!(list_available_atoms(), ["1000000021", "999999500", "1000000500", "999999970"]);
+    for arguments in [
+        "deposit --account 0 --asset 0 --amount 1 --idempotency-key resolved",
+        "deposit --account 0 --asset 0 --amount 20 --idempotency-key executed",
+    ] {
+        test.call(&format!("account {arguments}"));
+    }
+    for arguments in [
+        "account transfer --account 1 --recipient 2 --asset 0 --amount 500",
+        "account deposit --account 0 --asset 0 --amount 300",
+    ] {
+        test.call(arguments);
+        test.assert_call_failure(arguments, "already used");
+    }
+    wait_until("each payment has executed once", || {
+        list_available_atoms() == ["1000000321", "999999500", "1000000500", "999999970"]
+    });
+}
+
+fn check_upgrade(test: &TestCluster, expected_fill_count: u64) {
     assert_eq!(test.call("admin upgrade")["rules_version"], RulesVersion::NEWEST.0);
     test.place_order(0, "sell", 1);
     test.buy_and_prove();
     assert_eq!(test.call("proof verify fill.json")["fill"]["quantity_lots"], 4);
-    assert_eq!(test.call("audit --rematch")["fill_count"], 4);
+    assert_eq!(test.call("audit --rematch")["fill_count"], expected_fill_count);
 }
 
 fn list_names(directory: &Path) -> BTreeSet<OsString> {
@@ -72,14 +126,14 @@ fn extract_fixture(archive: &Path) -> TestCluster {
     TestCluster::open(workspace, None)
 }
 
-fn check_node_alone(test: &TestCluster, node: &NodeEntry) {
+fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
     let directory = test.cluster.get_node_directory(node);
     let expected_names = list_names(&directory.join("data"));
     test.start_nodes(Some(&node.name));
     if node.role == NodeRole::Gateway {
         let url = node.url.as_ref().unwrap();
         wait_until("the gateway listens", || TcpStream::connect(&url["http://".len()..]).is_ok());
-        assert_eq!(call_gateway(test, "status", None)["fill_count"], "2");
+        assert_eq!(call_gateway(test, "status", None)["fill_count"], fill_count.to_string());
     }
     test.call(&format!("cluster stop --node {}", node.name));
     // A damaged vote log, or an index of a new format, adds a directory.
@@ -111,6 +165,10 @@ fn check_ledger_and_book(test: &TestCluster) {
             json!([[available, locked_quote], ["0", locked_base], ["0", "1000000000"]])
         );
     }
+    check_book_and_proofs(test);
+}
+
+fn check_book_and_proofs(test: &TestCluster) {
     let book = test.call("market book --market 0");
     let keys = ["price_ticks", "quantity_lots"];
     assert_eq!(select_fields(&book["bids"], &keys), json!([[100, 2]]));
@@ -152,7 +210,7 @@ impl Drop for AdapterProcess {
     }
 }
 
-fn check_adapter_and_trade(test: &TestCluster) {
+fn check_adapter_and_trade(test: &TestCluster, expected_fill_sequence: u64) {
     let gateway = test.cluster.find_node("gateway-0").unwrap().url.as_ref().unwrap();
     let mut command = test.create_command(&format!(
         "adapter --directory net --account 2 --gateway {gateway} --state-directory adapter \
@@ -172,7 +230,7 @@ fn check_adapter_and_trade(test: &TestCluster) {
     assert_eq!(order["status"], "PARTIALLY_FILLED", "{order}");
     assert_eq!(order["executedQty"].as_str().unwrap().parse(), Ok(0.006));
 
-    assert_eq!(test.place_order(3, "sell", 2)["first_fill_sequence"], 3);
+    assert_eq!(test.place_order(3, "sell", 2)["first_fill_sequence"], expected_fill_sequence);
     wait_until("the order is filled", || get_adapter_order(test, url)["status"] == "FILLED");
 }
 
