@@ -3,13 +3,17 @@
 //! An existing key is reused and never registered again: only a key that was generated just now is
 //! known to have signed nothing.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bexley_crypto::{BlsSigner, CryptoProvider, NativeCrypto, create_member};
-use bexley_node::{NodeConfig, NodeRole, keys::KeyDirectory};
+use bexley_node::{
+    NodeConfig, NodeRole,
+    keys::{KeyDirectory, create_seed_file},
+};
 use bexley_storage::register_epoch_key;
 use bexley_types::{ChainId, Epoch, Member, NodeKey, Tier};
+use tempfile::TempPath;
 
 pub struct NodeKeys {
     pub key_directory: KeyDirectory,
@@ -40,8 +44,17 @@ impl NodeKeys {
         if let Some(seed) = self.key_directory.read_epoch_seed(epoch)? {
             return Ok(NativeCrypto.create_bls_signer(&seed));
         }
-        let seed = self.key_directory.create_epoch_seed(epoch)?;
+        // The key gets its name only once it is registered, so a repetition after a failure starts anew.
+        let path = self.key_directory.get_epoch_key_path(epoch);
+        let unregistered_path = path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
+        let seed = create_seed_file(&unregistered_path)?;
+        let unregistered_path = TempPath::try_from_path(unregistered_path)?;
         register_epoch_key(&self.data_directory, epoch)?;
+        let publish_key = || {
+            unregistered_path.persist_noclobber(&path)?;
+            File::open(path.with_file_name("."))?.sync_all()
+        };
+        publish_key().with_context(|| format!("cannot create key file {}", path.display()))?;
         Ok(NativeCrypto.create_bls_signer(&seed))
     }
 
@@ -63,5 +76,27 @@ impl NodeKeys {
             peer_address,
             client_address,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn registers_the_key_when_a_failed_attempt_is_repeated() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let key_directory = KeyDirectory::new(directory.path().join("keys"));
+        let keys = NodeKeys { key_directory, data_directory: directory.path().join("data") };
+        File::create(&keys.data_directory).unwrap();
+        assert!(keys.ensure_epoch_key(Epoch(0)).is_err());
+        std::fs::remove_file(&keys.data_directory).unwrap();
+        keys.ensure_epoch_key(Epoch(0)).unwrap();
+        assert!(bexley_storage::has_complete_vote_log(&keys.data_directory, Epoch(0)));
+
+        // A published key may have signed, so it never vouches for another log.
+        std::fs::remove_dir_all(&keys.data_directory).unwrap();
+        keys.ensure_epoch_key(Epoch(0)).unwrap();
+        assert!(!bexley_storage::has_complete_vote_log(&keys.data_directory, Epoch(0)));
     }
 }

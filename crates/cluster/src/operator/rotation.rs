@@ -83,13 +83,33 @@ pub async fn rotate_matchers(
         };
         execute_governance(cluster, &client, operation).await?;
     }
-    execute_governance(cluster, &client, GovernanceOperation::ScheduleMatchers(set)).await?;
+    execute_governance(cluster, &client, GovernanceOperation::ScheduleMatchers(set.clone()))
+        .await?;
     let timeout = Duration::from_secs(options.timeout_s);
+    let book_generation = wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
+    tokio::time::timeout(timeout, compare_matcher_set(&client, &set))
+        .await
+        .with_context(|| format!("no validator reports epoch {}", set.epoch))??;
     Ok(RotationReport {
         matcher_epoch: ledger.next_epoch,
-        book_generation: wait_for_epoch(cluster, ledger.next_epoch, &nodes, timeout).await?,
+        book_generation,
         members: nodes.iter().map(|node| node.name.clone()).collect(),
     })
+}
+
+/// Waits until the ledger has activated the epoch of `expected`, and fails if it has another set.
+async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<()> {
+    let epoch = expected.epoch;
+    loop {
+        if let Some(view) = client.get_ledger().await?.epochs.get(epoch.0 as usize) {
+            ensure!(
+                view.matcher_set == *expected,
+                "another proposal has replaced the change: epoch {epoch} has other members"
+            );
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn select_members<'a>(cluster: &'a Cluster, current_set: &MatcherSet) -> Vec<&'a NodeEntry> {

@@ -72,6 +72,12 @@ pub async fn rotate_validators(
     let _spinner = create_spinner(format!("Waiting for validator epoch {epoch}"));
     wait_for_validator_epoch(&client, epoch, Duration::from_secs(options.timeout_s)).await?;
     cluster.open_anchor().store_anchor(&client);
+    let validators = client.get_verifier().get_validators();
+    ensure!(
+        validators.get_members() == set.members,
+        "another proposal has replaced the change: validator epoch {} has other members",
+        validators.get_epoch()
+    );
     tokio::time::timeout(JOIN_TIMEOUT, wait_for_votes(cluster, added.clone())).await.ok();
     let list_names = |nodes: &[&NodeEntry]| nodes.iter().map(|node| node.name.clone()).collect();
     Ok(ValidatorRotationReport {
