@@ -5,6 +5,7 @@ use std::fs;
 use bexley_cluster::{ClusterManifest, NodeEntry};
 use bexley_crypto::NativeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
+use bexley_node::NodeRole;
 use bexley_storage::{DataDirectory, list_snapshot_files, write_snapshot_file};
 use bexley_types::*;
 use tempfile::TempDir;

@@ -10,6 +10,7 @@ use anyhow::Result;
 use bexley_crypto::{Committee, ValidatorHistory};
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, Digest, Payload, SettlementBlock, SettlementContent,
+    ValidatorHandover,
 };
 use rayon::prelude::*;
 
@@ -37,6 +38,7 @@ pub trait BlockChecker {
 /// Selects what a `ChainSummary` holds.
 pub struct Recording {
     pub digest_heights: BTreeSet<BlockHeight>,
+    /// Also selects `block_digests`.
     pub has_batches: bool,
 }
 
@@ -46,8 +48,19 @@ pub struct ChainSummary {
     pub state_digests: BTreeMap<BlockHeight, Digest>,
     /// In the order of `batch_sequence`.
     pub batches: Vec<(BookGeneration, Digest)>,
+    /// In the order of height.
+    pub block_digests: Vec<Digest>,
     /// Indexed by epoch.
     pub matcher_committees: Vec<Arc<Committee>>,
+}
+
+impl ChainSummary {
+    pub fn record_digests(&mut self, block: &SettlementBlock) {
+        self.block_digests.push(block.block.get_digest());
+        let batches = block.payloads.iter();
+        self.batches
+            .extend(batches.map(|batch| (batch.get_header().book_generation, batch.get_digest())));
+    }
 }
 
 /// The audit of consecutive blocks.
@@ -80,6 +93,7 @@ impl RangeResult {
         (report.height, report.matcher_epoch) = (later.report.height, later.report.matcher_epoch);
         self.summary.state_digests.extend(later.summary.state_digests);
         self.summary.batches.extend(later.summary.batches);
+        self.summary.block_digests.extend(later.summary.block_digests);
         self.summary.matcher_committees = later.summary.matcher_committees;
         self.end_root = later.end_root;
     }
@@ -98,7 +112,11 @@ pub struct ChainAuditor<'a> {
 }
 
 impl<'a> ChainAuditor<'a> {
-    pub fn new(start: LedgerState, recording: &'a Recording) -> Result<Self> {
+    pub fn new(
+        start: LedgerState,
+        recording: &'a Recording,
+        anchored_handovers: &[Arc<ValidatorHandover>],
+    ) -> Result<Self> {
         let (LedgerState { header, ledger }, start_root) = (&start, start.compute_root());
         let mut links = LinkChecker {
             last_block: (header.height, header.compute_digest()),
@@ -107,7 +125,7 @@ impl<'a> ChainAuditor<'a> {
         };
         links.record_state_digest(header);
         Ok(Self {
-            validators: Stage::new(HandoverChecker::from_ledger(ledger)?),
+            validators: Stage::new(HandoverChecker::from_ledger(ledger, anchored_handovers)?),
             links: Stage::new(links),
             epochs: Stage::new(EpochChecker::new(ledger)?),
             sequences: Stage::new(SequenceChecker::new(ledger)),
@@ -238,9 +256,9 @@ impl BlockChecker for LinkChecker<'_> {
         require!(actual == expected, HashChain, "parent_digest is {actual}, not {expected}");
         self.last_block = (header.height, block.block.get_digest());
         self.record_state_digest(header);
-        let batches = block.payloads.iter().filter(|_| self.recording.has_batches);
-        (self.summary.batches)
-            .extend(batches.map(|batch| (batch.get_header().book_generation, batch.get_digest())));
+        if self.recording.has_batches {
+            self.summary.record_digests(block);
+        }
         Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! `bexley audit`: checks the stored chain against each promise, and the validators against it.
 //!
-//! It trusts only the genesis header. The epoch rules, the sequences and the balances are
-//! recomputed without the ledger's code, so a ledger bug that every validator shares is found too.
+//! It trusts only the genesis header and the anchor. The epoch rules, the sequences and the
+//! balances are recomputed without the ledger's code, so a ledger bug that every validator shares is
+//! found too.
 
 #[cfg(test)]
 mod archive_tests;
@@ -24,10 +25,8 @@ mod validators;
 use std::{collections::BTreeSet, num::NonZero, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use bexley_cluster::{Cluster, query_statuses};
-use bexley_node::NodeRole;
-use bexley_terminal::block_on;
-use bexley_types::{BlockHeight, LogPayload, ReceiptBatch, Tier};
+use bexley_cluster::Cluster;
+use bexley_types::{BlockHeight, LogPayload, Tier};
 pub use report::{AuditReport, Check, Violation};
 
 use self::{
@@ -37,8 +36,8 @@ use self::{
     validators::collect_validator_states,
 };
 use crate::history::{
-    Archive, ChainReader, CheckpointSource, LedgerState, OrderLogReplay, find_holes, list_archives,
-    load_genesis_ledger,
+    Archive, ChainReader, ChainSources, CheckpointSource, LedgerState, OrderLogReplay, find_holes,
+    load_anchored_validators, load_genesis_ledger,
 };
 
 /// The blocks whose signatures are verified in parallel.
@@ -66,7 +65,8 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     let states = collect_validator_states(cluster)?;
     let digest_heights: BTreeSet<_> = states.iter().map(|state| state.height).collect();
     let min_height = digest_heights.last().copied().unwrap_or_default();
-    let mut archives = list_archives::<ReceiptBatch>(cluster, min_height)?;
+    let ChainSources { mut archives, lag_error } =
+        ChainSources::for_settlement(cluster, min_height)?;
     if let Some(path) = history_store_file {
         archives.push(Archive::for_store(cluster, path, Tier::Settlement)?);
     }
@@ -80,12 +80,13 @@ pub fn audit_cluster(cluster: &Cluster, options: &AuditOptions) -> Result<AuditR
     let job_count = job_count.or(default_job_count).unwrap_or(NonZero::<usize>::MIN);
     let recording = Recording { digest_heights, has_batches: should_rematch };
     let RangeResult { mut report, summary, .. } =
-        audit_ranges(&source, start, &recording, job_count)?;
+        audit_ranges(&source, start, &recording, &load_anchored_validators(cluster)?, job_count)?;
+    report.add_violations(lag_error.map(|error| Violation::new(Check::History, error)));
     validators::compare_validators(&states, &summary.state_digests, &mut report);
     if let Some(ledger) = rematch_ledger {
         rematch_order_log(
             cluster,
-            Rematcher::new(OrderLogReplay::new(cluster, ledger), &summary),
+            Rematcher::new(OrderLogReplay::new(cluster, ledger, &summary.block_digests), &summary),
             &mut report,
         )?;
     }
@@ -97,24 +98,15 @@ fn rematch_order_log(
     mut rematcher: Rematcher<'_>,
     report: &mut AuditReport,
 ) -> Result<()> {
-    let archives = list_archives::<LogPayload>(cluster, query_log_height(cluster)?)?;
+    let ChainSources { archives, lag_error } = ChainSources::for_order_log(cluster)?;
     // A read makes a running archive repair the block, so this precedes the other reads.
     let holes = find_holes::<LogPayload>(&archives, BlockHeight(0), archives[0].height);
     let blocks = ChainReader::open_whole(&archives, "Rematching the order log");
     let read_result = process_chunks(blocks, |chunk| rematcher.check_blocks(chunk));
-    report.add_violations(read_result.err());
-    rematcher.finish(report);
+    let lag_violation = lag_error.map(|error| Violation::new(Check::History, error));
+    rematcher.finish(read_result.err().or(lag_violation), report);
     report.add_violations(holes.into_iter().map(|hole| Violation::new(Check::History, hole)));
     Ok(())
-}
-
-/// Returns a height that covers every settled batch. The archives may be behind it, because they
-/// follow a forced closure late.
-fn query_log_height(cluster: &Cluster) -> Result<BlockHeight> {
-    let matchers: Vec<_> = cluster.list_nodes(NodeRole::Matcher).collect();
-    let statuses = block_on(async { Ok(query_statuses(cluster, &matchers).await) })?;
-    let logs = statuses.into_iter().filter_map(|status| status?.order_log);
-    Ok(logs.map(|log| log.height).max().unwrap_or_default())
 }
 
 /// Stops when `process_chunk` returns `false`. It gets the blocks before a read error, too.

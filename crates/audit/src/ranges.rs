@@ -6,8 +6,9 @@
 use std::{num::NonZero, thread};
 
 use anyhow::Result;
+use bexley_crypto::ValidatorHistory;
 use bexley_terminal::progress::create_progress_bar;
-use bexley_types::{BlockHeight, ReceiptBatch};
+use bexley_types::{BlockHeight, Epoch, ReceiptBatch};
 use indicatif::ProgressBar;
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
 struct RangeAuditor<'a> {
     source: &'a CheckpointSource<'a>,
     recording: &'a Recording,
+    anchor: &'a ValidatorHistory,
     progress: ProgressBar,
 }
 
@@ -28,6 +30,7 @@ pub fn audit_ranges(
     source: &CheckpointSource<'_>,
     start: LedgerState,
     recording: &Recording,
+    anchor: &ValidatorHistory,
     job_count: NonZero<usize>,
 ) -> Result<RangeResult> {
     let (start_height, end_height) = (start.header.height, source.archives[0].height);
@@ -36,7 +39,8 @@ pub fn audit_ranges(
     let heights = [&[start_height][..], &heights, &[end_height]].concat();
     let message = "Auditing the settlement chain";
     let progress = create_progress_bar(message, end_height.0 - start_height.0);
-    let (auditor, ranges) = (RangeAuditor { source, recording, progress }, heights.windows(2));
+    let (auditor, ranges) =
+        (RangeAuditor { source, recording, anchor, progress }, heights.windows(2));
     let (mut start, mut total) = (Some(start), None::<RangeResult>);
     for group in ranges.collect::<Vec<_>>().chunks(job_count.get()) {
         let results: Vec<_> = thread::scope(|scope| {
@@ -67,7 +71,8 @@ impl RangeAuditor<'_> {
         // A read makes a running archive repair the block, so this precedes the other reads.
         let holes = find_holes::<ReceiptBatch>(archives, start_height, end_height);
         let start = start.map_or_else(|| self.source.restore_state(start_height, None), Ok)?;
-        let mut auditor = ChainAuditor::new(start, self.recording)?;
+        let mut auditor =
+            ChainAuditor::new(start, self.recording, self.anchor.get_handovers(Epoch(0)))?;
         let blocks = ChainReader::open_range(archives, start_height, end_height);
         let read_result = process_chunks(blocks, |chunk| {
             auditor.check_blocks(chunk);

@@ -1,20 +1,22 @@
 //! Confirms that every batch on the settlement chain is what the matching rules produce from a
 //! finalized order log of requests that their traders signed.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bexley_crypto::{Committee, Ed25519Check};
-use bexley_types::{LogPayload, OrderLogBlock, Payload};
+use bexley_types::{BookGeneration, LogPayload, OrderLogBlock, Payload};
 use rayon::prelude::*;
 
 use super::{AuditReport, Check, Violation, chain::ChainSummary};
-use crate::history::OrderLogReplay;
+use crate::history::{OrderLogReplay, SettlementReadError};
 
 pub struct Rematcher<'a> {
     replay: OrderLogReplay<'a>,
     summary: &'a ChainSummary,
-    confirmed_batch_count: usize,
+    /// The first settled batch that is not confirmed.
+    next_batch_sequence: usize,
+    replayed_generations: BTreeSet<BookGeneration>,
     confirmed_receipt_count: u64,
     result: Result<()>,
 }
@@ -24,7 +26,8 @@ impl<'a> Rematcher<'a> {
         Self {
             replay,
             summary,
-            confirmed_batch_count: 0,
+            next_batch_sequence: 0,
+            replayed_generations: BTreeSet::new(),
             confirmed_receipt_count: 0,
             result: Ok(()),
         }
@@ -33,8 +36,13 @@ impl<'a> Rematcher<'a> {
     /// Returns whether more blocks are needed.
     pub fn check_blocks(&mut self, blocks: &[Arc<OrderLogBlock>]) -> bool {
         let committees = &self.summary.matcher_committees;
-        // A running cluster's log may continue into an epoch after the audited height.
-        let blocks = blocks.iter().map_while(|block| {
+        // A running cluster's log may continue past the audited epochs and settlement blocks.
+        let (audited_height, block_count) = (self.summary.block_digests.len() as u64, blocks.len());
+        let blocks = blocks.iter().take_while(|block| {
+            let content = block.block.get_header().as_order_log();
+            content.is_none_or(|content| content.settlement_height.0 <= audited_height)
+        });
+        let blocks = blocks.map_while(|block| {
             Some((
                 block.as_ref(),
                 committees.get(block.block.get_header().epoch.0 as usize)?.as_ref(),
@@ -50,25 +58,45 @@ impl<'a> Rematcher<'a> {
             },
         );
         self.result = signature_result.and(replay_result);
-        self.result.is_ok() && self.confirmed_batch_count < self.summary.batches.len()
+        self.result.is_ok()
+            && blocks.len() == block_count
+            && self.next_batch_sequence < self.summary.batches.len()
     }
 
-    pub fn finish(self, report: &mut AuditReport) {
+    /// `read_violation` is set if the archives did not supply the whole order log.
+    pub fn finish(self, read_violation: Option<Violation>, report: &mut AuditReport) {
         report.rematched_receipt_count = Some(self.confirmed_receipt_count);
-        let result = self.result.and_then(|()| {
-            let sequence = self.confirmed_batch_count;
-            ensure!(
-                sequence == self.summary.batches.len(),
-                "the order log does not produce batch {sequence}"
-            );
-            Ok(())
-        });
-        report.add_violations(
-            result.err().map(|error| Violation::new(Check::Rematch, format!("{error:#}"))),
-        );
+        let violation = match &self.result {
+            Ok(()) => self.find_unconfirmed_batch().filter(|_| read_violation.is_none()),
+            Err(error) => {
+                let check =
+                    if error.is::<SettlementReadError>() { Check::History } else { Check::Rematch };
+                Some(Violation::new(check, format!("{error:#}")))
+            }
+        };
+        report.add_violations(read_violation.into_iter().chain(violation));
+    }
+
+    fn find_unconfirmed_batch(&self) -> Option<Violation> {
+        let sequence = self.next_batch_sequence;
+        let (generation, _) = self.summary.batches.get(sequence)?;
+        Some(match self.replayed_generations.range(generation..).next() {
+            Some(next) if next > generation => Violation::new(
+                Check::History,
+                format!(
+                    "no archive has book generation {generation}, which holds batch {sequence}"
+                ),
+            ),
+            _ => Violation::new(
+                Check::Rematch,
+                format!("the order log does not produce batch {sequence}"),
+            ),
+        })
     }
 
     fn replay_block(&mut self, block: &OrderLogBlock) -> Result<()> {
+        self.replayed_generations
+            .insert(BookGeneration::from_log_height(block.block.get_header().height));
         for batch in self.replay.execute_block(block)?.closed_batches {
             let (header, digest) = (batch.get_header(), batch.get_digest());
             let sequence = header.batch_sequence;
@@ -82,7 +110,8 @@ impl<'a> Rematcher<'a> {
                     digest == settled_digest,
                     "batch {sequence} settled as {settled_digest}, but rematches as {digest}"
                 );
-                self.confirmed_batch_count += 1;
+                self.next_batch_sequence +=
+                    usize::from(sequence as usize == self.next_batch_sequence);
                 self.confirmed_receipt_count += u64::from(header.receipt_count);
             }
         }
@@ -90,7 +119,8 @@ impl<'a> Rematcher<'a> {
     }
 }
 
-fn verify_signatures(block: &OrderLogBlock, committee: &Committee) -> Result<()> {
+/// Checks the finality proof of `block`, and each request's signature.
+pub fn verify_signatures(block: &OrderLogBlock, committee: &Committee) -> Result<()> {
     let header = block.block.get_header();
     let height = header.height;
     committee

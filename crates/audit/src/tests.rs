@@ -41,7 +41,7 @@ fn create_receipt(sequence: u64, quantity_lots: u64) -> Receipt {
 fn audit_range(start: LedgerState, blocks: &[Arc<SettlementBlock>]) -> RangeResult {
     let digest_heights = (0..10).map(BlockHeight).collect();
     let recording = Recording { digest_heights, has_batches: true };
-    let mut auditor = ChainAuditor::new(start, &recording).unwrap();
+    let mut auditor = ChainAuditor::new(start, &recording, &[]).unwrap();
     blocks.chunks(3).for_each(|chunk| auditor.check_blocks(chunk));
     auditor.finish()
 }
@@ -412,16 +412,29 @@ fn rematch_confirms_only_the_batches_of_a_final_log_of_signed_requests() {
         Cluster { directory: Default::default(), manifest, genesis: genesis.header.clone() };
     let rematch = |blocks: Vec<OrderLogBlock>| {
         let (mut report, summary) = fixture.run_audit();
-        let mut rematcher =
-            Rematcher::new(OrderLogReplay::new(&cluster, genesis.create_ledger()), &summary);
+        let mut rematcher = Rematcher::new(
+            OrderLogReplay::new(&cluster, genesis.create_ledger(), &summary.block_digests),
+            &summary,
+        );
         rematcher.check_blocks(&blocks.into_iter().map(Arc::new).collect::<Vec<_>>());
-        rematcher.finish(&mut report);
+        rematcher.finish(None, &mut report);
         report
     };
     let report = rematch(vec![log_block.clone()]);
     assert!(report.passed && report.rematched_receipt_count == Some(1), "{report}");
     let other_block = create_trade_block(&fixture.chain, 6, 2);
+    let forged = TestChain::from_genesis(genesis.clone()).commit_block(7, &[], &[]).unwrap();
+    let content = OrderLogContent { settlement_height: BlockHeight(1), ends_epoch: false };
+    let header = BlockHeader {
+        payload_digests: vec![forged.block.get_digest()],
+        content: BlockContent::OrderLog(content),
+        ..log_block.block.get_header().clone()
+    };
+    let payloads = vec![LogPayload::Settlement(Arc::new(forged))];
+    let embedding_block =
+        bexley_ledger::fixtures::order_log::finalize_log_block(&genesis, header, payloads);
     for (blocks, text) in [
+        (vec![embedding_block], "settlement block 1 is not the final one"),
         (vec![], "does not produce batch 0"),
         (
             vec![OrderLogBlock { proof: other_block.proof.clone(), ..log_block.clone() }],

@@ -9,19 +9,21 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::{
-    AccountCredentials, Client, ClientOptions, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS, Trader,
+    AccountCredentials, Client, ClientError, ClientOptions, DAY, DEFAULT_MAX_ANCHOR_AGE_DAYS,
+    Trader,
 };
 use bexley_cluster::{
     AnchorFile, Cluster, DIRECTORY_VARIABLE,
     keys::load_signer,
     manifest::{GENESIS_FILE, get_issuer_key_path},
+    query_statuses,
 };
 use bexley_crypto::{CryptoProvider, Ed25519Signer, NativeCrypto, derive_test_seed};
 use bexley_node::read_genesis;
 use bexley_terminal::block_on;
 use bexley_types::{
     AccountId, Ed25519PublicKey, GenesisHeader,
-    client_protocol::{AccountSelector, AccountView},
+    client_protocol::{AccountSelector, AccountView, LedgerView},
 };
 use clap::Args;
 use tokio::time::timeout;
@@ -84,16 +86,33 @@ impl ChainOptions {
     /// Call it outside an async runtime.
     pub fn open_cluster(&self) -> Result<Cluster> {
         match self.select_paths() {
-            (Some(path), None) => {
-                let read_ledger = async { Ok(self.connect_client().await?.get_ledger().await?) };
-                let ledger = block_on(async { timeout(LEDGER_TIMEOUT, read_ledger).await? });
-                let ledger = ledger.inspect_err(|error| {
-                    eprintln!("warning: cannot read the archives on the ledger: {error:#}")
-                });
-                Cluster::from_genesis_file(path, ledger.ok().as_deref())
+            (Some(path), None) => Cluster::from_genesis_file(path, self.find_ledger()?.as_deref()),
+            (None, Some(directory)) => {
+                let mut cluster = Cluster::open(directory)?;
+                let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
+                let statuses = block_on(async { Ok(query_statuses(&cluster, &nodes).await) })?;
+                if statuses.iter().flatten().any(|status| status.is_ready)
+                    && let Some(ledger) = self.find_ledger()?
+                {
+                    cluster.add_listed_archives(&ledger)?;
+                }
+                Ok(cluster)
             }
-            (None, Some(directory)) => Cluster::open(directory),
             _ => bail!(SELECTION_ERROR),
+        }
+    }
+
+    /// Returns `None` if no node serves the ledger. It also updates the anchor.
+    fn find_ledger(&self) -> Result<Option<Arc<LedgerView>>> {
+        let read_ledger = async { Ok(self.connect_client().await?.get_ledger().await?) };
+        match block_on(async { timeout(LEDGER_TIMEOUT, read_ledger).await? }) {
+            Err(error)
+                if !matches!(error.downcast_ref(), Some(ClientError::AnchorExpired { .. })) =>
+            {
+                eprintln!("warning: cannot read the archives on the ledger: {error:#}");
+                Ok(None)
+            }
+            result => result.map(Some),
         }
     }
 

@@ -157,6 +157,30 @@ impl Cluster {
         Ok(Self { directory, manifest, genesis })
     }
 
+    /// Adds the archives that `ledger` lists, for reading history. They may be outside the directory.
+    pub fn add_listed_archives(&mut self, ledger: &LedgerView) -> Result<()> {
+        let network = Self::from_genesis_file(&self.directory.join(GENESIS_FILE), Some(ledger))?;
+        let nodes = &mut self.manifest.nodes;
+        for (role, archives) in [
+            (NodeRole::Validator, &ledger.settlement_archives),
+            (NodeRole::Matcher, &ledger.order_log_archives),
+        ] {
+            for archive in archives {
+                let is_match = |node: &NodeEntry| {
+                    (node.role, node.node_key, &node.client_address)
+                        == (role, archive.node_key, &archive.client_address)
+                };
+                match nodes.iter_mut().find(|node| is_match(node)) {
+                    Some(node) => node.is_archive = true,
+                    None => {
+                        nodes.extend(network.list_nodes(role).find(|node| is_match(node)).cloned())
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn open_anchor(&self) -> AnchorFile {
         AnchorFile::new(&self.directory, (*self.genesis).clone())
     }

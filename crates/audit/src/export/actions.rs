@@ -3,26 +3,78 @@
 
 use std::{collections::HashSet, path::Path};
 
-use anyhow::Result;
+use anyhow::{Context, Error, Result, bail};
 use bexley_cluster::Cluster;
+use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, LogPayload, MarketId,
     NewOrder, RequestResult, SelfTradeMode, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
-use crate::history::{ChainReader, OrderLogReplay, load_genesis_ledger};
+use crate::{
+    chain::{BlockChecker, ChainSummary},
+    epochs::EpochChecker,
+    history::{
+        ChainReader, ChainSources, OrderLogReplay, VerifiedChain, list_settlement_archives,
+        load_genesis_ledger,
+    },
+    rematch::verify_signatures,
+};
+
+/// Also returns the count of batches up to the block `counted_height`.
+fn summarize_settlement(
+    cluster: &Cluster,
+    genesis_ledger: &Ledger,
+    counted_height: BlockHeight,
+) -> Result<(ChainSummary, usize)> {
+    let archives = list_settlement_archives(cluster)?;
+    let mut chain = VerifiedChain::open(cluster, &archives, "Verifying the settlement chain")?;
+    let (mut summary, mut batch_count) = (ChainSummary::default(), 0);
+    let mut epochs = EpochChecker::new(genesis_ledger)?;
+    while let Some(block) = chain.read_block()? {
+        let header = block.block.get_header();
+        let content = header.as_settlement().expect("read_block checks the tier");
+        epochs.check_block(&block, content).map_err(Error::msg)?;
+        // The validators that finalized the block have verified these.
+        epochs.take_certificate_checks();
+        summary.record_digests(&block);
+        if header.height <= counted_height {
+            batch_count = summary.batches.len();
+        }
+    }
+    chain.verify_finality()?;
+    summary.matcher_committees = epochs.into_committees();
+    Ok((summary, batch_count))
+}
 
 /// Returns the row count. `time_us` is log time since the first row.
 pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
-    let mut replay = OrderLogReplay::new(cluster, load_genesis_ledger(cluster)?);
-    let blocks = ChainReader::open(cluster, BlockHeight(0), "Exporting actions")?;
+    // In this order, the log's end follows each counted batch and precedes the summary's end.
+    let counted_height = list_settlement_archives(cluster)?[0].height;
+    let archives = ChainSources::for_order_log(cluster)?.into_archives()?;
+    let ledger = load_genesis_ledger(cluster)?;
+    let (summary, batch_count) = summarize_settlement(cluster, &ledger, counted_height)?;
+    let mut replay = OrderLogReplay::new(cluster, ledger, &summary.block_digests);
+    let generations = summary.batches[..batch_count].iter().map(|(generation, _)| *generation);
+    let mut expected_batches = generations.zip(0..).peekable();
+    let blocks = ChainReader::open_whole(&archives, "Exporting actions");
     let mut writer = TraceWriter::create(path)?;
     let (mut first_timestamp, mut time_us, mut inexact_count) = (None, 0, 0u64);
     for block in blocks {
         let block = block?;
-        let (header, results) =
-            (block.block.get_header(), replay.execute_block(&block)?.list_results());
+        let header = block.block.get_header();
+        let committee =
+            (summary.matcher_committees.get(header.epoch.0 as usize)).with_context(|| {
+                format!("the settlement chain does not activate epoch {}", header.epoch)
+            })?;
+        let (signature_result, result) =
+            rayon::join(|| verify_signatures(&block, committee), || replay.execute_block(&block));
+        let result = signature_result.and(result)?;
+        for batch in result.closed_batches.iter().map(|batch| batch.get_header()) {
+            expected_batches.next_if_eq(&(batch.book_generation, batch.batch_sequence));
+        }
+        let results = result.list_results();
         let market_count = replay.get_engine().get_ledger().get_markets().len() as u16;
         for (account, action) in list_executed_actions(header.height, &block.payloads, &results) {
             let origin = *first_timestamp.get_or_insert(header.timestamp);
@@ -33,6 +85,9 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
                 writer.write_row(&TraceRow { time_us, account, action })?;
             }
         }
+    }
+    if let Some((generation, sequence)) = expected_batches.next() {
+        bail!("no archive has the actions behind batch {sequence} of book generation {generation}");
     }
     if inexact_count > 0 {
         eprintln!(

@@ -8,37 +8,39 @@ use std::{
 
 use anyhow::{Context, Result};
 use bexley_cluster::Cluster;
-use bexley_types::{BlockHeight, ReceiptOutcome, SettlementBlock};
+use bexley_types::{ReceiptOutcome, SettlementBlock};
 use bexley_workload::trace::format_side;
 
-use crate::history::ChainReader;
+use crate::history::{VerifiedChain, list_settlement_archives};
 
 const HEADER: &str = "market,fill_sequence,maker_account,maker_client_order_id,taker_account,\
-                      taker_client_order_id,taker_side,price_ticks,quantity_lots";
+                      taker_client_order_id,taker_side,price_ticks,quantity_lots,book_generation";
 
 /// Returns the row count.
 pub fn export_fills(cluster: &Cluster, path: &Path) -> Result<u64> {
-    let blocks = ChainReader::open(cluster, BlockHeight(0), "Exporting fills")?;
+    let mut chain =
+        VerifiedChain::open(cluster, &list_settlement_archives(cluster)?, "Exporting fills")?;
     let describe_failure = || format!("cannot write {}", path.display());
     let mut output = BufWriter::new(File::create(path).with_context(describe_failure)?);
     writeln!(output, "{HEADER}").with_context(describe_failure)?;
     let mut row_count = 0;
-    for block in blocks {
-        row_count += write_fills(&mut output, &*block?).with_context(describe_failure)?;
+    while let Some(block) = chain.read_block()? {
+        row_count += write_fills(&mut output, &block).with_context(describe_failure)?;
     }
+    chain.verify_finality()?;
     output.flush().with_context(describe_failure)?;
     Ok(row_count)
 }
 
 fn write_fills(output: &mut impl Write, block: &SettlementBlock) -> io::Result<u64> {
     let mut row_count = 0;
-    for (_, receipt, outcome) in block.iter_receipts() {
+    for (batch, receipt, outcome) in block.iter_receipts() {
         for (fill_sequence, fill) in
             receipt.iter_fills().filter(|_| outcome == ReceiptOutcome::Settled)
         {
             writeln!(
                 output,
-                "{},{fill_sequence},{},{},{},{},{},{},{}",
+                "{},{fill_sequence},{},{},{},{},{},{},{},{}",
                 receipt.market,
                 fill.maker_account,
                 fill.maker_client_order_id,
@@ -46,7 +48,8 @@ fn write_fills(output: &mut impl Write, block: &SettlementBlock) -> io::Result<u
                 fill.taker_client_order_id,
                 format_side(fill.taker_side),
                 fill.price_ticks,
-                fill.quantity_lots
+                fill.quantity_lots,
+                batch.get_header().book_generation
             )?;
             row_count += 1;
         }

@@ -7,16 +7,15 @@ use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
 use bexley_types::{
     AccountId, AssetId, BalanceChange, BlockHeader, BlockHeight, ExecutedTransaction, FillId,
-    ReceiptBatch, ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp,
-    client_protocol::AccountSelector,
+    ReceiptBody, ReceiptOutcome, SettlementBlock, Timestamp, client_protocol::AccountSelector,
 };
 use serde::Serialize;
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::{ChainReader, CheckpointSource, VerifiedChain, list_archives};
+use crate::history::{ChainReader, CheckpointSource, VerifiedChain, list_settlement_archives};
 
 const HEADER: &str = "height,kind,asset,amount,balance,time,counterparty,market,fill_sequence,\
-                      deposit_sequence,payout_sequence,reference";
+                      deposit_sequence,payout_sequence,reference,book_generation";
 
 /// Available plus locked atoms, without zero balances.
 type Totals = BTreeMap<AssetId, i128>;
@@ -64,7 +63,7 @@ impl Statement {
                 *total,
                 *total,
                 &time,
-                [""; 6],
+                [""; 7],
             ))?;
         }
         Ok(())
@@ -82,7 +81,7 @@ impl Statement {
                 (height.0, change.kind, change.asset.0, change.atoms, *total),
                 (format_time(timestamp)?, change.counterparty.map(|account| account.0)),
                 (fill.unzip(), change.deposit_sequence, change.payout_sequence),
-                escape_formula(&change.reference),
+                (escape_formula(&change.reference), change.fill_id.map(|id| id.book_generation.0)),
             ))?;
         }
         Ok(())
@@ -147,8 +146,7 @@ pub fn export_statement(
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--from is not before --to");
     let mut statement =
         Statement { account, table: TableWriter::create(path, HEADER)?, totals: None };
-    let source =
-        CheckpointSource::new(cluster, list_archives::<ReceiptBatch>(cluster, BlockHeight(0))?);
+    let source = CheckpointSource::new(cluster, list_settlement_archives(cluster)?);
     let start = source.restore_published_state(find_height_before(&source, from)?)?;
     let is_before_period = |timestamp| from.is_some_and(|from| !is_reached(timestamp, from));
     let BlockHeader { height, timestamp, .. } = start.header;
@@ -157,7 +155,8 @@ pub fn export_statement(
         "the checkpoint of height {height} is not before the period"
     );
     let blocks = ChainReader::open_range(&source.archives, height, source.archives[0].height);
-    let mut chain = VerifiedChain::resume(&start, blocks.with_progress("Exporting the statement"))?;
+    let mut chain =
+        VerifiedChain::resume(cluster, &start, blocks.with_progress("Exporting the statement"))?;
     let (mut ledger, mut has_later_block) = (start.ledger, false);
     while let Some(block) = chain.read_block()? {
         let BlockHeader { height, timestamp, .. } = *block.block.get_header();
@@ -176,6 +175,10 @@ pub fn export_statement(
     ensure!(
         to.is_none() || has_later_block,
         "--to is after the newest block, which is of {last_time}"
+    );
+    ensure!(
+        statement.totals.is_some() || has_later_block || from.is_none(),
+        "--from is after the newest block, which is of {last_time}"
     );
     let expected = (statement.read_totals(&ledger))
         .with_context(|| format!("account {account} does not exist at {last_time}"))?;

@@ -80,7 +80,7 @@ fn verified_chain_refuses_an_omitted_or_unsigned_block() {
     let blocks = [(); 3].map(|()| chain.commit_block(1_000, &[], &[]).unwrap());
     let read_blocks = |blocks: &[&SettlementBlock]| {
         let blocks = blocks.iter().map(|block| Ok(Arc::new((*block).clone())));
-        let mut verified = VerifiedChain::new(&chain.genesis.header, blocks)?;
+        let mut verified = VerifiedChain::new(&chain.genesis.header, &[], blocks)?;
         while verified.read_block()?.is_some() {}
         verified.verify_finality()
     };
@@ -90,4 +90,31 @@ fn verified_chain_refuses_an_omitted_or_unsigned_block() {
     assert_eq!(error.to_string(), "block 3 does not extend its parent");
     let unsigned = SettlementBlock { proof: first.proof.clone(), ..second.clone() };
     assert_eq!(read_blocks(&[first, &unsigned]).unwrap_err().to_string(), "block 2 is not final");
+}
+
+#[test]
+fn verified_chain_refuses_what_the_anchors_retired_validators_sign() {
+    let create_chain = || TestChain::new(NativeCrypto::new_shared(), TestConfig::default());
+    let genesis = create_chain().genesis.header;
+    let read_blocks = |blocks: &[SettlementBlock], anchor: &[Arc<ValidatorHandover>]| {
+        let blocks = blocks.iter().map(|block| Ok(Arc::new(block.clone())));
+        let mut verified = VerifiedChain::new(&genesis, anchor, blocks)?;
+        while verified.read_block()?.is_some() {}
+        verified.verify_finality()?;
+        anyhow::Ok(verified.get_validators().get_handovers(Epoch(0)).to_vec())
+    };
+    let genuine = create_chain().rotate_validators(10..14);
+    let anchor = read_blocks(&genuine, &[]).unwrap();
+    read_blocks(&genuine, &anchor).unwrap();
+    let mut fork = create_chain();
+    let extended = [(); 3].map(|()| fork.commit_block(1_000, &[], &[]).unwrap());
+    for (blocks, expected) in [
+        (&extended[..], "ended at height 2"),
+        (&extended[..2], "ends before the anchor"),
+        (&create_chain().rotate_validators(20..24), "another end in the anchor"),
+    ] {
+        read_blocks(blocks, &[]).unwrap();
+        let error = read_blocks(blocks, &anchor).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }

@@ -10,7 +10,7 @@ use bexley_types::{
 };
 
 use super::table::{TableWriter, escape_formula, format_time};
-use crate::history::VerifiedChain;
+use crate::history::{VerifiedChain, list_settlement_archives};
 
 const HEADER: &str = "withdrawal_sequence,height,account,asset,amount,destination,time,digest,\
                       payout_sequence,status,resolution_height,reference";
@@ -37,18 +37,21 @@ struct Row {
 /// The resolution of each selected withdrawal and its height, by asset and `payout_sequence`.
 type Resolutions = HashMap<(AssetId, u64), Option<(BlockHeight, Resolution)>>;
 
-/// Returns the row count. The selected rows are in memory, because a later block can resolve any.
+/// Returns the row count. The selected rows and their proofs are in memory, because a later block
+/// can resolve any, and only the last block verifies them.
 pub fn export_withdrawals(
     cluster: &Cluster,
     filter: WithdrawalFilter,
     path: &Path,
-    mut handle_proof: Option<&mut ProofHandler<'_>>,
+    handle_proof: Option<&mut ProofHandler<'_>>,
 ) -> Result<u64> {
     let mut table = TableWriter::create(path, HEADER)?;
-    let mut chain = VerifiedChain::open(cluster, "Exporting withdrawals")?;
+    let mut chain =
+        VerifiedChain::open(cluster, &list_settlement_archives(cluster)?, "Exporting withdrawals")?;
     let (mut rows, mut resolutions, mut withdrawal_sequence) = (Vec::new(), Resolutions::new(), 0);
+    let mut proofs = Vec::new();
     while let Some(finalized) = chain.read_block()? {
-        let (block, first_row_count) = (&finalized.block, rows.len());
+        let block = &finalized.block;
         for (executed, index) in block.get_transactions().iter().zip(0..) {
             let Some(withdrawal) = executed.to_withdrawal() else { continue };
             withdrawal_sequence += 1;
@@ -58,13 +61,9 @@ pub fn export_withdrawals(
             {
                 continue;
             }
-            if let Some(handle_proof) = &mut handle_proof {
-                if rows.len() == first_row_count {
-                    chain.verify_finality()?;
-                }
+            if handle_proof.is_some() {
                 let proof = WithdrawalProof::new(&finalized, index);
-                let handovers = chain.get_validators().get_handovers(Epoch(0));
-                handle_proof(withdrawal_sequence, proof, handovers)?;
+                proofs.push((withdrawal_sequence, proof, block.get_header().epoch));
             }
             resolutions.extend(payout_sequence.map(|sequence| ((asset, sequence), None)));
             rows.push(Row {
@@ -78,6 +77,12 @@ pub fn export_withdrawals(
         record_resolutions(block, &mut resolutions);
     }
     chain.verify_finality()?;
+    if let Some(handle_proof) = handle_proof {
+        let handovers = chain.get_validators().get_handovers(Epoch(0));
+        for (withdrawal_sequence, proof, epoch) in proofs {
+            handle_proof(withdrawal_sequence, proof, &handovers[..epoch.0 as usize])?;
+        }
+    }
     rows.into_iter().try_for_each(|row| write_row(&mut table, row, &resolutions))?;
     table.finish()
 }

@@ -2,11 +2,9 @@
 //! directory. Those that have moved come from its history store, if its configuration is here.
 
 use std::{
-    cmp::Reverse,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -17,10 +15,9 @@ use bexley_storage::BlockLogReader;
 use bexley_terminal::{block_on, files::read_text};
 use bexley_types::{
     BlockHeight, ChainId, FinalizedBlock, NodeKey, Tier,
-    client_protocol::{CallError, Response, Subscription},
+    client_protocol::{CallError, ChainStatus, Response, Subscription},
     decode_value,
 };
-use futures_util::future::join_all;
 use rangemap::RangeSet;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -29,8 +26,7 @@ use super::{ChainPayload, get_generation_offset};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether to continue.
 type BlockHandler<'a, P> = dyn FnMut(Arc<FinalizedBlock<P>>) -> Result<bool> + 'a;
@@ -40,12 +36,14 @@ pub struct Archive {
     pub name: String,
     /// The height of its last block.
     pub height: BlockHeight,
-    /// False for a node that answers, and is syncing or is not configured as an archive.
+    /// False for a node that is syncing, or is not configured as an archive.
     pub is_serving: bool,
-    /// False for a history store alone, which lacks the newest blocks.
-    pub is_node: bool,
+    /// True for a node that answers that it is an archive, and is syncing.
+    pub is_syncing: bool,
+    /// `None` for a history store alone, which lacks the newest blocks.
+    node: Option<(Arc<Cluster>, NodeEntry)>,
     chain_id: ChainId,
-    /// `None` unless the node answers.
+    /// `None` if the blocks come from the node's disk.
     endpoint: Option<NodeEndpoint>,
     data_directory: Option<PathBuf>,
     history: Option<Arc<History>>,
@@ -59,51 +57,17 @@ struct StoreFile {
     history: HistorySettings,
 }
 
-/// Returns at least one archive, the highest first. It waits briefly for one to reach `min_height`.
-pub fn list_archives<P: ChainPayload>(
-    cluster: &Cluster,
-    min_height: BlockHeight,
-) -> Result<Vec<Archive>> {
-    let start = Instant::now();
-    loop {
-        let archives = locate_archives::<P>(cluster)?;
-        if archives[0].height >= min_height || start.elapsed() >= CATCH_UP_TIMEOUT {
-            return Ok(archives);
-        }
-        thread::sleep(SYNC_POLL_INTERVAL);
-    }
-}
-
-fn locate_archives<P: ChainPayload>(cluster: &Cluster) -> Result<Vec<Archive>> {
-    let chain_id = cluster.genesis.compute_chain_id();
-    let nodes: Vec<_> =
-        cluster.list_nodes(P::ARCHIVE_ROLE).filter(|node| node.is_archive).collect();
-    let queries = nodes.iter().map(|node| query_height(node, chain_id, P::TIER));
-    let heights = block_on(async { Ok(join_all(queries).await) })?;
-    let (mut archives, mut failures) = (Vec::new(), Vec::new());
-    for (node, answer) in nodes.into_iter().zip(heights) {
-        match Archive::for_node(cluster, node, P::TIER, answer) {
-            Ok(archive) => archives.push(archive),
-            Err(error) => failures.push(format!("{}: {error:#}", node.name)),
-        }
-    }
-    ensure!(!archives.is_empty(), "no {:?} archive is readable: {}", P::TIER, failures.join("; "));
-    archives.sort_by_key(|archive| Reverse(archive.height));
-    Ok(archives)
-}
-
-/// Also returns `Archive::is_serving`.
-async fn query_height(
+/// Also returns whether the node is ready.
+pub(super) async fn query_chain_status(
     node: &NodeEntry,
     chain_id: ChainId,
     tier: Tier,
-) -> Result<(BlockHeight, bool)> {
+) -> Result<(ChainStatus, bool)> {
     let status =
         timeout(STATUS_TIMEOUT, NodeConnection::open(node.get_endpoint(), chain_id).get_status())
             .await??;
     let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
-    let chain = chain.context("the node has no order log")?;
-    Ok((chain.height, status.is_ready && chain.is_archive))
+    Ok((chain.context("the node has no order log")?, status.is_ready))
 }
 
 /// Returns the stream and its first response. An archive syncs briefly after a forced closure.
@@ -132,15 +96,15 @@ pub fn find_last_stored_block<P: ChainPayload>(
 }
 
 impl Archive {
-    fn for_node(
-        cluster: &Cluster,
+    pub(super) fn for_node(
+        cluster: &Arc<Cluster>,
         node: &NodeEntry,
         tier: Tier,
-        answer: Result<(BlockHeight, bool)>,
+        answer: Result<(ChainStatus, bool)>,
     ) -> Result<Self> {
         let (chain_id, config) =
             (cluster.genesis.compute_chain_id(), cluster.load_node_config(node));
-        let history = config.as_ref().ok().and_then(|config| {
+        let history = config.as_ref().ok().filter(|_| node.is_archive).and_then(|config| {
             History::open(&config.history, &config.data_directory, (chain_id, node.node_key), None)
                 .inspect_err(|error| eprintln!("warning: {}: {error}", node.name))
                 .ok()
@@ -148,15 +112,28 @@ impl Archive {
         let mut archive = Self {
             name: node.name.clone(),
             height: BlockHeight(0),
-            is_serving: true,
-            is_node: true,
+            is_serving: node.is_archive,
+            is_syncing: false,
+            node: Some((cluster.clone(), node.clone())),
             chain_id,
             endpoint: answer.is_ok().then(|| node.get_endpoint()),
             data_directory: config.as_ref().ok().map(|config| config.data_directory.clone()),
             history: history.map(Arc::new),
         };
         match answer {
-            Ok(answer) => (archive.height, archive.is_serving) = answer,
+            Ok((chain, is_ready)) => {
+                archive.is_serving = chain.is_archive && is_ready;
+                archive.is_syncing = chain.is_archive && !is_ready;
+                // A node that replays its disk reports less than it holds.
+                if !is_ready
+                    && archive.read_stored_height(tier).is_ok()
+                    && archive.height > chain.height
+                {
+                    archive.endpoint = None;
+                } else {
+                    archive.height = chain.height;
+                }
+            }
             Err(error) => (config.and_then(|_| archive.read_stored_height(tier)))
                 .with_context(|| format!("{error:#}"))?,
         }
@@ -178,7 +155,8 @@ impl Archive {
             name: path.display().to_string(),
             height: BlockHeight(0),
             is_serving: true,
-            is_node: false,
+            is_syncing: false,
+            node: None,
             chain_id,
             endpoint: None,
             data_directory: None,
@@ -187,6 +165,20 @@ impl Archive {
         archive.read_stored_height(tier)?;
         ensure!(archive.height.0 > 0, "that store has no block of this chain from node {node_key}");
         Ok(archive)
+    }
+
+    /// Asks the node for its status again, and reloads its catalog.
+    pub fn reopen(&self, tier: Tier) -> Result<Self> {
+        let Some((cluster, node)) = &self.node else { return Ok(self.clone()) };
+        Self::for_node(cluster, node, tier, block_on(query_chain_status(node, self.chain_id, tier)))
+    }
+
+    pub fn is_node(&self) -> bool {
+        self.node.is_some()
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.endpoint.is_some()
     }
 
     pub fn get_history(&self) -> Option<&Arc<History>> {
@@ -224,8 +216,7 @@ impl Archive {
         let is_pruned =
             matches!(error.downcast_ref(), Some(ClientError::Call(CallError::Pruned { .. })));
         is_pruned
-            || (self.endpoint.is_none()
-                && error.downcast_ref().is_none_or(HistoryError::is_data_loss))
+            || error.downcast_ref().map_or(self.endpoint.is_none(), HistoryError::is_data_loss)
     }
 
     /// Passes the blocks from `from_height` to `handle_block`, until it returns `false`. After
@@ -258,12 +249,37 @@ impl Archive {
             return self.stream_stored_blocks(from_height, handle_block);
         };
         // A node limits the rate of its answers, and its store does not.
-        while let Ok(Some(bytes)) = self.read_moved_block(P::TIER, from_height) {
+        let store_error = loop {
+            let bytes = match self.read_moved_block(P::TIER, from_height) {
+                Ok(Some(bytes)) => bytes,
+                result => break result.err(),
+            };
             if !handle_block(Arc::new(decode_value(&bytes)?))? {
                 return Ok(());
             }
             from_height = from_height.next();
+        };
+        if let Some(error) = store_error
+            && !self.has_local_block(P::TIER, from_height)?
+        {
+            // The request makes the node find the damage, unless it answers from its cache.
+            self.stream_node_blocks::<P>(endpoint, from_height, &mut |_| Ok(false))?;
+            return Err(error);
         }
+        self.stream_node_blocks(endpoint, from_height, handle_block)
+    }
+
+    fn has_local_block(&self, tier: Tier, height: BlockHeight) -> Result<bool> {
+        let reader = self.open_stored_blocks(tier)?.0;
+        Ok(reader.iter().flat_map(BlockLogReader::list_ranges).any(|range| range.contains(&height)))
+    }
+
+    fn stream_node_blocks<P: ChainPayload>(
+        &self,
+        endpoint: &NodeEndpoint,
+        from_height: BlockHeight,
+        handle_block: &mut BlockHandler<'_, P>,
+    ) -> Result<()> {
         block_on(async {
             let connection = NodeConnection::open(endpoint.clone(), self.chain_id);
             let subscription = P::create_subscription(from_height);

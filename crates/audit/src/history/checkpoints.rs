@@ -117,9 +117,11 @@ impl<'a> CheckpointSource<'a> {
         if start_height == BlockHeight(0) {
             return Ok(state);
         }
-        let blocks = ChainReader::open_range(&self.archives, start_height, height);
-        let (mut chain, mut verified) = (VerifiedChain::resume(&state, blocks)?, None);
-        while let Some(block) = chain.read_block()? {
+        let blocks = ChainReader::open_range(&self.archives, start_height, self.archives[0].height);
+        let (mut chain, mut verified) =
+            (VerifiedChain::resume(self.cluster, &state, blocks)?, None);
+        for _ in start_height.0..height.0 {
+            let block = chain.read_block()?.context("the reader ended")?;
             verified = block.block.get_header().checkpoints.published;
         }
         chain.verify_finality()?;

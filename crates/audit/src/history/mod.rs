@@ -4,12 +4,15 @@
 //! an error. It checks heights only; `audit` checks the rest.
 
 mod archive;
+mod chain_end;
 mod checkpoints;
 mod holes;
 mod replay;
+mod sources;
 mod verified_chain;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         mpsc::{Receiver, SyncSender, sync_channel},
@@ -18,7 +21,6 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use bexley_cluster::Cluster;
 use bexley_node::NodeRole;
 use bexley_terminal::progress::create_progress_bar;
 use bexley_types::{
@@ -26,13 +28,15 @@ use bexley_types::{
     client_protocol::{Response, Subscription},
 };
 use indicatif::ProgressBar;
-pub use replay::{OrderLogReplay, load_genesis_ledger};
+pub use replay::{OrderLogReplay, SettlementReadError, load_genesis_ledger};
 
 pub(crate) use self::verified_chain::VerifiedChain;
 pub use self::{
-    archive::{Archive, find_last_stored_block, list_archives},
+    archive::{Archive, find_last_stored_block},
+    chain_end::load_anchored_validators,
     checkpoints::{CheckpointSource, LedgerState, compute_checkpoint_root},
     holes::find_holes,
+    sources::{ChainSources, list_settlement_archives},
 };
 
 const PREFETCH_BLOCK_COUNT: usize = 256;
@@ -81,13 +85,7 @@ pub struct ChainReader<P> {
 }
 
 impl<P: ChainPayload> ChainReader<P> {
-    /// Ends at the highest archive's height, after waiting briefly for one to reach `min_height`.
-    /// `message` labels the progress bar. Call it outside an async runtime.
-    pub fn open(cluster: &Cluster, min_height: BlockHeight, message: &str) -> Result<Self> {
-        Ok(Self::open_whole(&list_archives::<P>(cluster, min_height)?, message))
-    }
-
-    /// Reads up to the height of `archives[0]`.
+    /// Reads up to the height of `archives[0]`. `message` labels the progress bar.
     pub fn open_whole(archives: &[Archive], message: &str) -> Self {
         Self::open_range(archives, BlockHeight(0), archives[0].height).with_progress(message)
     }
@@ -131,14 +129,15 @@ impl<P> Iterator for ChainReader<P> {
 
 /// Where an archive fails, the next one continues. A history store goes first. Only the second
 /// round over the archives may leave a generation, so the longest copy of a closed one is read.
+/// No round leaves it while an archive that may hold more of it is unreadable.
 fn send_blocks<P: ChainPayload>(
     mut archives: Vec<Archive>,
     mut height: BlockHeight,
     end_height: BlockHeight,
     sender: &SyncSender<BlockResult<P>>,
 ) -> Result<()> {
-    archives.sort_by_key(|archive| archive.is_node);
-    let mut failures = Vec::new();
+    archives.sort_by_key(Archive::is_node);
+    let (mut failures, mut unreadable_names) = (Vec::new(), BTreeSet::new());
     for archive in archives.iter().cycle() {
         let is_second_round = failures.len() >= archives.len();
         if height >= end_height || failures.len() == 2 * archives.len() {
@@ -147,12 +146,16 @@ fn send_blocks<P: ChainPayload>(
             failures.push(format!("{}: it is not serving", archive.name));
             continue;
         }
-        let (start_height, mut is_receiver_open) = (height, true);
+        unreadable_names.remove(&archive.name);
+        let may_skip = is_second_round && unreadable_names.is_empty();
+        let (start_height, mut is_receiver_open, mut has_gap) = (height, true, false);
         let result = archive.read_blocks(height.next(), &mut |block| {
             let actual = block.block.get_header().height;
+            // A node that prunes cannot tell that the chain starts with an empty generation.
             let may_skip =
-                is_second_round && height == start_height && is_next_height(height, actual);
-            ensure!(actual == height.next() || may_skip, "its next block is {actual}");
+                may_skip && height == start_height && (archive.is_serving || height.0 > 0);
+            has_gap = actual != height.next() && !(may_skip && is_next_height(height, actual));
+            ensure!(!has_gap, "its next block is {actual}");
             (height, is_receiver_open) = (actual, sender.send(Ok(block)).is_ok());
             Ok(is_receiver_open && height < archive.height.min(end_height))
         });
@@ -160,6 +163,12 @@ fn send_blocks<P: ChainPayload>(
             return Ok(());
         } else if height > start_height {
             failures.clear();
+            unreadable_names.clear();
+        }
+        let is_unreadable =
+            result.as_ref().is_err_and(|error| !has_gap && !archive.is_missing_block(error));
+        if is_unreadable && archive.is_serving && archive.height > height {
+            unreadable_names.insert(&archive.name);
         }
         let reason = result.map_or_else(|error| format!("{error:#}"), |()| "it ends".to_owned());
         failures.push(format!("{}: {reason}", archive.name));

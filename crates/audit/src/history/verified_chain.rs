@@ -6,10 +6,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bexley_cluster::Cluster;
 use bexley_crypto::ValidatorHistory;
 use bexley_types::{
-    BlockHeader, BlockHeight, Digest, GenesisHeader, ReceiptBatch, SettlementBlock,
+    BlockHeader, Digest, Epoch, GenesisHeader, ReceiptBatch, SettlementBlock, ValidatorHandover,
 };
 
-use super::{ChainReader, LedgerState};
+use super::{Archive, ChainReader, LedgerState, load_anchored_validators};
 use crate::{chain::BlockChecker, handovers::HandoverChecker};
 
 /// Each block is linked to the next, so the last one's finality proof covers all of them. Nothing
@@ -22,15 +22,26 @@ pub struct VerifiedChain<I> {
 }
 
 impl VerifiedChain<ChainReader<ReceiptBatch>> {
-    pub fn open(cluster: &Cluster, message: &str) -> Result<Self> {
-        Self::new(&cluster.genesis, ChainReader::open(cluster, BlockHeight(0), message)?)
+    /// Reads the whole chain from `archives`.
+    pub fn open(cluster: &Cluster, archives: &[Archive], message: &str) -> Result<Self> {
+        let (anchor, blocks) =
+            (load_anchored_validators(cluster)?, ChainReader::open_whole(archives, message));
+        Self::new(&cluster.genesis, anchor.get_handovers(Epoch(0)), blocks)
     }
 
     /// `blocks` follow `start`, which is verified only once one of them publishes its root.
-    pub fn resume(start: &LedgerState, blocks: ChainReader<ReceiptBatch>) -> Result<Self> {
+    pub fn resume(
+        cluster: &Cluster,
+        start: &LedgerState,
+        blocks: ChainReader<ReceiptBatch>,
+    ) -> Result<Self> {
+        let anchor = load_anchored_validators(cluster)?;
         Ok(Self {
             blocks,
-            validators: HandoverChecker::from_ledger(&start.ledger)?,
+            validators: HandoverChecker::from_ledger(
+                &start.ledger,
+                anchor.get_handovers(Epoch(0)),
+            )?,
             last_digest: start.header.compute_digest(),
             last_block: None,
         })
@@ -38,11 +49,15 @@ impl VerifiedChain<ChainReader<ReceiptBatch>> {
 }
 
 impl<I: Iterator<Item = Result<Arc<SettlementBlock>>>> VerifiedChain<I> {
-    pub fn new(genesis: &GenesisHeader, blocks: I) -> Result<Self> {
+    pub fn new(
+        genesis: &GenesisHeader,
+        anchored_handovers: &[Arc<ValidatorHandover>],
+        blocks: I,
+    ) -> Result<Self> {
         let last_digest = BlockHeader::from_genesis(genesis).compute_digest();
         Ok(Self {
             blocks,
-            validators: HandoverChecker::new(genesis)?,
+            validators: HandoverChecker::new(genesis, anchored_handovers)?,
             last_digest,
             last_block: None,
         })
@@ -67,8 +82,12 @@ impl<I: Iterator<Item = Result<Arc<SettlementBlock>>>> VerifiedChain<I> {
         &self.validators.history
     }
 
-    /// Covers every block that has been read.
-    pub fn verify_finality(&self) -> Result<()> {
+    /// Covers every block that has been read. Retired keys can sign any block of their epoch, so it
+    /// first reads on to a block of the anchor's validators.
+    pub fn verify_finality(&mut self) -> Result<()> {
+        while !self.validators.has_reached_anchor() {
+            self.read_block()?.context("the chain ends before the anchor's validator epoch")?;
+        }
         let Some(block) = &self.last_block else { return Ok(()) };
         let header = block.block.get_header();
         (self.validators.history.verify_finality(header, &block.proof))

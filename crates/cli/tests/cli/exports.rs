@@ -4,7 +4,10 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::support::{TestCluster, wait_until};
+use crate::{
+    history_support::get_data_path,
+    support::{TestCluster, wait_until},
+};
 
 fn export_rows(test: &TestCluster, arguments: &str) -> Vec<Vec<String>> {
     test.call(&format!("export {arguments} --output rows.csv"));
@@ -73,6 +76,7 @@ fn exports_withdrawals_and_a_statement_that_adds_up() {
     assert_eq!(period[3..], changes[3..5]);
     for (arguments, expected) in [
         ("--account 999", "account 999 does not exist"),
+        ("--account 1 --from 2999-01-01T00:00Z", "after the newest block"),
         ("--account 1 --to 2999-01-01T00:00Z", "after the newest block"),
     ] {
         test.assert_call_failure(
@@ -127,4 +131,48 @@ fn check_resolutions(test: &TestCluster, withdrawals: &[Vec<String>]) {
         join_columns(&export_rows(test, "withdrawals"), 8..12) == expected
     });
     test.call("audit");
+}
+
+#[test]
+fn exports_the_blocks_that_a_stopped_archive_lacks() {
+    let test = TestCluster::start("--archive-validators 1");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    test.call("cluster stop --node validator-0");
+    test.buy_and_prove();
+    assert_eq!(export_rows(&test, "fills").len(), 2);
+}
+
+#[test]
+fn names_each_generation_and_omits_none() {
+    let test = TestCluster::start("");
+    for step in ["admin rotate-matchers --force", "audit --rematch"] {
+        test.place_order(0, "sell", 1);
+        test.buy_and_prove();
+        wait_until(step, || test.is_call_successful(step));
+    }
+    assert_eq!(join_columns(&export_rows(&test, "fills"), 9..10), ["0", "1"]);
+    let rows = export_rows(&test, "statement --account 1");
+    assert_eq!(join_columns(&rows[3..], 12..13), ["0", "0", "0", "1", "1", "1"]);
+    assert_eq!(export_rows(&test, "actions").len(), 4);
+}
+
+#[test]
+fn refuses_to_export_actions_without_a_closed_generation() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    let names = [0, 1, 2, 3].map(|index| format!("matcher-{index}"));
+    for name in &names {
+        test.call(&format!("cluster stop --node {name}"));
+        fs::remove_dir_all(get_data_path(&test, name, "")).unwrap();
+    }
+    names.iter().for_each(|name| test.start_nodes(Some(name)));
+    test.call("admin rotate-matchers --force");
+    test.place_order(0, "sell", 1);
+    test.buy_and_prove();
+    test.assert_call_failure("export actions --output rows.csv", "no archive");
+    let output = test.create_command("audit --rematch --directory net").output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("History: ") && !report.contains("Rematch: "), "{report}");
 }

@@ -1,7 +1,12 @@
 //! Archives whose old blocks have moved to the default history store.
 
+use std::fs;
+
+use bexley_audit::history::{find_holes, list_settlement_archives};
+use bexley_types::{BlockHeight, ReceiptBatch};
+
 use crate::{
-    history_support::{check_old_history, move_blocks, start_cluster},
+    history_support::{check_old_history, get_data_path, move_blocks, start_cluster},
     support::Workspace,
 };
 
@@ -14,4 +19,30 @@ fn archives_serve_and_audit_blocks_that_have_moved() {
     check_old_history(&test, 2);
     test.call("cluster stop");
     assert_eq!(test.call("audit --rematch")["fill_count"], 2);
+}
+
+#[test]
+fn finds_no_hole_where_blocks_have_moved_since_the_archives_were_listed() {
+    let test = start_cluster(Workspace::new(), "");
+    test.call("cluster stop");
+    let archives = list_settlement_archives(&test.cluster).unwrap();
+    move_blocks(&test);
+    assert_eq!(find_holes::<ReceiptBatch>(&archives, BlockHeight(0), archives[0].height), [""; 0]);
+}
+
+#[test]
+fn audit_reports_a_store_that_is_unreadable_or_only_cached() {
+    let test = start_cluster(Workspace::new(), "");
+    move_blocks(&test);
+    // Each archive now has its objects in memory.
+    test.run_json("audit --genesis net/genesis.json");
+    // Reads below a file fail with ENOTDIR, which does not show that an object is absent.
+    let path = get_data_path(&test, "validator-1", "history");
+    fs::rename(&path, test.get_path("removed")).unwrap();
+    fs::write(&path, "").unwrap();
+    let output = test.create_command("audit --directory net").output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("History: validator-1 "),
+        "{output:?}"
+    );
 }

@@ -73,7 +73,9 @@ pub fn check_old_history(test: &TestCluster, fill_count: u64) {
     let read_statement = |arguments: &str| {
         test.call(&format!("export statement --account 1 {arguments} --output rows.csv"))["closing_balances"].clone()
     };
-    assert_eq!(read_statement("--from 2999-01-01T00:00Z"), read_statement(""));
+    let time_us = test.call("ledger")["timestamp"].as_i64().unwrap();
+    let period = format!("--from {}", jiff::Timestamp::from_microsecond(time_us).unwrap());
+    assert_eq!(read_statement(&period), read_statement(""));
 
     test.call("cluster stop --node gateway-0");
     fs::remove_dir_all(get_data_path(test, "gateway-0", "")).unwrap();

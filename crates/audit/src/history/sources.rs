@@ -1,0 +1,113 @@
+//! Selects the nodes to read a chain from, and checks that they reach its end.
+
+use std::{
+    cmp::Reverse,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Error, Result, anyhow, ensure};
+use bexley_cluster::Cluster;
+use bexley_terminal::block_on;
+use bexley_types::{BlockHeight, LogPayload, ReceiptBatch};
+use futures_util::future::join_all;
+
+use super::{
+    Archive, ChainPayload,
+    archive::{SYNC_POLL_INTERVAL, query_chain_status},
+    chain_end::{find_settlement_height, query_log_heights},
+};
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct ChainSources {
+    /// At least one, the highest first.
+    pub archives: Vec<Archive>,
+    /// Set if the chain may continue after the highest archive's last block.
+    pub lag_error: Option<Error>,
+}
+
+impl ChainSources {
+    /// It also waits briefly for an archive to reach `claimed_height`, which nothing proves.
+    pub fn for_settlement(cluster: &Cluster, claimed_height: BlockHeight) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            let height = find_settlement_height(cluster)?;
+            let mut sources =
+                Self::new::<ReceiptBatch>(cluster, claimed_height, height.unwrap_or_default())?;
+            if height.is_some() || !sources.archives.iter().any(Archive::is_answering) {
+                return Ok(sources);
+            } else if start.elapsed() >= CATCH_UP_TIMEOUT {
+                let message = "no node proves the settlement chain's height: each is syncing, or \
+                               serves a block that the known validators did not finalize";
+                sources.lag_error = Some(anyhow!(message));
+                return Ok(sources);
+            }
+            thread::sleep(SYNC_POLL_INTERVAL);
+        }
+    }
+
+    pub fn for_order_log(cluster: &Cluster) -> Result<Self> {
+        let (claimed_height, required_height) = query_log_heights(cluster)?;
+        Self::new::<LogPayload>(cluster, claimed_height, required_height)
+    }
+
+    /// Fails unless the archives reach the end of the chain.
+    pub fn into_archives(self) -> Result<Vec<Archive>> {
+        self.lag_error.map_or(Ok(self.archives), Err)
+    }
+
+    fn new<P: ChainPayload>(
+        cluster: &Cluster,
+        claimed_height: BlockHeight,
+        required_height: BlockHeight,
+    ) -> Result<Self> {
+        let (cluster, start) = (Arc::new(cluster.clone()), Instant::now());
+        let mut archives = locate_archives::<P>(&cluster, false)?;
+        while archives[0].height < claimed_height.max(required_height)
+            && start.elapsed() < CATCH_UP_TIMEOUT
+        {
+            thread::sleep(SYNC_POLL_INTERVAL);
+            archives = locate_archives::<P>(&cluster, false)?;
+        }
+        // The members keep the blocks that the archives have not confirmed.
+        if archives[0].height < required_height {
+            archives = locate_archives::<P>(&cluster, true)?;
+        }
+        let (height, tier) = (archives[0].height, P::TIER);
+        let lag_error = (height < required_height).then(|| {
+            anyhow!(
+                "the archives end at {tier:?} block {height}, but the chain has reached \
+                 {required_height}"
+            )
+        });
+        Ok(Self { archives, lag_error })
+    }
+}
+
+fn locate_archives<P: ChainPayload>(
+    cluster: &Arc<Cluster>,
+    includes_members: bool,
+) -> Result<Vec<Archive>> {
+    let chain_id = cluster.genesis.compute_chain_id();
+    let nodes = cluster.list_nodes(P::ARCHIVE_ROLE);
+    let nodes: Vec<_> = nodes.filter(|node| node.is_archive || includes_members).collect();
+    let queries = nodes.iter().map(|node| query_chain_status(node, chain_id, P::TIER));
+    let answers = block_on(async { Ok(join_all(queries).await) })?;
+    let (mut archives, mut failures) = (Vec::new(), Vec::new());
+    for (node, answer) in nodes.into_iter().zip(answers) {
+        match Archive::for_node(cluster, node, P::TIER, answer) {
+            Ok(archive) => archives.push(archive),
+            Err(error) => failures.push(format!("{}: {error:#}", node.name)),
+        }
+    }
+    ensure!(!archives.is_empty(), "no {:?} archive is readable: {}", P::TIER, failures.join("; "));
+    archives.sort_by_key(|archive| Reverse(archive.height));
+    Ok(archives)
+}
+
+/// Returns archives that reach the end of the settlement chain, the highest first.
+pub fn list_settlement_archives(cluster: &Cluster) -> Result<Vec<Archive>> {
+    ChainSources::for_settlement(cluster, BlockHeight(0))?.into_archives()
+}
