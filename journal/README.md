@@ -144,3 +144,18 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [money-review](money-review.md) | Two model reviews of the code that guards money |
 | [design-review](design-review.md) | A model review of layout, names and duplication |
 | [feature-review](feature-review.md) | A model review of where the features after 0.1.0 meet |
+
+## Bugs
+
+| Entry | Bug |
+|---|---|
+| [audit-fails-on-restarting-archive](audit-fails-on-restarting-archive.md) | The audit reported a hole in an intact archive |
+| [audit-ignores-anchor](audit-ignores-anchor.md) | Audit and exports accepted a chain that retired keys extended |
+| [audit-passes-unreadable-store](audit-passes-unreadable-store.md) | The audit passed an archive that it could not read |
+| [create-member-retry-lacks-vote-log](create-member-retry-lacks-vote-log.md) | A repeated `create-member` left no vote log |
+| [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
+| [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
+| [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
+| [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
+| [rotate-reports-replaced-change](rotate-reports-replaced-change.md) | A rotation command reported a change that governance had replaced |
+| [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |
