@@ -26,6 +26,8 @@ pub enum StorageError {
     Damaged { path: PathBuf, offset: u64 },
     #[error("{path} has no entry at index {index}")]
     MissingEntry { path: PathBuf, index: u64 },
+    #[error("chunk {chunk_index} of {path} differs from its digest in the manifest")]
+    ChunkMismatch { path: PathBuf, chunk_index: u32 },
     #[error("chunk_bytes {chunk_bytes} exceeds limit_bytes {limit_bytes}")]
     ChunkTooLarge { chunk_bytes: usize, limit_bytes: usize },
 }

@@ -4,7 +4,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use bexley_types::{Digest, decode_value};
+use bexley_types::{Digest, decode_value, merkle::hash_leaf};
 
 use crate::{
     StorageError, files::DiskFile, indexed_segment::SegmentIndex,
@@ -45,8 +45,13 @@ impl SnapshotFile {
         &self.manifest
     }
 
-    /// Checks the chunk's checksum, but not its digest.
+    /// Checks the chunk against its digest in the manifest.
     pub fn read_chunk(&self, chunk_index: u32) -> Result<Vec<u8>, StorageError> {
-        self.index.locate_entry(chunk_index.into())?.read_entry()
+        let chunk = self.index.locate_entry(chunk_index.into())?.read_entry()?;
+        if hash_leaf(&chunk) != self.manifest[chunk_index as usize] {
+            let path = self.index.file.path.clone();
+            return Err(StorageError::ChunkMismatch { path, chunk_index });
+        }
+        Ok(chunk)
     }
 }

@@ -109,3 +109,14 @@ fn refuses_a_long_record_that_ends_beyond_its_file_before_reading_it() {
     fs::File::options().write(true).open(&path).unwrap().set_len(4_096).unwrap();
     assert!(matches!(snapshot.read_chunk(0), Err(StorageError::Damaged { .. })));
 }
+
+#[test]
+fn refuses_a_chunk_with_valid_checksums_that_differs_from_the_manifest() {
+    let directory = tempdir().unwrap();
+    let [path, other_path] = ["genuine", "other"].map(|name| directory.path().join(name));
+    write_snapshot_file(&path, &mut create_chunks(1)).unwrap();
+    write_snapshot_file(&other_path, &mut create_chunks(2).skip(1)).unwrap();
+    overwrite_bytes(&path, 32, &fs::read(other_path).unwrap()[32..96]);
+    let result = SnapshotFile::open(&path).unwrap().read_chunk(0);
+    assert!(result.unwrap_err().to_string().contains("differs from its digest"));
+}
