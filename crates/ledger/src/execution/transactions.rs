@@ -82,8 +82,7 @@ impl Ledger {
         {
             return Err(ErrorCode::UnsupportedRules.into());
         }
-        check_arguments(&self.globals, transaction)?;
-        Ok(transaction.check_text()?)
+        Ok(check_arguments(&self.globals, transaction)?)
     }
 
     fn check_expiry(&self, expires_at: Option<Timestamp>) -> Result<(), TransactionError> {

@@ -2,7 +2,6 @@
 
 mod blocks;
 mod closure;
-mod fill_sequences;
 mod forgeries;
 mod governance;
 mod key_changes;

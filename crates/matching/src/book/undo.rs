@@ -2,9 +2,7 @@
 //!
 //! Slot numbers, priorities and the order of every list are restored exactly.
 
-use bexley_types::client_protocol::OrderStatus;
-
-use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot, StatusKey};
+use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot};
 
 #[derive(Clone, Copy)]
 pub(super) enum BookChange {
@@ -27,10 +25,6 @@ pub(super) enum BookChange {
     ClosureChanged {
         key: ClosureKey,
         previous: Option<Closure>,
-    },
-    EarlierStatusChanged {
-        key: StatusKey,
-        previous: Option<OrderStatus>,
     },
 }
 
@@ -61,9 +55,6 @@ impl OrderBooks {
                 self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
             }
             BookChange::ClosureChanged { key, previous } => self.set_closure(key, previous),
-            BookChange::EarlierStatusChanged { key, previous } => {
-                self.set_earlier_status(key, previous)
-            }
         }
     }
 }

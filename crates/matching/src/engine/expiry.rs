@@ -15,7 +15,6 @@ enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
     Market(MarketId),
-    HaltClosure(MarketId),
 }
 
 impl MatchingEngine {
@@ -48,9 +47,7 @@ impl MatchingEngine {
             return Some(DueWork::Account(account));
         }
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
-        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)).or_else(|| {
-            self.clearing.halt_closures.keys().next().copied().map(DueWork::HaltClosure)
-        })
+        self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -61,10 +58,6 @@ impl MatchingEngine {
             self.expiry_budget -= match work {
                 DueWork::Account(account) => self.close_due_account(account, budget).max(1),
                 DueWork::Market(market) => self.close_market_orders(market, budget),
-                DueWork::HaltClosure(market) => {
-                    self.advance_halt_closure(market);
-                    1
-                }
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
                     1

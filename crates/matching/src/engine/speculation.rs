@@ -6,7 +6,7 @@
 use bexley_types::{BatchHeader, Block, BlockHeight, LogPayload};
 
 use super::{
-    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint, halts::HaltClosures,
+    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint,
     order_limits::ReferencePrices,
 };
 
@@ -17,7 +17,6 @@ pub(super) struct Savepoint {
     template: BatchHeader,
     batcher: BatcherSavepoint,
     reference_prices: ReferencePrices,
-    halt_closures: HaltClosures,
 }
 
 impl MatchingEngine {
@@ -34,9 +33,8 @@ impl MatchingEngine {
             clearing,
             retained_results,
             log_height,
-            // Only settlement changes these.
+            // Only settlement changes it.
             halted_markets: _,
-            ledger_age: _,
             // Each block resets these.
             expiry_budget: _,
             savepoint: _,
@@ -45,7 +43,6 @@ impl MatchingEngine {
             funds,
             timers,
             reference_prices,
-            halt_closures,
             batcher,
             closed_orders,
             template,
@@ -64,7 +61,6 @@ impl MatchingEngine {
             template: *template,
             batcher: batcher.create_savepoint(),
             reference_prices: reference_prices.clone(),
-            halt_closures: halt_closures.clone(),
         };
         funds.start_speculation();
         timers.start_speculation();
@@ -83,11 +79,10 @@ impl MatchingEngine {
 
     /// Restores the state before the speculative block.
     pub fn revert_speculation(&mut self) {
-        let Savepoint { log_height, template, batcher, reference_prices, halt_closures } =
+        let Savepoint { log_height, template, batcher, reference_prices } =
             self.finish_speculation(true);
         (self.log_height, self.clearing.template) = (log_height, template);
         self.clearing.reference_prices = reference_prices;
-        self.clearing.halt_closures = halt_closures;
         self.clearing.batcher.restore_savepoint(batcher);
     }
 

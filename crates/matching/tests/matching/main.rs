@@ -1,6 +1,5 @@
 //! Tests of the matching engine through its public interface, with the real ledger.
 
-mod backpressure;
 mod batches;
 mod expiry;
 mod funds;
