@@ -151,6 +151,7 @@ impl<A: Application> Chain<A> {
             ChainCompletion::BlocksInserted(inserted) => {
                 self.history.handle_inserted_blocks(context, inserted);
             }
+            ChainCompletion::GapWritten => self.history.finish_gap_write(),
             ChainCompletion::SnapshotsDeleted => {}
         }
     }
