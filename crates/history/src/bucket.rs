@@ -155,12 +155,10 @@ impl Bucket {
     }
 }
 
-/// An object path cannot have `..`, and `path` may not exist yet. Nothing after the last `..` is
-/// accessed, because the store may be a mount that does not answer.
+/// An object path cannot have `..`, and `path` may not exist yet.
 fn resolve_parent_components(path: &Path) -> PathBuf {
     let resolve_ancestor = |ancestor: &Path| {
         Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
     };
-    let mut ancestors = path.ancestors().skip_while(|ancestor| !ancestor.ends_with(".."));
-    ancestors.find_map(resolve_ancestor).unwrap_or_else(|| path.to_owned())
+    path.ancestors().find_map(resolve_ancestor).unwrap_or_else(|| path.to_owned())
 }

@@ -82,7 +82,7 @@ impl<A: Application> Chain<A> {
         if source == CommitSource::Network {
             let is_proposer = self.voter.get_member_index() == Some(header.proposer);
             self.server.announce_block(context, &proven, &finalized.payloads, is_proposer);
-            self.resumes_replay = !self.history.append_block(context, &self.state, &finalized);
+            self.resumes_replay = !self.history.append_block(context, &finalized);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
             let skipped_view_count =
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);

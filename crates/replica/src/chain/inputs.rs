@@ -151,7 +151,6 @@ impl<A: Application> Chain<A> {
             ChainCompletion::BlocksInserted(inserted) => {
                 self.history.handle_inserted_blocks(context, inserted);
             }
-            ChainCompletion::GapWritten => self.history.finish_gap_write(),
             ChainCompletion::SnapshotsDeleted => {}
         }
     }

@@ -68,7 +68,6 @@ pub(crate) enum ChainCompletion<A: Application> {
     SnapshotsDeleted,
     BlocksRead(BlocksRead),
     BlocksInserted(BlocksInserted),
-    GapWritten,
     CertificateVerified {
         certificate: VoteCertificate,
         is_valid: bool,

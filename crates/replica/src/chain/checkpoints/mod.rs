@@ -61,11 +61,7 @@ impl Checkpoints {
     pub fn load(context: &Context<'_>, tier: Tier, config: &ChainConfig) -> Self {
         let store = &context.environment.store;
         let roots = store.list_snapshots(tier).into_iter().filter_map(|height| {
-            let id = SnapshotId { tier, height };
-            let Some(manifest) = store.read_snapshot_manifest(id) else {
-                store.unlist_snapshot(id);
-                return None;
-            };
+            let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
             Some((height, MerkleTree::new(manifest).get_root()))
         });
         Self {

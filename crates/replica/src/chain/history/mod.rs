@@ -1,7 +1,6 @@
 //! The stored blocks of a chain: appending, pruning, and an archive's scrubbing and repair.
 
 mod ancestors;
-mod gap_writer;
 mod pruning;
 mod repair;
 mod scrub;
@@ -18,21 +17,19 @@ use rangemap::RangeSet;
 
 use self::{
     ancestors::decode_header,
-    gap_writer::GapWriter,
     pruning::Pruner,
     repair::{RepairInputs, Repairer},
     scrub::Scrubber,
 };
 pub(super) use self::{repair::BlocksInserted, scrub::BlocksRead};
 use super::{Application, checkpoints::Checkpoints, state::ChainState};
-use crate::{Output, ProvenBlock, context::Context};
+use crate::{ChainConfig, Output, ProvenBlock, context::Context};
 
 pub(super) struct History<A> {
     pruner: Pruner,
     repairer: Repairer,
     scrubber: Scrubber,
-    gap_writer: GapWriter,
-    /// The end of the stored blocks at the start. A gap can stop the replay before it.
+    /// The end of an archive's blocks at the start. A gap can stop the replay before it.
     stored_end: BlockHeight,
     application: PhantomData<A>,
 }
@@ -43,15 +40,16 @@ impl<A: Application> History<A> {
             pruner: Pruner::default(),
             repairer: Repairer::default(),
             scrubber: Scrubber::new(&*context.environment.store, A::TIER),
-            gap_writer: GapWriter::default(),
             stored_end: BlockHeight(0),
             application: PhantomData,
         }
     }
 
     /// Follows the replay at the start, which can find damaged blocks.
-    pub fn record_stored_end(&mut self, context: &Context<'_>) {
-        self.stored_end = context.environment.store.get_durable_end(A::TIER);
+    pub fn record_stored_end(&mut self, context: &Context<'_>, config: &ChainConfig) {
+        if config.is_archive {
+            self.stored_end = context.environment.store.get_durable_end(A::TIER);
+        }
     }
 
     pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
@@ -91,26 +89,22 @@ impl<A: Application> History<A> {
         decode_value(&context.environment.store.read_block(A::TIER, height)?).ok()
     }
 
-    /// An append discards the blocks above it, of which this node may hold the only copies. Below
-    /// `stored_end`, it thus appends only in place of a different block. An archive leaves a gap to
-    /// the repairer. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
+    /// An append discards the blocks above it, of which an archive may hold the only copies. An
+    /// archive thus leaves a gap to the repairer, and appends there only in place of a different
+    /// block. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
     pub fn append_block(
         &mut self,
         context: &mut Context<'_>,
-        state: &ChainState,
         finalized: &FinalizedBlock<A::Payload>,
     ) -> bool {
         let (header, store) = (finalized.block.get_header(), &context.environment.store);
         let height = header.height;
-        if height < self.stored_end {
-            let stored = store.read_block(A::TIER, height);
-            if stored.is_none() && !state.config.is_archive {
-                self.gap_writer.queue_block(height, encode_value(finalized));
-            }
-            if stored.is_none_or(|it| decode_header::<A::Payload>(&it).as_ref() == Some(header)) {
-                self.repairer.reset_backoff();
-                return false;
-            }
+        if height < self.stored_end
+            && (store.read_block(A::TIER, height))
+                .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header))
+        {
+            self.repairer.reset_backoff();
+            return false;
         }
         self.stored_end = BlockHeight(0);
         let encoded_block = encode_value(finalized);
@@ -180,11 +174,6 @@ impl<A: Application> History<A> {
             self.pruner.run_round::<A>(context, state, height);
         }
         self.scrubber.poll::<A>(context, state);
-        self.gap_writer.poll::<A>(context);
-    }
-
-    pub fn finish_gap_write(&mut self) {
-        self.gap_writer.finish_write();
     }
 
     pub fn handle_durable_heights(
