@@ -135,7 +135,9 @@ pub fn create_replica(
     }
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
-        Role::Validator => Box::new(Validator::load(context, settlement_records, nonces)?),
+        Role::Validator => {
+            Box::new(Validator::load(context, settlement_records, nonces, proven_epoch)?)
+        }
         Role::Matcher => {
             Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
         }

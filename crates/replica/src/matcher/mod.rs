@@ -21,7 +21,6 @@ mod queries;
 mod request_pool;
 #[cfg(test)]
 mod tests;
-mod vote_log_proof;
 
 use bexley_types::{
     AggregateCertificate, BlockHeight, Digest, Epoch, LogPayload, NodeKey, SignedRequest,

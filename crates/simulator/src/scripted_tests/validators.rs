@@ -172,3 +172,23 @@ fn a_member_that_knows_only_stopped_validators_catches_up() {
         simulation.deploy_node(0);
     });
 }
+
+/// The recovered member sends no readiness report, and the new epoch then needs its votes.
+#[test]
+fn a_validator_that_once_lost_its_disk_votes_in_a_later_epoch() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![2]);
+        simulation.activate_newest_rules();
+        simulation.wipe_member(3);
+        simulation.retire_node(3);
+        simulation.replace_members(&[0]);
+        simulation.destroy_nodes(&[0]);
+        simulation.retire_node(1);
+        simulation.advance_time(2 * SECOND_US);
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.deploy_node(3);
+        simulation
+            .wait_until(|it| it.checkers.chains.get_tip(Tier::Settlement).height.0 > height.0 + 5);
+        simulation.deploy_node(1);
+    });
+}
