@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use bexley_replica::Readiness;
 use bexley_types::{
     BlockHeader, BookGeneration, Epoch, GenesisHeader, Timestamp,
     client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
@@ -52,7 +51,6 @@ impl ChainProgress {
 
 struct StatusReport {
     status: NodeStatus,
-    readiness: Readiness,
     updated_at: Instant,
     settlement: ChainProgress,
     order_log: ChainProgress,
@@ -85,17 +83,16 @@ impl SharedStatus {
         };
         Self(Mutex::new(StatusReport {
             status,
-            readiness: Readiness::default(),
             updated_at: Instant::now(),
             settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
         }))
     }
 
-    pub fn set_status(&self, status: NodeStatus, readiness: Readiness) {
+    pub fn set_status(&self, status: NodeStatus) {
         let (now, mut report) = (Instant::now(), self.0.lock());
         let previous = std::mem::replace(&mut report.status, status.clone());
-        (report.readiness, report.updated_at) = (readiness, now);
+        report.updated_at = now;
         if previous.settlement.height != status.settlement.height {
             report.settlement.advanced_at = now;
         }
@@ -110,17 +107,7 @@ impl SharedStatus {
     }
 
     pub fn mark_stopped(&self) {
-        let mut report = self.0.lock();
-        (report.status.is_ready, report.readiness) = (false, Readiness::default());
-    }
-
-    pub fn get_readiness(&self) -> Readiness {
-        let report = self.0.lock();
-        if report.updated_at.elapsed() < MAX_STATUS_AGE {
-            report.readiness
-        } else {
-            Readiness::default()
-        }
+        self.0.lock().status.is_ready = false;
     }
 
     /// A node whose replica thread does not report is not ready.

@@ -22,7 +22,6 @@ mod settlement;
 #[cfg(test)]
 mod tests;
 mod validator;
-mod vote_log_proof;
 
 pub use addresses::OwnAddress;
 pub use config::*;

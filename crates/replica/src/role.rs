@@ -7,8 +7,7 @@ use bexley_types::{
 };
 
 use crate::{
-    Caller, Input, Now, Output, PeerMessage, Readiness, Record, Replica, ReplicaConfig,
-    ReplicaSetup, Role,
+    Caller, Input, Now, Output, PeerMessage, Record, Replica, ReplicaConfig, ReplicaSetup, Role,
     addresses::AddressGossip,
     completion::Completion,
     context::{AddressSource, Context, Environment},
@@ -80,10 +79,6 @@ pub(crate) trait RoleLogic {
     fn get_ledger(&self) -> &SettlementApplication;
 
     fn get_status(&self) -> NodeStatus;
-
-    fn get_readiness(&self) -> Readiness {
-        self.get_status().into()
-    }
 }
 
 /// Returns the status of a node without an order log.
@@ -135,9 +130,7 @@ pub fn create_replica(
     }
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
-        Role::Validator => {
-            Box::new(Validator::load(context, settlement_records, nonces, proven_epoch)?)
-        }
+        Role::Validator => Box::new(Validator::load(context, settlement_records, nonces)?),
         Role::Matcher => {
             Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
         }
@@ -255,9 +248,5 @@ impl Replica for RoleReplica {
 
     fn get_status(&self) -> NodeStatus {
         self.role.get_status()
-    }
-
-    fn get_readiness(&self) -> Readiness {
-        self.role.get_readiness()
     }
 }

@@ -16,8 +16,9 @@ use super::{
     certifier::{EpochCommittee, EpochCommittees},
     chains::Chains,
     handover::{Handover, HandoverInputs},
+    vote_log_proof::VoteLogProof,
 };
-use crate::{MatcherMessage, context::Context, role::create_status, vote_log_proof::VoteLogProof};
+use crate::{MatcherMessage, context::Context, role::create_status};
 
 /// The operator may create an epoch's key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;

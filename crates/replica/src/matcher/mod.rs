@@ -21,9 +21,10 @@ mod queries;
 mod request_pool;
 #[cfg(test)]
 mod tests;
+mod vote_log_proof;
 
 use bexley_types::{
-    AggregateCertificate, BlockHeight, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
+    AggregateCertificate, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -41,7 +42,7 @@ use self::{
     queries::answer_matcher_query,
 };
 use crate::{
-    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, Readiness, StartError,
+    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, StartError,
     completion::{Completion, MatcherCompletion},
     context::Context,
     role::{RoleLogic, create_status},
@@ -168,11 +169,6 @@ impl Matcher {
                 SettlementEvent::TransactionsChecked(_) => {}
             }
         }
-        let Chains { settlement, ledger, books, .. } = &mut self.chains;
-        books.set_settlement_tip(
-            ledger.get_view().finalized_block.get_header(),
-            settlement.is_ready(),
-        );
         self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
     }
 }
@@ -301,16 +297,6 @@ impl RoleLogic for Matcher {
 
     fn is_pruning_blocked(&self) -> bool {
         self.chains.settlement.is_pruning_blocked() || self.chains.order_log.is_pruning_blocked()
-    }
-
-    fn get_readiness(&self) -> Readiness {
-        let Chains { settlement, ledger, order_log, books } = &self.chains;
-        Readiness {
-            is_settlement_ready: settlement.is_ready()
-                || settlement.check_readable(ledger, BlockHeight(0)).is_ok(),
-            is_log_ready: order_log.check_readable(books, BlockHeight(0)).is_ok()
-                || self.get_status().is_ready,
-        }
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -20,7 +20,7 @@ use self::{
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
 use crate::{
-    BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, StartError,
+    BatchDelivery, Caller, ChainRecord, JobPriority, PeerMessage, StartError,
     budget::Budget,
     chain::Application,
     completion::{Completion, ValidatorCompletion},
@@ -59,14 +59,12 @@ impl Validator {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<ReceiptBatch>>,
         vote_log_nonces: BTreeMap<u64, Epoch>,
-        proven_epoch: Option<Epoch>,
     ) -> Result<Self, StartError> {
         let loaded = load_ledger(context.environment, None)?;
         let (mut chain, mut ledger) = create_settlement_chain(context, loaded, false, records)?;
         chain.finish_startup(context, &mut ledger);
         ledger.get_tracker_mut().poll(context, &mut chain);
-        let membership =
-            Membership::load(context, ledger.get_validators(), vote_log_nonces, proven_epoch)?;
+        let membership = Membership::load(context, ledger.get_validators(), vote_log_nonces)?;
         let mut validator = Self {
             chain,
             ledger,
@@ -200,14 +198,6 @@ impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         self.ledger.get_tracker_mut().handle_message(context, &mut self.chain, sender, &message);
         match message {
-            PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
-                self.membership.vote_log_proof.handle_view(
-                    &self.ledger,
-                    sender,
-                    nonce,
-                    (epoch, view),
-                );
-            }
             PeerMessage::Settlement(message) => {
                 self.chain.handle_message(context, &self.ledger, sender, message)
             }
@@ -321,7 +311,6 @@ impl RoleLogic for Validator {
         self.ledger.get_executor_mut().set_priority(priority);
         self.chain.poll(context, &mut self.ledger);
         self.handle_ledger_events(context);
-        self.membership.vote_log_proof.poll(context, &self.ledger);
         if let Some(report) = self.membership.poll_report(context, &mut self.chain, &self.ledger) {
             self.send_report(context, report);
         }
@@ -329,14 +318,12 @@ impl RoleLogic for Validator {
         if self.chain.is_ready() {
             self.ledger.preexecute_batches(context);
         }
-        if self.chain.get_voting_committee().is_some() {
+        if self.chain.is_leader() {
             self.ledger.get_tracker_mut().announce_epoch(
                 context,
                 &self.chain,
                 &self.current_matchers,
             );
-        }
-        if self.chain.is_leader() {
             let missing_sequences = self.ledger.prepare_batches(context);
             self.puller.poll(context, missing_sequences, &self.last_set_keys);
         }

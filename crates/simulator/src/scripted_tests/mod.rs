@@ -2,9 +2,7 @@
 //! Every checker runs, and each script ends with the convergence goals.
 
 mod history;
-mod outages;
 mod rotation;
-mod stale_ledger;
 mod timing;
 mod validators;
 

@@ -11,7 +11,7 @@ use crate::{
 };
 
 impl Simulation {
-    pub(super) fn wipe_member(&mut self, node: NodeId) {
+    fn wipe_member(&mut self, node: NodeId) {
         self.retire_node(node);
         self.nodes[node].disk.lock_contents().erase_all();
         self.checkers.votes.record_disk_loss(node, false);

@@ -1,4 +1,4 @@
-//! Lets a node that lost its vote log trust the new one in the later epochs of its tier.
+//! Lets a matcher that lost its vote log use the keys that it had prepared for later epochs.
 //!
 //! Such a node sends a fresh nonce to the validators, and each voting one returns its view. Any
 //! quorum of answers includes an honest signer of every block that was final before the nonce, so
@@ -6,26 +6,20 @@
 //! only once the block that activates it is final, by a handover or after a forced closure. The
 //! vote log is thus complete for every epoch that such a younger block activates.
 //! Views restart with each validator epoch, so only the answers and blocks of one epoch count.
-//! Validators vote in an epoch only once the previous one's last block is final, so a younger block
-//! that does not end its epoch proves the same for every later validator epoch.
-
-#[cfg(test)]
-mod model;
 
 use std::collections::BTreeMap;
 
-use bexley_types::{Digest, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, Timestamp, View};
+use bexley_types::{Digest, Epoch, MILLISECOND_US, MonotonicTime, NodeKey, View};
 use rand::Rng;
 
 use crate::{
-    ChainMessage, EpochKey, Output, PeerMessage, Record, Role, context::Context,
-    settlement::SettlementApplication,
+    ChainMessage, Output, PeerMessage, Record, context::Context, settlement::SettlementApplication,
 };
 
 const QUERY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 
 #[derive(Default)]
-pub(crate) struct VoteLogProof {
+pub(super) struct VoteLogProof {
     /// The vote log is older than every epoch after this one.
     epoch: Option<Epoch>,
     /// The vote log's length after the record of `epoch`.
@@ -35,7 +29,6 @@ pub(crate) struct VoteLogProof {
 
 struct ViewQuery {
     nonce: Digest,
-    started_at: Timestamp,
     validator_epoch: Epoch,
     /// Each validator's first answer.
     views: BTreeMap<NodeKey, View>,
@@ -57,22 +50,18 @@ impl VoteLogProof {
 
     /// Starts the query if this node's key for `next_epoch` is older than its vote log.
     pub fn check_key(&mut self, context: &mut Context<'_>, next_epoch: Epoch) {
+        let environment = &mut context.environment;
         if self.epoch.is_none()
             && self.query.is_none()
-            && let Some(key) = context.environment.keys.load_epoch_key(next_epoch)
+            && environment
+                .keys
+                .load_epoch_key(next_epoch)
+                .is_some_and(|key| !key.has_complete_vote_log)
         {
-            self.start_query(context, &key);
-        }
-    }
-
-    /// Starts the query if `key` is older than the vote log, and no proof exists or is under way.
-    pub fn start_query(&mut self, context: &mut Context<'_>, key: &EpochKey) {
-        if self.epoch.is_none() && self.query.is_none() && !key.has_complete_vote_log {
-            let (nonce, views) = (Digest(context.environment.rng.random()), BTreeMap::new());
+            let (nonce, views) = (Digest(environment.rng.random()), BTreeMap::new());
             let next_attempt_at = context.now;
             self.query = Some(ViewQuery {
                 nonce,
-                started_at: context.wall_time,
                 validator_epoch: Epoch(0),
                 views,
                 quorum_view: None,
@@ -95,10 +84,9 @@ impl VoteLogProof {
             && !query.views.contains_key(&sender)
         {
             query.views.insert(sender, view);
-            query.quorum_view = find_quorum_view(
-                query.views.values().copied().collect(),
-                validators.get_quorum_size(),
-            );
+            let mut views: Vec<_> = query.views.values().copied().collect();
+            views.sort_unstable();
+            query.quorum_view = views.get(validators.get_quorum_size() - 1).copied();
         }
     }
 
@@ -109,18 +97,10 @@ impl VoteLogProof {
             (query.views, query.quorum_view) = Default::default();
         }
         let executed = ledger.get_view().finalized_block.get_header();
-        // The clock may have been ahead at the start.
-        query.started_at = query.started_at.min(context.wall_time);
-        let proven_epoch = match context.environment.config.role {
-            Role::Matcher => Some(ledger.get_last_epoch().matcher_set.epoch),
-            // Retired validators keep their node keys, and could answer a node that replays their epoch.
-            Role::Validator => (!executed.ends_epoch() && executed.timestamp >= query.started_at)
-                .then_some(validator_epoch),
-        };
         if executed.epoch == validator_epoch
-            && is_after_query(query.quorum_view, executed.view)
-            && let Some(epoch) = proven_epoch
+            && query.quorum_view.is_some_and(|view| view <= executed.view)
         {
+            let epoch = ledger.get_last_epoch().matcher_set.epoch;
             (self.epoch, self.query) = (Some(epoch), None);
             self.append_record(context);
             self.record_count = context.environment.appended_record_count;
@@ -138,14 +118,4 @@ impl VoteLogProof {
     pub fn append_record(&self, context: &mut Context<'_>) {
         self.epoch.inspect(|epoch| context.append_record(&Record::LogPrecedesEnd(*epoch)));
     }
-}
-
-fn find_quorum_view(mut views: Vec<View>, quorum_size: usize) -> Option<View> {
-    views.sort_unstable();
-    views.get(quorum_size - 1).copied()
-}
-
-/// Returns whether a block of `block_view` cannot have been final before the query.
-fn is_after_query(quorum_view: Option<View>, block_view: View) -> bool {
-    quorum_view.is_some_and(|view| view <= block_view)
 }
