@@ -18,12 +18,11 @@ function renderOutcomes() {
   });
 }
 
-/** Shows the text that `run` returns, or its error. It removes the finished operations' lines,
- * unless `keepsLines` is true.
+/** Shows the text that `run` returns, or its error. It removes the finished operations' lines.
  * @param {(showProgress: (text: string) => void) => Promise<string>} run */
-export async function reportOutcome(run, keepsLines = false) {
+export async function reportOutcome(run) {
   const outcome = { text: "", isPending: true, isFailure: false };
-  outcomes = [...outcomes.filter(({ isPending }) => isPending || keepsLines), outcome];
+  outcomes = [...outcomes.filter(({ isPending }) => isPending), outcome];
   /** @param {string} text */
   const showText = (text) => {
     outcome.text = text;

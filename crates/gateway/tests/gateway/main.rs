@@ -1,7 +1,6 @@
 //! A gateway on real sockets, in front of a matching engine and a ledger without consensus.
 
 mod cluster;
-mod completeness;
 mod encoding;
 mod feeds;
 mod freshness;
