@@ -1,12 +1,11 @@
 //! The handle to a whole cluster.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bexley_types::{
-    BookGeneration, ChainId, Digest, GenesisHeader, LedgerTime, MatcherSet, RequestAck,
-    SignedRequest, Timestamp,
+    BookGeneration, ChainId, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SignedRequest,
+    Timestamp,
 };
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -20,8 +19,6 @@ use crate::{
 pub struct Client {
     pub(crate) directory: Arc<Directory>,
     submissions: SubmissionQueue,
-    /// The transactions of this client's traders whose outcome no call has returned.
-    pub(crate) pending_digests: Arc<Mutex<BTreeSet<Digest>>>,
 }
 
 impl Client {
@@ -46,16 +43,14 @@ impl Client {
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.add_address_records(address_records).await;
         directory.read_initial_ledger().await?;
-        let submissions = SubmissionQueue::start(directory.clone(), None);
-        Ok(Self { submissions, directory, pending_digests: Arc::default() })
+        Ok(Self { submissions: SubmissionQueue::start(directory.clone(), None), directory })
     }
 
     /// Returns a client with its own request queue and its own connection to each matcher. It
     /// shares this client's verifier and view of the ledger. It must run inside a Tokio runtime.
     pub fn clone_with_new_connections(&self) -> Self {
         let (directory, parent) = (self.directory.clone(), Some(self.submissions.clone()));
-        let submissions = SubmissionQueue::start(directory.clone(), parent);
-        Self { submissions, directory, pending_digests: self.pending_digests.clone() }
+        Self { submissions: SubmissionQueue::start(directory.clone(), parent), directory }
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {
