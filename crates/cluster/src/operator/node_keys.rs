@@ -3,7 +3,13 @@
 //! An existing key is reused and never registered again: only a key that was generated just now is
 //! known to have signed nothing.
 
-use std::{fs::File, path::PathBuf, sync::Arc};
+use std::{
+    fs::{DirBuilder, File},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use bexley_crypto::{BlsSigner, CryptoProvider, NativeCrypto, create_member};
@@ -24,6 +30,14 @@ pub fn get_tier(role: NodeRole) -> Tier {
     if role == NodeRole::Validator { Tier::Settlement } else { Tier::OrderLog }
 }
 
+/// Creates the directory if it is missing.
+fn lock_directory(path: &Path) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let directory = File::open(path)?;
+    directory.lock()?;
+    Ok(directory)
+}
+
 impl NodeKeys {
     pub fn for_config(config: &NodeConfig) -> Self {
         Self {
@@ -41,20 +55,25 @@ impl NodeKeys {
     }
 
     pub fn ensure_epoch_key(&self, epoch: Epoch) -> Result<Arc<dyn BlsSigner>> {
-        if let Some(seed) = self.key_directory.read_epoch_seed(epoch)? {
-            return Ok(NativeCrypto.create_bls_signer(&seed));
-        }
-        // The key gets its name only once it is registered, so a repetition after a failure starts anew.
         let path = self.key_directory.get_epoch_key_path(epoch);
-        let unregistered_path = path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
-        let seed = create_seed_file(&unregistered_path)?;
-        let unregistered_path = TempPath::try_from_path(unregistered_path)?;
-        register_epoch_key(&self.data_directory, epoch)?;
-        let publish_key = || {
-            unregistered_path.persist_noclobber(&path)?;
-            File::open(path.with_file_name("."))?.sync_all()
+        let describe_failure = || format!("cannot create key file {}", path.display());
+        // Without the lock, a delayed run could register a log after another run's key has signed.
+        let directory =
+            lock_directory(path.parent().expect("it has a name")).with_context(describe_failure)?;
+        let seed = match self.key_directory.read_epoch_seed(epoch)? {
+            Some(seed) => seed,
+            None => {
+                // Only a registered key gets its name, so a repetition after a failure starts anew.
+                let unregistered_path =
+                    path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
+                let seed = create_seed_file(&unregistered_path)?;
+                let unregistered_path = TempPath::try_from_path(unregistered_path)?;
+                register_epoch_key(&self.data_directory, epoch)?;
+                unregistered_path.persist_noclobber(&path).with_context(describe_failure)?;
+                seed
+            }
         };
-        publish_key().with_context(|| format!("cannot create key file {}", path.display()))?;
+        directory.sync_all().with_context(describe_failure)?;
         Ok(NativeCrypto.create_bls_signer(&seed))
     }
 
@@ -82,6 +101,18 @@ impl NodeKeys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn concurrent_runs_return_one_key() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let key_directory = KeyDirectory::new(directory.path().join("keys"));
+        let keys = NodeKeys { key_directory, data_directory: directory.path().join("data") };
+        let public_keys = std::thread::scope(|scope| {
+            let ensure_key = || keys.ensure_epoch_key(Epoch(0)).unwrap().get_public_key();
+            [(); 8].map(|()| scope.spawn(ensure_key)).map(|thread| thread.join().unwrap())
+        });
+        assert!(public_keys.iter().all(|key| *key == public_keys[0]));
+    }
 
     #[test]
     fn registers_the_key_when_a_failed_attempt_is_repeated() {
