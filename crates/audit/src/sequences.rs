@@ -136,15 +136,20 @@ impl SequenceChecker {
         Ok(())
     }
 
-    /// A receipt with its market's next sequence consumes it, whatever its outcome.
+    /// A receipt with its market's next receipt and fill sequences consumes them, whatever its outcome.
     fn record_unsettled_receipt(&mut self, bytes: &[u8], outcome: ReceiptOutcome) {
         let is_expired = outcome == ReceiptOutcome::Expired;
         *if is_expired { &mut self.expired_count } else { &mut self.rejected_count } += 1;
         let Some((market, sequence)) = Receipt::decode_id(bytes) else { return };
         let record = self.get_record(market);
-        let is_listed = outcome != ReceiptOutcome::Rejected(RejectionReason::UnknownMarket);
+        let is_consumed = !matches!(
+            outcome,
+            ReceiptOutcome::Rejected(
+                RejectionReason::UnknownMarket | RejectionReason::UnexpectedSequence
+            )
+        );
         record.next_receipt_sequence +=
-            u64::from(is_listed && sequence == record.next_receipt_sequence);
+            u64::from(is_consumed && sequence == record.next_receipt_sequence);
         record.may_skip_fills = true;
     }
 }

@@ -61,6 +61,59 @@ impl ExtendedState {
         *self == Self::default()
     }
 
+    /// Returns the name of a field that is set although only a block may set it. In a genesis ledger,
+    /// it would override the header that the operators have checked. The patterns are exhaustive.
+    pub fn find_post_genesis_field(
+        &self,
+        market_count: usize,
+        account_count: u32,
+    ) -> Option<&'static str> {
+        let Self {
+            rules: RulesSchedule { version: _, scheduled },
+            asset_terms,
+            allowances,
+            validators,
+            settings,
+            market_limits,
+            fee_tiers,
+            payouts,
+        } = self;
+        let Settings {
+            governance,
+            parameters,
+            frozen_assets,
+            delisted_markets,
+            archives,
+            reference_prices,
+        } = &**settings;
+        [
+            ("governance", governance.is_some()),
+            ("parameters", parameters.is_some()),
+            ("archives", archives.iter().any(|list| !list.is_empty())),
+            ("validators", *validators != ValidatorRegistry::default()),
+            ("scheduled_rules", scheduled.is_some()),
+            ("asset_terms", !asset_terms.is_empty()),
+            ("frozen_assets", !frozen_assets.is_empty()),
+            ("delisted_markets", !delisted_markets.is_empty()),
+            ("payouts", *payouts != Payouts::default()),
+            ("market_limits of an unlisted market", market_limits.len() > market_count),
+            (
+                "reference_prices of an unlisted market",
+                reference_prices.keys().any(|market| usize::from(market.0) >= market_count),
+            ),
+            (
+                "allowances of an unknown account",
+                allowances.iter_grants().any(|(account, _)| account.0 >= account_count),
+            ),
+            (
+                "fee_tiers of an unknown account",
+                fee_tiers.iter_members().any(|account| account.0 >= account_count),
+            ),
+        ]
+        .into_iter()
+        .find_map(|(name, is_set)| is_set.then_some(name))
+    }
+
     /// Returns `None` under rules version 1.
     pub fn get_market_limits(&self, market: MarketId) -> Option<&MarketLimits> {
         (self.rules.version >= RulesVersion::V2).then(|| {

@@ -32,6 +32,10 @@ impl FeeTiers {
         FeeRates::for_fill(get_rates(fill.maker_account), get_rates(fill.taker_account))
     }
 
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = AccountId> {
+        self.members.keys().copied()
+    }
+
     pub(crate) fn list_tiers(&self) -> Vec<FeeTier> {
         self.rates.iter().map(|(&tier, &fee_rates)| FeeTier { tier, fee_rates }).collect()
     }

@@ -142,3 +142,40 @@ impl GenesisLedgerBuilder {
         std::iter::once(globals.encode()).chain(self.account_chunks)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bexley_crypto::FakeCrypto;
+    use bexley_types::{BlockHeight, ChainParameters, GovernanceKeys, RulesActivation};
+
+    use super::*;
+    use crate::fixtures::{TestConfig, TestGenesis};
+
+    #[test]
+    fn a_genesis_ledger_cannot_override_its_header() {
+        let assert_refused = |field: &str, modify: fn(&mut ExtendedState)| {
+            let genesis = TestGenesis::new(FakeCrypto::new_shared(), TestConfig::default());
+            let mut builder = genesis.config.create_builder(&genesis.crypto);
+            builder.add_account(genesis.issuer.get_public_key(), LedgerTime(0), &[]);
+            assert!(genesis.restore_ledger(builder.clone().build()).is_ok());
+            modify(&mut builder.extended);
+            let error = genesis.restore_ledger(builder.build()).err().expect(field);
+            assert!(error.to_string().contains(field), "{error}");
+        };
+        assert_refused("governance", |state| {
+            let governance = GovernanceKeys { keys: Vec::new(), threshold: 1 };
+            Arc::make_mut(&mut state.settings).governance = Some(governance);
+        });
+        assert_refused("parameters", |state| {
+            Arc::make_mut(&mut state.settings).parameters = Some(ChainParameters::default());
+        });
+        assert_refused("scheduled_rules", |state| {
+            state.rules.scheduled =
+                Some(RulesActivation { version: RulesVersion(9), height: BlockHeight(9) });
+        });
+        assert_refused("payouts", |state| _ = state.payouts.add_withdrawal(AssetId(0)));
+        assert_refused("reference_prices", |state| {
+            Arc::make_mut(&mut state.settings).reference_prices.insert(MarketId(2), 1);
+        });
+    }
+}

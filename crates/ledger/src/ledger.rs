@@ -3,7 +3,7 @@
 //! `globals` and `accounts` hold the newest state. The finalized state is that state with every
 //! undo frame applied, newest first. `accounts` also holds the writes of the pre-executed batches.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use bexley_crypto::SharedCrypto;
 use bexley_types::{
@@ -102,6 +102,33 @@ impl Globals {
                 .collect(),
             fee_tiers: self.extended.fee_tiers.list_tiers(),
         }
+    }
+
+    /// Does nothing before rules version 3.
+    pub fn initialize_version_3_state(&mut self) {
+        if self.extended.rules.version >= RulesVersion::V3 {
+            self.replay_record.initialize_fill_sequences();
+            self.extended.validators.discard_undated_reports();
+        }
+    }
+
+    /// Appends the fields that rules version 3 added. Their structs skip them, so that snapshots and
+    /// state digests under older rules keep their bytes.
+    pub fn append_version_3_state(&self, bytes: &mut Vec<u8>) {
+        if self.extended.rules.version >= RulesVersion::V3 {
+            (&self.replay_record.next_fill_sequences, &self.extended.validators.report_round)
+                .serialize(bytes)
+                .expect("writing to a Vec cannot fail");
+        }
+    }
+
+    /// The inverse of `append_version_3_state`.
+    pub fn read_version_3_state(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        if self.extended.rules.version >= RulesVersion::V3 {
+            (self.replay_record.next_fill_sequences, self.extended.validators.report_round) =
+                BorshDeserialize::deserialize(bytes)?;
+        }
+        Ok(())
     }
 
     pub fn check_next_rules(&self) -> Result<(), UnsupportedRules> {

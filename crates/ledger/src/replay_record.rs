@@ -1,9 +1,11 @@
 //! The record of consumed batches and receipts.
 //!
-//! Batches and each market's receipts are consumed strictly in sequence, so one counter stands for
-//! all earlier IDs. The record's size depends only on the number of markets.
+//! Batches and each market's receipts and fills are consumed strictly in sequence, so one counter
+//! stands for all earlier IDs. The record's size depends only on the number of markets.
 
-use bexley_types::{BatchHeader, Digest, MarketId, RejectionReason};
+use std::num::NonZeroU64;
+
+use bexley_types::{BatchHeader, Digest, MarketId, RejectionReason, RulesVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::BatchError;
@@ -21,12 +23,20 @@ pub struct ReplayRecord {
     position: ReplayPosition,
     /// The next sequence of `MarketId::UNLOCK`, followed by that of each listed market.
     next_sequences: Vec<u64>,
+    /// Each market's next `fill_sequence` in this book generation. It is empty before rules version
+    /// 3, and `None` in a market that traded before that version, until its next receipt.
+    #[borsh(skip)]
+    pub(crate) next_fill_sequences: Vec<Option<NonZeroU64>>,
 }
 
 impl ReplayRecord {
     pub fn new(market_count: usize) -> Self {
         let position = ReplayPosition { next_batch_sequence: 0, last_header_digest: Digest::ZERO };
-        Self { position, next_sequences: vec![0; market_count + 1] }
+        Self {
+            position,
+            next_sequences: vec![0; market_count + 1],
+            next_fill_sequences: Vec::new(),
+        }
     }
 
     pub fn get_position(&self) -> ReplayPosition {
@@ -41,12 +51,28 @@ impl ReplayRecord {
         self.next_sequences.get(get_market_slot(market)).copied()
     }
 
-    pub(crate) fn add_market(&mut self) {
+    pub(crate) fn add_market(&mut self, rules_version: RulesVersion) {
         self.next_sequences.push(0);
+        if rules_version >= RulesVersion::V3 {
+            self.next_fill_sequences.push(Some(NonZeroU64::MIN));
+        }
+    }
+
+    /// Runs when rules version 3 starts.
+    pub(crate) fn initialize_fill_sequences(&mut self) {
+        self.next_fill_sequences = (self.next_sequences[1..].iter())
+            .map(|next_sequence| (*next_sequence == 0).then_some(NonZeroU64::MIN))
+            .collect();
+    }
+
+    /// Runs when a book generation starts.
+    pub(crate) fn reset_fill_sequences(&mut self) {
+        self.next_fill_sequences.fill(Some(NonZeroU64::MIN));
     }
 
     pub(crate) fn copy_receipt_sequences(&mut self, source: &Self) {
         self.next_sequences.copy_from_slice(&source.next_sequences);
+        self.next_fill_sequences.copy_from_slice(&source.next_fill_sequences);
     }
 
     /// Accepts the next batch, and any later one, whose parent cannot be checked yet.
@@ -90,6 +116,27 @@ impl ReplayRecord {
             return Err(RejectionReason::UnexpectedSequence);
         }
         *next_sequence += 1;
+        Ok(())
+    }
+
+    /// Consumes a receipt's sequence and those of its fills. On `Err` nothing changed.
+    #[inline]
+    pub(crate) fn consume_fills_receipt(
+        &mut self,
+        (market, sequence): (MarketId, u64),
+        first_fill_sequence: u64,
+        fill_count: usize,
+    ) -> Result<(), RejectionReason> {
+        let index = usize::from(market.0);
+        let Some(&expected) = self.next_fill_sequences.get(index) else {
+            return self.consume_receipt(market, sequence);
+        };
+        let next_fill_sequence = NonZeroU64::new(first_fill_sequence)
+            .filter(|first| expected.is_none_or(|expected| expected == *first))
+            .and_then(|first| first.checked_add(fill_count as u64))
+            .ok_or(RejectionReason::UnexpectedSequence)?;
+        self.consume_receipt(market, sequence)?;
+        self.next_fill_sequences[index] = Some(next_fill_sequence);
         Ok(())
     }
 }

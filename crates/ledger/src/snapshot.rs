@@ -128,6 +128,7 @@ fn split_large_globals(globals: Globals) -> Vec<Chunk> {
     if !globals.extended.is_default() {
         bytes.extend(encode_value(&globals.extended));
     }
+    globals.append_version_3_state(&mut bytes);
     let chunk_count = bytes.len().div_ceil(EPOCH_BYTES_PER_CHUNK);
     (bytes.chunks(EPOCH_BYTES_PER_CHUNK).zip(1..))
         .map(|(part, count)| Chunk::Epochs { bytes: part.to_vec(), is_last: count == chunk_count })
@@ -138,21 +139,22 @@ fn decode_large_globals(mut bytes: &[u8], globals: &mut Globals) -> Result<(), S
     globals.epoch_registry =
         BorshDeserialize::deserialize(&mut bytes).map_err(DecodeError::new::<EpochRegistry>)?;
     if !bytes.is_empty() {
-        globals.extended = decode_extended_state(bytes, globals.height)?;
+        globals.extended = decode_extended_state(&mut bytes, globals.height)?;
     }
-    Ok(())
+    globals.read_version_3_state(&mut bytes).map_err(DecodeError::new::<Globals>)?;
+    Ok(decode_value(bytes)?)
 }
 
 /// Newer rules may change everything after the version, so it is checked first.
 fn decode_extended_state(
-    bytes: &[u8],
+    bytes: &mut &[u8],
     height: BlockHeight,
 ) -> Result<ExtendedState, SnapshotError> {
     let version: RulesVersion = decode_value(bytes.get(..2).unwrap_or(bytes))?;
     if !version.is_supported() {
         return Err(UnsupportedRules { version, height }.into());
     }
-    Ok(decode_value(bytes)?)
+    Ok(ExtendedState::deserialize(bytes).map_err(DecodeError::new::<ExtendedState>)?)
 }
 
 /// Returns the index, among the ledger's own chunks, of the one that holds `account`.
@@ -226,9 +228,20 @@ impl LedgerRestorer {
                 ))?;
             }
             (Chunk::ExtendedGenesis { listings, account_count, extended_bytes }, None) => {
-                let extended = decode_extended_state(&extended_bytes, BlockHeight(0))?;
-                let globals = create_genesis_globals(&self.chain.genesis, listings, account_count);
-                self.set_globals(Globals { extended, ..globals })?;
+                let mut globals =
+                    create_genesis_globals(&self.chain.genesis, listings, account_count);
+                let mut bytes = extended_bytes.as_slice();
+                globals.extended = decode_extended_state(&mut bytes, BlockHeight(0))?;
+                decode_value::<()>(bytes)?;
+                let market_count = globals.listings.markets.len();
+                if let Some(field) =
+                    globals.extended.find_post_genesis_field(market_count, account_count)
+                {
+                    let reason = format!("a genesis ledger must not set {field}");
+                    return Err(SnapshotError::InvalidState { reason });
+                }
+                globals.initialize_version_3_state();
+                self.set_globals(globals)?;
             }
             (Chunk::Globals { chain_id, globals }, None) => {
                 require_state(chain_id == self.chain.chain_id, || {

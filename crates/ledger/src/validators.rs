@@ -2,7 +2,9 @@
 //!
 //! 1. Governance schedules a change. It can replace or cancel the schedule until step 3.
 //! 2. The members of the scheduled set report that they are ready.
-//! 3. The block that reaches `compute_readiness_threshold` ends the epoch.
+//! 3. The block that reaches `compute_readiness_threshold` ends the epoch. From rules version 3, it
+//!    discards the reports instead if the first one is old, and the members that still run repeat
+//!    step 2.
 //! 4. The next block, the first of the new set, opens with the proof of that end. So the state
 //!    holds every handover, and any node can lead a client from genesis to the current set.
 //!
@@ -13,9 +15,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_crypto::check_member_list;
 use bexley_types::{
-    BlockHeight, Epoch, EpochEnd, ErrorCode, GenesisHeader, HandoverProof, NodeKey,
-    ReadinessReport, Tier, ValidatorChange, ValidatorHandover, ValidatorSchedule, ValidatorSet,
-    client_protocol::ValidatorScheduleView, compute_readiness_threshold,
+    BlockHeight, Epoch, EpochEnd, ErrorCode, GenesisHeader, HandoverProof, LedgerTime,
+    MILLISECOND_US, NodeKey, ReadinessReport, SECOND_US, Tier, ValidatorChange, ValidatorHandover,
+    ValidatorSchedule, ValidatorSet, client_protocol::ValidatorScheduleView,
+    compute_readiness_threshold,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,6 +26,19 @@ use crate::extended_state::append_change;
 
 /// The `vote_log_nonce` of each member that has reported.
 type Reports = Arc<BTreeMap<NodeKey, u64>>;
+
+const MIN_REPORT_LIFETIME_US: u64 = 10 * SECOND_US;
+/// A large set spreads its reports over time.
+const REPORT_LIFETIME_US_PER_MEMBER: u64 = 10 * MILLISECOND_US;
+/// However slow the blocks are, the members have this many in which to report.
+const MIN_REPORT_LIFETIME_BLOCKS: u64 = 10;
+
+/// One attempt to collect the reports for a schedule.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReportRound {
+    index: u32,
+    first_report_at: Option<LedgerTime>,
+}
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ValidatorRegistry {
@@ -34,6 +50,9 @@ pub struct ValidatorRegistry {
     scheduled_reports: Reports,
     /// Set by the epoch's last block.
     end: Option<EpochEnd>,
+    /// The default before rules version 3.
+    #[borsh(skip)]
+    pub(crate) report_round: ReportRound,
 }
 
 impl ValidatorRegistry {
@@ -64,6 +83,13 @@ impl ValidatorRegistry {
         })
     }
 
+    /// Returns the `governance_nonce` that a report must state. It differs in each round, so nobody
+    /// can replay the discarded report of a member that has stopped.
+    pub fn get_report_nonce(&self) -> Option<u64> {
+        let round_offset = u64::from(self.report_round.index) << u32::BITS;
+        Some(self.schedule.as_ref()?.governance_nonce.wrapping_add(round_offset))
+    }
+
     /// `epoch` is the current or the scheduled one.
     pub fn find_vote_log_nonce(&self, epoch: Epoch, node_key: &NodeKey) -> Option<u64> {
         let is_active = epoch == self.get_epoch();
@@ -84,13 +110,13 @@ impl ValidatorRegistry {
             .map_err(|_| ErrorCode::InvalidValidatorSet)?;
         let schedule = ValidatorSchedule { change: change.clone(), set, governance_nonce };
         self.schedule = (!change.is_empty()).then(|| Arc::new(schedule));
-        self.scheduled_reports = Reports::default();
+        (self.scheduled_reports, self.report_round) = Default::default();
         Ok(())
     }
 
     pub(crate) fn check_report(&self, report: &ReadinessReport) -> Result<(), ErrorCode> {
         let is_expected = self.schedule.as_ref().is_some_and(|schedule| {
-            schedule.governance_nonce == report.governance_nonce
+            self.get_report_nonce() == Some(report.governance_nonce)
                 && !self.scheduled_reports.contains_key(&report.node_key)
                 && schedule.set.find_member(&report.node_key).is_some()
         });
@@ -102,11 +128,45 @@ impl ValidatorRegistry {
         Arc::make_mut(&mut self.scheduled_reports).insert(report.node_key, report.vote_log_nonce);
     }
 
+    fn find_ready_set(&self) -> Option<&ValidatorSet> {
+        let ready_count = self.scheduled_reports.len();
+        (self.schedule.as_ref().map(|schedule| &schedule.set))
+            .filter(|set| ready_count >= compute_readiness_threshold(set.members.len()))
+    }
+
+    /// Precedes `finish_block` from rules version 3. Reports expire only when they would end the
+    /// epoch, so a change that is pending for days causes no traffic. They expire together, so that
+    /// their replacements arrive together.
+    pub(crate) fn expire_reports(&mut self, clock: LedgerTime, max_clock_step_us: u64) {
+        if self.scheduled_reports.is_empty() {
+            return;
+        }
+        let first_report_at = *self.report_round.first_report_at.get_or_insert(clock);
+        let Some(set) = self.find_ready_set() else { return };
+        let lifetime_us = (MIN_REPORT_LIFETIME_US
+            + REPORT_LIFETIME_US_PER_MEMBER * set.members.len() as u64)
+            .max(max_clock_step_us.saturating_mul(MIN_REPORT_LIFETIME_BLOCKS));
+        if clock.get_us_since(first_report_at) > lifetime_us {
+            self.start_report_round();
+        }
+    }
+
+    /// Runs when rules version 3 starts, because the age of earlier reports is unknown.
+    pub(crate) fn discard_undated_reports(&mut self) {
+        if self.end.is_none() && !self.scheduled_reports.is_empty() {
+            self.start_report_round();
+        }
+    }
+
+    fn start_report_round(&mut self) {
+        let index = self.report_round.index.wrapping_add(1);
+        self.report_round = ReportRound { index, first_report_at: None };
+        self.scheduled_reports = Reports::default();
+    }
+
     /// Runs after the block's transactions.
     pub(crate) fn finish_block(&mut self, height: BlockHeight) {
-        let ready_count = self.scheduled_reports.len();
-        self.end = (self.schedule.as_ref().map(|schedule| &schedule.set))
-            .filter(|set| ready_count >= compute_readiness_threshold(set.members.len()))
+        self.end = (self.find_ready_set())
             .map(|set| EpochEnd { last_height: height, next_set_digest: set.compute_digest() });
     }
 
@@ -128,7 +188,8 @@ impl ValidatorRegistry {
 
     /// See `ExtendedState::append_changes`.
     pub(crate) fn append_changes(&self, parent: &Self, bytes: &mut Vec<u8>) {
-        let Self { handovers, active_reports, schedule, scheduled_reports, end } = self;
+        let Self { handovers, active_reports, schedule, scheduled_reports, end, report_round: _ } =
+            self;
         append_change(&handovers.last(), &parent.handovers.last(), bytes);
         append_change(active_reports, &parent.active_reports, bytes);
         append_change(schedule, &parent.schedule, bytes);

@@ -121,7 +121,7 @@ wire_types! {
         UnknownFeeTier,
         #[error("more than {MAX_TIERED_ACCOUNT_COUNT} accounts would have a fee tier")]
         TieredAccountLimitReached,
-        #[error("reference exceeds {MAX_REFERENCE_BYTES} bytes, or has a control character")]
+        #[error("reference exceeds {MAX_REFERENCE_BYTES} bytes, or has a control or invisible character")]
         InvalidReference,
         #[error("the asset has no withdrawal with that payout_sequence")]
         UnknownWithdrawal,

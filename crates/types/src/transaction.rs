@@ -144,6 +144,26 @@ impl Transaction {
             .unwrap_or_else(|| self.compute_digest())
     }
 
+    /// Refuses the invisible characters that `check_arguments` accepts. Blocks execute that function,
+    /// so only admission can apply this one.
+    pub fn check_text(&self) -> Result<(), ErrorCode> {
+        let is_invisible = |character: char| {
+            is_unprintable(character)
+                || matches!(u32::from(character), 0x13430..=0x1343f | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a)
+        };
+        match self {
+            Self::Owner {
+                command:
+                    OwnerCommand { operation: OwnerOperation::Withdraw { destination, .. }, .. },
+                ..
+            } if destination.contains(is_invisible) => Err(ErrorCode::UnprintableDestination),
+            Self::Issuer { command, .. } if command.reference.contains(is_invisible) => {
+                Err(ErrorCode::InvalidReference)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A block under older rules than these is invalid if it holds the transaction.
     pub fn get_required_rules_version(&self) -> RulesVersion {
         match self {

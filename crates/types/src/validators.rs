@@ -51,7 +51,8 @@ wire_types! {
     #[derive(Copy)]
     pub struct ReadinessReport {
         pub node_key: NodeKey,
-        /// The `ValidatorSchedule::governance_nonce`, which no other schedule has.
+        /// The `ValidatorSchedule::governance_nonce`, which no other schedule has, plus 2^32 for each
+        /// time that the ledger has discarded the schedule's reports.
         pub governance_nonce: u64,
         /// Random, and in the member's vote log before the report is sent. A vote log that holds it
         /// is therefore older than the epoch, and lacks no vote of it.

@@ -19,8 +19,9 @@ integer_types! {
 impl RulesVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The newest rules that this build executes. It also executes all older ones.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::NEWEST).contains(&self)

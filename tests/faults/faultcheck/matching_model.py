@@ -13,6 +13,8 @@ from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "ScheduleCancelAll")
+MIN_CATCH_UP_FACTOR = 4
+MIN_STEADY_DURATION_US = 5_000_000
 
 
 class MatchingModel:
@@ -35,6 +37,7 @@ class MatchingModel:
         self.receipt_contents: dict[tuple[int, int], Sequence[object]] = {}
         self.log_ends: dict[int, int] = {}
         self.book_generation = -1
+        self.ledger_age: tuple[int, int, int] | None = None
         for ledger in replay_ledger(history):
             self.ledger_states[ledger.height] = {
                 "clock": ledger.clock,
@@ -67,6 +70,21 @@ class MatchingModel:
             if name == "Requests":
                 for request in decode_requests(payload):
                     self.apply_request(request)
+        if self.rules_version >= 3:
+            for height in range(self.settlement_height, self.settlement_height + embedded_count):
+                self.update_ledger_age(height)
+
+    def update_ledger_age(self, parent_height: int) -> None:
+        """Applies the embedded settlement block after `parent_height`."""
+        now, parent_time = self.log_time, self.ledger_states[parent_height]["timestamp"]
+        step_us = self.ledger_states[parent_height + 1]["timestamp"] - parent_time
+        current_at, block_at, steady_since = self.ledger_age or (min(parent_time, now), now, now)
+        has_gap = now - block_at > self.parameters["receipt_ttl_us"] // 2
+        steady_since = now if has_gap else min(steady_since + step_us // MIN_CATCH_UP_FACTOR, now)
+        if now - steady_since >= MIN_STEADY_DURATION_US:
+            self.ledger_age = now, now, now - MIN_STEADY_DURATION_US
+        else:
+            self.ledger_age = min(current_at + step_us, now), now, steady_since
 
     def fire_cancel_triggers(self) -> None:
         for account, trigger_at in list(self.cancel_triggers.items()):
@@ -89,6 +107,7 @@ class MatchingModel:
 
     def start_generation(self, book_generation: int) -> None:
         self.book_generation, self.unresolved_batches = book_generation, []
+        self.ledger_age = None
         self.books = {market: BookModel() for market in self.books}
         self.unlocks, self.order_retention_ends, self.cancel_triggers = [], {}, {}
         self.receipt_contents[book_generation, UNLOCK_MARKET] = self.unlocks
@@ -97,7 +116,8 @@ class MatchingModel:
 
     def is_settlement_behind(self) -> bool:
         ledger, limit_us = self.get_ledger_state(), self.parameters["receipt_ttl_us"] // 2
-        return self.log_time > ledger["timestamp"] + limit_us or any(
+        current_at = self.ledger_age[0] if self.ledger_age else ledger["timestamp"]
+        return self.log_time > current_at + limit_us or any(
             deadline - ledger["clock"] <= limit_us for _, deadline in self.unresolved_batches
         )
 

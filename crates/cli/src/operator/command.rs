@@ -7,7 +7,7 @@ use bexley_cluster::{
     ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
     manifest::CONFIG_FILE,
 };
-use bexley_ledger::GenesisLedgerBuilder;
+use bexley_ledger::{GenesisLedgerBuilder, Ledger};
 use bexley_node::{NodeConfig, NodeRole, read_genesis};
 use bexley_terminal::{
     block_on,
@@ -16,7 +16,7 @@ use bexley_terminal::{
 };
 use bexley_types::{
     ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MAX_ADDRESS_BYTES,
-    compute_genesis_registration_id,
+    MarketId, client_protocol::AccountSelector, compute_genesis_registration_id,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
@@ -231,9 +231,12 @@ impl AssembleGenesis {
 
 impl VerifyGenesis {
     fn run_command(self, output: Output) -> Result<()> {
-        let genesis = match &self.genesis {
-            Some(path) => read_genesis(path)?.into(),
-            None => verify_genesis_files(&self.directory)?,
+        let (genesis, ledger) = match &self.genesis {
+            Some(path) => (read_genesis(path)?.into(), None),
+            None => {
+                let ledger = verify_genesis_files(&self.directory)?;
+                (ledger.get_genesis().clone(), Some(describe_genesis_ledger(&ledger)))
+            }
         };
         let (chain_id, chain_name) = (genesis.compute_chain_id(), &genesis.chain_name);
         let (validator_count, matcher_count) =
@@ -243,13 +246,38 @@ impl VerifyGenesis {
             "chain_name": chain_name,
             "validator_count": validator_count,
             "matcher_count": matcher_count,
+            "ledger": ledger,
         });
-        let text = format!(
+        let mut text = format!(
             "Genesis verified: {chain_name:?}, {validator_count} validators, {matcher_count} matchers\n\
              Chain ID: {chain_id}"
         );
+        if let Some(ledger) = ledger {
+            text = format!("Ledger: {ledger:#}\n{text}");
+        }
         output.print_result(&report, text)
     }
+}
+
+/// Returns the state that the assembler chose and genesis.json does not show.
+fn describe_genesis_ledger(ledger: &Ledger) -> serde_json::Value {
+    let view = ledger.get_view();
+    let fee_account = ledger.get_account_view(AccountSelector::Id(view.parameters.fee_account));
+    let reference_prices: Vec<_> =
+        (0..view.markets.len() as u16).map(|id| ledger.get_stated_price(MarketId(id))).collect();
+    let allowances = ledger.get_allowances();
+    json!({
+        "rules_version": view.rules_version,
+        "account_count": view.account_count,
+        "fee_account": fee_account,
+        "assets": view.assets,
+        "markets": view.markets,
+        "market_limits": view.market_limits,
+        "reference_prices": reference_prices,
+        "fee_tiers": view.fee_tiers,
+        "default_allowance_multiplier": allowances.map(|it| it.get_default_multiplier()),
+        "allowance_grants": allowances.map(|it| it.iter_grants().collect::<Vec<_>>()),
+    })
 }
 
 fn parse_address(text: &str) -> Result<String> {

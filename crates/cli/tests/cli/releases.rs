@@ -73,9 +73,7 @@ fn opens_the_data_of_rules_version_2() {
     check_adapter_and_trade(&test, 2);
     check_recorded_payments(&test);
     assert_eq!(test.call("audit --rematch")["fill_count"], 4);
-    if RulesVersion::NEWEST.0 > 2 {
-        check_upgrade(&test, 5);
-    }
+    check_upgrade(&test, 5);
 }
 
 /// The journals hold one resolved payment, two that executed without a recorded outcome, and the

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bexley_client::get_wall_time;
 use bexley_crypto::NativeCrypto;
 use bexley_genesis::{GenesisError, verify_genesis, verify_genesis_cached};
-use bexley_ledger::{GenesisLedgerBuilder, LedgerRestorer};
+use bexley_ledger::{GenesisLedgerBuilder, Ledger, LedgerRestorer};
 use bexley_node::{read_genesis, verify_genesis_snapshot};
 use bexley_storage::{SnapshotFile, write_snapshot_file};
 use bexley_terminal::{files::create_json_file, progress::create_spinner};
@@ -60,7 +60,7 @@ impl GenesisDraft {
 }
 
 /// Applies every check of `GenesisDraft::write_genesis` to the files in `directory`, with no cache.
-pub fn verify_genesis_files(directory: &Path) -> Result<Arc<GenesisHeader>> {
+pub fn verify_genesis_files(directory: &Path) -> Result<Ledger> {
     let _spinner = create_spinner("Checking genesis");
     let header = Arc::new(read_genesis(directory.join(GENESIS_FILE))?);
     let snapshot_path = directory.join(GENESIS_SNAPSHOT_FILE);
@@ -68,30 +68,29 @@ pub fn verify_genesis_files(directory: &Path) -> Result<Arc<GenesisHeader>> {
     let snapshot = SnapshotFile::open(&snapshot_path)?;
     let chunks = (0..snapshot.get_manifest().len() as u32).map(|index| snapshot.read_chunk(index));
     let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
-    check_genesis(&header, &chunks, |header| verify_genesis(&NativeCrypto, header))?;
-    Ok(header)
+    check_genesis(&header, &chunks, |header| verify_genesis(&NativeCrypto, header))
 }
 
 fn check_genesis(
     header: &Arc<GenesisHeader>,
     chunks: &[Vec<u8>],
     verify_keys: fn(&GenesisHeader) -> Result<(), GenesisError>,
-) -> Result<()> {
+) -> Result<Ledger> {
     check_parameters(&header.parameters)?;
     let results = rayon::join(|| verify_keys(header), || check_ledger(header, chunks));
     results.0?;
-    results.1.context("the genesis ledger is invalid")?;
+    let ledger = results.1.context("the genesis ledger is invalid")?;
     let mut addresses = BTreeSet::new();
     for member in header.validators.iter().chain(&header.matchers.members) {
         for address in [&member.peer_address, &member.client_address] {
             ensure!(addresses.insert(address), "address {address:?} is listed twice");
         }
     }
-    Ok(())
+    Ok(ledger)
 }
 
-fn check_ledger(header: &Arc<GenesisHeader>, chunks: &[Vec<u8>]) -> Result<()> {
+fn check_ledger(header: &Arc<GenesisHeader>, chunks: &[Vec<u8>]) -> Result<Ledger> {
     let mut restorer = LedgerRestorer::new(header.clone(), NativeCrypto::new_shared());
     chunks.iter().try_for_each(|chunk| restorer.add_chunk(chunk))?;
-    Ok(restorer.finish().map(drop)?)
+    Ok(restorer.finish()?)
 }

@@ -83,6 +83,27 @@ impl ParameterOptions {
 }
 
 pub fn check_parameters(parameters: &ChainParameters) -> Result<()> {
+    let max_us = MAX_DURATION_MS * MILLISECOND_US;
+    for (name, value, range) in [
+        ("receipt_ttl_us", parameters.receipt_ttl_us, 1..=max_us),
+        (
+            "max_clock_step_us",
+            parameters.max_clock_step_us,
+            MILLISECOND_US / MIN_CLOCK_STEPS_PER_RECEIPT_TTL..=max_us,
+        ),
+        ("max_fee_rate_ppm", parameters.max_fee_rate_ppm.into(), 0..=FEE_RATE_DENOMINATOR.into()),
+        ("max_unresolved_receipts", parameters.max_unresolved_receipts, 1..=u64::MAX),
+        (
+            "max_open_orders_per_account",
+            parameters.max_open_orders_per_account.into(),
+            1..=u32::MAX.into(),
+        ),
+        ("result_retention_us", parameters.result_retention_us, 0..=max_us),
+        ("checkpoint_interval_us", parameters.checkpoint_interval_us, MILLISECOND_US..=max_us),
+        ("checkpoint_delay_us", parameters.checkpoint_delay_us, 1..=max_us),
+    ] {
+        ensure!(range.contains(&value), "{name} {value} is outside {range:?}");
+    }
     let ChainParameters { receipt_ttl_us, max_clock_step_us, receipt_batch_interval_us, .. } =
         *parameters;
     for (name, value_us) in [

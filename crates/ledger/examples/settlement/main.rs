@@ -16,6 +16,7 @@ use bexley_ledger::{
     ACCOUNTS_PER_CHUNK, BlockInput,
     fixtures::{
         TestChain, TestConfig, TestGenesis, create_fill, create_fills_receipt, derive_fixture_seed,
+        set_first_fill_sequence,
     },
 };
 use bexley_types::{
@@ -66,6 +67,7 @@ struct Workload {
     chain: TestChain,
     random: ChaCha8Rng,
     max_fills_per_receipt: usize,
+    next_fill_sequences: Vec<u64>,
     next_sequences: Vec<u64>,
 }
 
@@ -95,7 +97,11 @@ impl Workload {
                 let (market, fills) = (part[0].0, part.iter().map(|(_, fill)| *fill).collect());
                 let sequence = &mut self.next_sequences[market as usize];
                 *sequence += 1;
-                create_fills_receipt(MarketId(market as u16), *sequence - 1, fee_rates, fills)
+                let receipt =
+                    create_fills_receipt(MarketId(market as u16), *sequence - 1, fee_rates, fills);
+                let first_fill_sequence = self.next_fill_sequences[market as usize];
+                self.next_fill_sequences[market as usize] += part.len() as u64;
+                set_first_fill_sequence(receipt, first_fill_sequence)
             })
             .collect();
         self.chain.create_batch(&receipts)
@@ -185,8 +191,13 @@ fn main() {
     let max_fills_per_receipt = arguments.next().unwrap_or(512).clamp(1, 512) as usize;
     let random = ChaCha8Rng::seed_from_u64(arguments.next().unwrap_or(0));
     let next_sequences = vec![0; MARKET_COUNT.into()];
-    let mut workload =
-        Workload { chain: restore_chain(), random, max_fills_per_receipt, next_sequences };
+    let mut workload = Workload {
+        chain: restore_chain(),
+        random,
+        max_fills_per_receipt,
+        next_fill_sequences: vec![1; MARKET_COUNT.into()],
+        next_sequences,
+    };
     workload.report_apply_cost("apply", BLOCK_COUNT);
     if let Some(scan_ms) = arguments.next() {
         return checkpoint::report_checkpoints(&mut workload, Duration::from_millis(scan_ms));

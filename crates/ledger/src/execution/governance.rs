@@ -147,7 +147,7 @@ impl Executor<'_> {
         let max_fee_rate_ppm = self.chain.genesis.parameters.max_fee_rate_ppm;
         let version = self.globals.extended.rules.version;
         let market = self.globals.listings.add_market(market, max_fee_rate_ppm, version)?;
-        self.globals.replay_record.add_market();
+        self.globals.replay_record.add_market(version);
         Ok(market)
     }
 

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use bexley_types::{
     BatchRun, Block, Digest, HashDomain, MAX_BLOCK_BATCH_BYTES, MAX_BLOCK_TRANSACTION_BYTES,
-    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, SettlementBlock,
-    SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
+    MAX_PAYLOADS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK, Payload, ReceiptBatch, RulesVersion,
+    SettlementBlock, SettlementContent, Timestamp, Transaction, TransactionOutcome, hash_bytes,
 };
 use borsh::BorshSerialize;
 
@@ -157,11 +157,19 @@ impl Ledger {
     ) -> Result<BlockResult, BlockError> {
         self.advance_clock(input.timestamp)?;
         self.globals.extended.activate_due_rules(self.globals.height, self.globals.clock)?;
+        if parent_globals.extended.rules.version < RulesVersion::V3 {
+            self.globals.initialize_version_3_state();
+        }
         self.revert_stale_batches(&input, parent_globals);
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
         self.finish_block();
+        if self.get_book_generation() != parent_globals.epoch_registry.book_generation {
+            self.globals.replay_record.reset_fill_sequences();
+            // They were checked against the previous generation's fill sequences.
+            self.truncate_preexecuted_batches(0);
+        }
         self.globals.state_digest =
             compute_state_digest(&mut log.encoded_writes, parent_globals, &self.globals);
         let registry = &self.globals.epoch_registry;
@@ -200,6 +208,10 @@ impl Ledger {
                 globals.clock,
                 position,
             );
+        }
+        if globals.extended.rules.version >= RulesVersion::V3 {
+            let step_us = self.chain.genesis.parameters.max_clock_step_us;
+            globals.extended.validators.expire_reports(globals.clock, step_us);
         }
         globals.extended.validators.finish_block(globals.height);
         globals.account_count = self.accounts.get_count();
@@ -254,6 +266,7 @@ fn compute_state_digest(bytes: &mut Vec<u8>, parent: &Globals, globals: &Globals
         .serialize(bytes)
         .expect("writing to a Vec cannot fail");
     extended.append_changes(&parent.extended, bytes);
+    globals.append_version_3_state(bytes);
     // The trailing length separates the writes from what follows them.
     bytes.extend(write_byte_count.to_le_bytes());
     hash_bytes(HashDomain::StateDigest, bytes)

@@ -1,6 +1,6 @@
 //! Settlement of the receipts of admitted batches.
 //!
-//! A receipt with its market's next sequence consumes it, whatever the outcome. Its transfers
+//! A receipt with its market's next sequences consumes them, whatever the outcome. Its transfers
 //! apply whole or not at all, and only if `clock <= deadline <= lock_deadline` for each account.
 //! A refund needs `clock > lock_deadline`, so no atom is both settled and refunded.
 
@@ -227,10 +227,14 @@ impl Settlement<'_> {
         let id = receipt.as_ref().map(|receipt| (receipt.market, receipt.sequence));
         let (market, sequence) =
             id.or_else(|| Receipt::decode_id(bytes)).ok_or(RejectionReason::Malformed)?;
-        self.replay_record.consume_receipt(market, sequence)?;
         let receipt =
-            (receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.listings)))
-                .ok_or(RejectionReason::Malformed)?;
+            receipt.as_ref().filter(|receipt| is_well_formed(receipt, fills, self.listings));
+        match receipt.map(|receipt| &receipt.body) {
+            Some(&ReceiptBody::Fills { first_fill_sequence, .. }) => (self.replay_record)
+                .consume_fills_receipt((market, sequence), first_fill_sequence, fills.len())?,
+            _ => self.replay_record.consume_receipt(market, sequence)?,
+        }
+        let receipt = receipt.ok_or(RejectionReason::Malformed)?;
         if self.clock > deadline {
             return Ok(ReceiptOutcome::Expired);
         }

@@ -82,7 +82,8 @@ impl Ledger {
         {
             return Err(ErrorCode::UnsupportedRules.into());
         }
-        Ok(check_arguments(&self.globals, transaction)?)
+        check_arguments(&self.globals, transaction)?;
+        Ok(transaction.check_text()?)
     }
 
     fn check_expiry(&self, expires_at: Option<Timestamp>) -> Result<(), TransactionError> {

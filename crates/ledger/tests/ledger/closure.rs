@@ -38,8 +38,9 @@ fn assert_restart(chain: &mut TestChain, generation: u32) {
     };
     assert_eq!(chain.ledger.get_epochs().last().unwrap().start, start);
     chain.batches.truncate(chain.ledger.get_replay_position().next_batch_sequence as usize);
-    let batches = create_trade_batches(chain, 1);
-    assert_batches_settle(chain, &batches);
+    let receipt = set_first_fill_sequence(create_trade(chain.batches.len() as u64), 1);
+    let batch = chain.create_batch(&[receipt]);
+    assert_batches_settle(chain, &[batch]);
 }
 
 fn create_generation_error(actual: u32) -> BatchError {

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod closure;
+mod fill_sequences;
 mod forgeries;
 mod governance;
 mod key_changes;

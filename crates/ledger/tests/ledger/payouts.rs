@@ -5,9 +5,9 @@ use bexley_ledger::{
     fixtures::{TestChain, TestConfig},
 };
 use bexley_types::{
-    AccountId, Amount, AssetId, ErrorCode, GovernanceOperation, IssuerCommand, IssuerOperation,
-    IssuerOperation::MarkPaid, MAX_RESOLVED_RUN_COUNT, RulesVersion, Transaction,
-    TransactionEffect, TransactionError, TransactionOutcome,
+    AccountId, Amount, AssetId, Ed25519Signature, ErrorCode, GovernanceOperation, IssuerCommand,
+    IssuerOperation, IssuerOperation::MarkPaid, MAX_RESOLVED_RUN_COUNT, OwnerOperation,
+    RulesVersion, Transaction, TransactionEffect, TransactionError, TransactionOutcome,
 };
 
 use crate::support::*;
@@ -138,4 +138,30 @@ fn rules_version_1_numbers_no_withdrawal_and_has_no_issuer_command() {
     assert_eq!(run_command(&mut chain, BUYER, create_withdrawal(BASE, 5)), APPLIED);
     let command = create_command(&chain, BASE, MarkPaid { payout_sequence: 1 });
     assert!(chain.commit_block(0, &[chain.genesis.sign_issuer_command(command)], &[]).is_err());
+}
+
+#[test]
+fn admission_refuses_invisible_destinations_and_references() {
+    let chain = create_chain();
+    for text in ["\u{1bca0}", "bank\u{1bca3}-1", "\u{1d173}", "bank\u{1d17a}-1", "a\u{202e}b"] {
+        let withdrawal =
+            OwnerOperation::Withdraw { asset: QUOTE, amount: Amount(1), destination: text.into() };
+        let result = chain.ledger.check_admission(&chain.create_command(BUYER, withdrawal));
+        assert_eq!(result, Err(ErrorCode::UnprintableDestination.into()));
+        let operation = IssuerOperation::MarkPaid { payout_sequence: 1 };
+        let transaction = Transaction::Issuer {
+            command: IssuerCommand {
+                asset: QUOTE,
+                deposit_sequence: 0,
+                operation,
+                reference: text.into(),
+            },
+            issuer_key: chain.genesis.issuer.get_public_key(),
+            signature: Ed25519Signature::ZERO,
+        };
+        assert_eq!(
+            chain.ledger.check_admission(&transaction),
+            Err(ErrorCode::InvalidReference.into())
+        );
+    }
 }

@@ -169,8 +169,12 @@ fn splitting_a_fill_never_lowers_the_fee() {
         let create_fills =
             |lots, count| vec![create_fill(BUYER.0, SELLER.0, price_ticks, lots); count];
         let whole = compute_fees(&[create_receipt(0, &create_fills(1_000, 1))]);
-        let split =
-            compute_fees(&[0, 1].map(|sequence| create_receipt(sequence, &create_fills(1, 500))));
+        let split = compute_fees(&[0, 1].map(|sequence| {
+            set_first_fill_sequence(
+                create_receipt(sequence, &create_fills(1, 500)),
+                1 + 500 * sequence,
+            )
+        }));
         assert!(whole[0] > 0 && whole[1] > 0 && split[0] >= whole[0] && split[1] >= whole[1]);
     }
 }

@@ -1,6 +1,7 @@
 //! Helpers that the test modules share.
 
 use bexley_crypto::{FakeCrypto, SharedCrypto};
+pub use bexley_ledger::fixtures::set_first_fill_sequence;
 use bexley_ledger::{
     BatchError, BlockError, Ledger,
     fixtures::{TestChain, TestConfig, create_fill, create_fills_receipt},

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bexley_crypto::{CertificateError, HandoverError, ValidatorHistory};
-use bexley_ledger::{BlockError, fixtures::TestChain};
+use bexley_ledger::{
+    BlockError,
+    fixtures::{TestChain, TestConfig},
+};
 use bexley_types::{GovernanceOperation::ScheduleValidators, *};
 
 use crate::support::*;
@@ -176,5 +179,33 @@ fn a_history_refuses_forged_handovers() {
     ];
     for forgery in forgeries {
         assert!(matches!(verify(forgery), Err(HandoverError::InvalidProof(_))));
+    }
+}
+
+#[test]
+fn old_reports_do_not_end_the_epoch_and_cannot_be_replayed() {
+    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+        let mut chain =
+            TestChain::new(create_crypto(), TestConfig { rules_version, ..TestConfig::default() });
+        let (change, next) = chain.create_validator_change(4..8);
+        assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
+        let old_reports = [0, 1].map(|index| chain.create_readiness_report(&next, index));
+        chain.commit_block(0, &old_reports, &[]).unwrap();
+        chain.advance_clock(11 * SECOND_US);
+        let activation = RulesActivation { version: RulesVersion::V3, height: BlockHeight(0) };
+        run_proposal(&mut chain, GovernanceOperation::ActivateRules(activation)).unwrap();
+        chain.advance_clock(1);
+        assert_eq!(chain.commit_transaction(chain.create_readiness_report(&next, 2)), APPLIED);
+        assert!(!chain.header.ends_epoch());
+
+        chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+        for report in old_reports {
+            assert_eq!(chain.commit_transaction(report), Err(ErrorCode::UnexpectedReport.into()));
+        }
+        let reports = [0, 1, 3].map(|index| chain.create_readiness_report(&next, index));
+        chain.commit_block(0, &reports[..1], &[]).unwrap();
+        chain.advance_clock(10 * SECOND_US);
+        chain.commit_block(0, &reports[1..], &[]).unwrap();
+        assert!(chain.header.ends_epoch());
     }
 }

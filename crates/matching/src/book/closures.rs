@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{BookChange, BookListener, Order, OrderBooks, OrderSlot};
 
 pub(crate) type ClosureKey = (AccountId, MarketId);
+/// A closure, and the first priority that lacks the status.
+pub(crate) type StatusKey = (ClosureKey, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Closure {
@@ -22,6 +24,26 @@ pub(crate) struct Closure {
 }
 
 impl OrderBooks {
+    /// Precedes `mark_orders_closed`, so that only the orders which that call closes get `status`.
+    pub(crate) fn retain_closed_statuses(
+        &mut self,
+        (account, market): (AccountId, Option<MarketId>),
+        status: OrderStatus,
+    ) {
+        for list in self.accounts.iter_lists(account, market).collect::<Vec<_>>() {
+            if let Some(&closure) = self.closures.get(&list.key)
+                && closure.status != status
+                && closure.order_count < list.order_count
+            {
+                self.set_earlier_status(
+                    (list.key, closure.first_open_priority),
+                    Some(closure.status),
+                );
+                self.set_closure(list.key, Some(Closure { status, ..closure }));
+            }
+        }
+    }
+
     /// Closes the account's open orders in `market`, or in all, and returns their count.
     pub(crate) fn mark_orders_closed(
         &mut self,
@@ -59,7 +81,30 @@ impl OrderBooks {
     /// Returns the status of a closed order that awaits removal.
     #[inline]
     pub(crate) fn find_closed_status(&self, order: &Order) -> Option<OrderStatus> {
-        self.find_closure(order).map(|closure| closure.status)
+        self.find_closure(order).map(|closure| self.get_closed_status(order, closure))
+    }
+
+    fn get_closed_status(&self, order: &Order, closure: &Closure) -> OrderStatus {
+        let key = (order.account, order.terms.market);
+        self.find_earlier_status(key, order.priority + 1)
+            .map_or(closure.status, |(_, status)| status)
+    }
+
+    fn find_earlier_status(
+        &self,
+        key: ClosureKey,
+        min_priority: u64,
+    ) -> Option<(StatusKey, OrderStatus)> {
+        let mut entries = self.earlier_statuses.range((key, min_priority)..=(key, u64::MAX));
+        entries.next().map(|(key, status)| (*key, *status))
+    }
+
+    pub(super) fn set_earlier_status(&mut self, key: StatusKey, status: Option<OrderStatus>) {
+        let previous = match status {
+            Some(status) => self.earlier_statuses.insert(key, status),
+            None => self.earlier_statuses.remove(&key),
+        };
+        self.undo_log.record_change(|| BookChange::EarlierStatusChanged { key, previous });
     }
 
     /// Returns the status of a resting order that must no longer match, for any reason.
@@ -115,12 +160,18 @@ impl OrderBooks {
     ) -> Option<(OrderStatus, Timestamp)> {
         let order = self.get_order(slot);
         let (key, mut closure) = ((order.account, order.terms.market), *self.find_closure(order)?);
+        let status = self.get_closed_status(order, &closure);
         closure.order_count -= 1;
         if closure.newest_slot == slot {
             closure.newest_slot = self.accounts.get_older_slot(slot);
         }
         self.set_closure(key, (closure.order_count > 0).then_some(closure));
-        Some((closure.status, closure.request_expires_at))
+        while closure.order_count == 0
+            && let Some((status_key, _)) = self.find_earlier_status(key, 0)
+        {
+            self.set_earlier_status(status_key, None);
+        }
+        Some((status, closure.request_expires_at))
     }
 
     pub(super) fn set_closure(&mut self, key: ClosureKey, closure: Option<Closure>) {

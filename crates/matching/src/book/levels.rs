@@ -90,6 +90,15 @@ impl PriceLevels {
         self.get_side(market, side).best.map(|(_, index)| self.levels[index].first_slot)
     }
 
+    /// Returns the first order of the lowest level, on either side, at or above `min_price_ticks`.
+    pub fn find_lowest_slot(&self, market: MarketId, min_price_ticks: u64) -> Option<OrderSlot> {
+        let [bids, asks] =
+            [Side::Buy, Side::Sell].map(|side| &self.get_side(market, side).level_indexes);
+        (bids.range(..=!min_price_ticks).next_back())
+            .or_else(|| asks.range(min_price_ticks..).next())
+            .map(|(_, index)| self.levels[*index].first_slot)
+    }
+
     /// Returns the resting order that `taker` would match first.
     pub fn find_maker_slot(&self, taker: &NewOrder) -> Option<OrderSlot> {
         let (sort_key, index) = self.get_side(taker.market, taker.side.get_opposite()).best?;

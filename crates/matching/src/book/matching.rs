@@ -134,11 +134,11 @@ impl OrderBooks {
         listener: &mut impl BookListener,
     ) -> bool {
         let (mut sweep, mut is_cancelled) = (Sweep::default(), false);
+        let limit = listener.get_sweep_limit();
         while taker.remaining_lots > 0
             && !is_cancelled
             && let Some(slot) = self.levels.find_maker_slot(&taker.terms)
         {
-            let limit = listener.get_sweep_limit();
             if sweep.fill_count == limit.fill_count || sweep.removal_count == limit.removal_count {
                 is_cancelled = true;
                 break;

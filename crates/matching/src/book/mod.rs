@@ -1,7 +1,7 @@
 //! The order books of all markets, with price-time priority and no knowledge of funds.
 //!
-//! A book is never crossed. Only `slots` and `closures` are part of a snapshot; every index is
-//! derived from them.
+//! A book is never crossed. Only `slots`, `closures` and `earlier_statuses` are part of a snapshot;
+//! every index is derived from them.
 
 mod account_index;
 mod closures;
@@ -19,6 +19,7 @@ use bexley_types::{
     AccountId, ClientOrderId, MarketId, NewOrder, Side, Timestamp,
     client_protocol::{OrderStatus, PriceLevelView},
 };
+pub(crate) use closures::StatusKey;
 use closures::{Closure, ClosureKey};
 use levels::PriceLevels;
 pub use order::{BookListener, Order, Sweep};
@@ -45,6 +46,8 @@ pub struct OrderBooks {
     /// Good-till-time orders by `(expires_at, priority)`.
     expiries: BTreeMap<(Timestamp, u64), OrderSlot>,
     closures: BTreeMap<ClosureKey, Closure>,
+    /// The status of a closure's orders below a priority, where the later ones have another.
+    pub(crate) earlier_statuses: BTreeMap<StatusKey, OrderStatus>,
     undo_log: UndoLog<BookChange>,
 }
 
@@ -90,6 +93,22 @@ impl OrderBooks {
         side: Side,
     ) -> impl Iterator<Item = PriceLevelView> {
         self.levels.iter_levels(market, side).map(|level| level.to_view())
+    }
+
+    /// Yields in match order.
+    pub(crate) fn iter_orders(&self, market: MarketId, side: Side) -> impl Iterator<Item = &Order> {
+        (self.levels.iter_levels(market, side))
+            .flat_map(|level| self.levels.iter_queue(level))
+            .map(|slot| self.get_order(slot))
+    }
+
+    /// See `PriceLevels::find_lowest_slot`.
+    pub(crate) fn find_lowest_slot(
+        &self,
+        market: MarketId,
+        min_price_ticks: u64,
+    ) -> Option<OrderSlot> {
+        self.levels.find_lowest_slot(market, min_price_ticks)
     }
 
     /// Removes a resting order and reports it to `listener` with `status`, or with that of its

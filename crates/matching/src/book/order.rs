@@ -15,7 +15,7 @@ pub struct Order {
     /// The latest `expires_at` of the requests that placed or amended the order.
     pub request_expires_at: Timestamp,
     /// Lower values match first.
-    pub(super) priority: u64,
+    pub(crate) priority: u64,
 }
 
 impl Order {

@@ -2,7 +2,9 @@
 //!
 //! Slot numbers, priorities and the order of every list are restored exactly.
 
-use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot};
+use bexley_types::client_protocol::OrderStatus;
+
+use super::{Closure, ClosureKey, Order, OrderBooks, OrderSlot, StatusKey};
 
 #[derive(Clone, Copy)]
 pub(super) enum BookChange {
@@ -25,6 +27,10 @@ pub(super) enum BookChange {
     ClosureChanged {
         key: ClosureKey,
         previous: Option<Closure>,
+    },
+    EarlierStatusChanged {
+        key: StatusKey,
+        previous: Option<OrderStatus>,
     },
 }
 
@@ -55,6 +61,9 @@ impl OrderBooks {
                 self.levels.add_lots(slot, previous.remaining_lots - remaining_lots);
             }
             BookChange::ClosureChanged { key, previous } => self.set_closure(key, previous),
+            BookChange::EarlierStatusChanged { key, previous } => {
+                self.set_earlier_status(key, previous)
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 use bexley_ledger::KeyRole;
 use bexley_types::{
     AccountId, Action, ActionEffect, ActionError, ActionResult, Amount, AssetId, ClientOrderId,
-    Market, MarketId, MarketStatus, NewOrder, OrderEffect, ReceiptBody, Timestamp,
+    Market, MarketId, MarketStatus, NewOrder, OrderEffect, ReceiptBody, RulesVersion, Timestamp,
     client_protocol::OrderStatus,
 };
 
@@ -31,16 +31,16 @@ impl MatchingEngine {
                 self.amend_order(key, slot, price_ticks, quantity_lots)
             }
             Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
-                self.check_terms(market, price_ticks, total_quantity_lots)?;
+                if self.clearing.ledger.get_rules_version() < RulesVersion::V3 {
+                    self.check_terms(market, price_ticks, total_quantity_lots)?;
+                }
+                self.find_market(market)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
                 let filled_lots = self.books.get_order(slot).get_filled_lots();
                 if total_quantity_lots > filled_lots {
-                    return self.amend_order(
-                        key,
-                        slot,
-                        price_ticks,
-                        total_quantity_lots - filled_lots,
-                    );
+                    let remaining_lots = total_quantity_lots - filled_lots;
+                    self.check_terms(market, price_ticks, remaining_lots)?;
+                    return self.amend_order(key, slot, price_ticks, remaining_lots);
                 }
                 self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
                 Ok(ActionEffect::Order(OrderEffect::default()))

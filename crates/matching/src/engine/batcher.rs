@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
-    BatchBody, BatchHeader, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES, MAX_FILLS_PER_RECEIPT,
-    MarketId, Payload, Receipt, ReceiptBatch, ReceiptBody, RulesVersion, Timestamp,
+    BatchBody, BatchHeader, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES, MAX_BLOCK_BATCH_BYTES,
+    MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
+    ReceiptBody, RulesVersion, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,6 +19,8 @@ use crate::encoding::append_encoding;
 /// Bounds a receipt without its fills: the length prefix (2), `market` (3), `sequence` (10), the
 /// variant (1), and the larger variant's fields (10 + 5 + 5 + 2).
 const MAX_RECEIPT_OVERHEAD_BYTES: usize = 38;
+/// Bounds `count_fill_bytes`.
+const MAX_FILL_BYTES: usize = 51;
 /// They hold at most 12 MiB.
 const MAX_SPARE_FILL_LIST_COUNT: usize = 512;
 /// From rules version 2 on. One matcher sends a batch to each grid row, and one validator to its
@@ -51,6 +54,8 @@ pub struct Batcher {
     /// Closed batches that the embedded ledger has not consumed, oldest first.
     unresolved: VecDeque<ReceiptBatch>,
     unresolved_receipt_count: u64,
+    /// The sum of `count_block_bytes` over `unresolved`.
+    unresolved_byte_count: usize,
     /// The batches that the current block has closed.
     pub newly_closed: Vec<ReceiptBatch>,
     /// Empty lists for the fills of new receipts.
@@ -64,6 +69,7 @@ pub struct BatcherSavepoint {
     open_receipts: Vec<Receipt>,
     unresolved_batch_count: usize,
     unresolved_receipt_count: u64,
+    unresolved_byte_count: usize,
 }
 
 impl Batcher {
@@ -82,6 +88,7 @@ impl Batcher {
             open_receipts: Vec::new(),
             unresolved: VecDeque::new(),
             unresolved_receipt_count: 0,
+            unresolved_byte_count: 0,
             newly_closed: Vec::new(),
             spare_fill_lists: Vec::new(),
         }
@@ -93,6 +100,7 @@ impl Batcher {
             open_receipts: self.open_receipts.clone(),
             unresolved_batch_count: self.unresolved.len(),
             unresolved_receipt_count: self.unresolved_receipt_count,
+            unresolved_byte_count: self.unresolved_byte_count,
         }
     }
 
@@ -100,6 +108,7 @@ impl Batcher {
         (self.cursor, self.open_receipts) = (savepoint.cursor, savepoint.open_receipts);
         self.unresolved.truncate(savepoint.unresolved_batch_count);
         self.unresolved_receipt_count = savepoint.unresolved_receipt_count;
+        self.unresolved_byte_count = savepoint.unresolved_byte_count;
     }
 
     pub fn add_listed_markets(&mut self, ledger: &Ledger) {
@@ -124,6 +133,21 @@ impl Batcher {
     /// Includes the open batch.
     pub fn count_unresolved_receipts(&self) -> u64 {
         self.unresolved_receipt_count + self.open_receipts.len() as u64
+    }
+
+    /// Returns how many more fills are sure to fit the settlement blocks that advance the ledger
+    /// clock by half of `receipt_ttl_us`. There is no limit before rules version 3.
+    #[inline]
+    pub fn compute_fill_capacity(&self, ledger: &Ledger) -> usize {
+        if ledger.get_rules_version() < RulesVersion::V3 {
+            return usize::MAX;
+        }
+        let parameters = ledger.get_parameters();
+        let block_count =
+            (parameters.receipt_ttl_us / 2 / parameters.max_clock_step_us.max(1)).max(1);
+        let byte_count = self.unresolved_byte_count + self.cursor.open_byte_count as usize;
+        (block_count as usize).saturating_mul(MAX_BLOCK_BATCH_BYTES).saturating_sub(byte_count)
+            / (MAX_FILL_BYTES + MAX_RECEIPT_OVERHEAD_BYTES)
     }
 
     pub fn get_next_fill_sequence(&self, market: MarketId) -> u64 {
@@ -237,6 +261,7 @@ impl Batcher {
 
     pub fn push_unresolved_batch(&mut self, batch: ReceiptBatch) {
         self.unresolved_receipt_count += u64::from(batch.get_header().receipt_count);
+        self.unresolved_byte_count += count_block_bytes(&batch);
         self.unresolved.push_back(batch);
     }
 
@@ -245,8 +270,14 @@ impl Batcher {
         let batch = (self.unresolved)
             .pop_front_if(|batch| batch.get_header().batch_sequence < next_batch_sequence)?;
         self.unresolved_receipt_count -= u64::from(batch.get_header().receipt_count);
+        self.unresolved_byte_count -= count_block_bytes(&batch);
         Some(batch)
     }
+}
+
+/// Returns the part of a settlement block's capacity that `batch` takes, by its length or by count.
+fn count_block_bytes(batch: &ReceiptBatch) -> usize {
+    batch.count_bytes().max(MAX_BLOCK_BATCH_BYTES / MAX_PAYLOADS_PER_BLOCK)
 }
 
 /// The length of the fill's Postcard encoding: `taker_side` and six varints.

@@ -10,6 +10,7 @@ use bexley_types::{
 use super::{
     batcher::Batcher,
     funds::{Funds, compute_fill_debits, compute_payment, get_paid_asset},
+    halts::HaltClosures,
     order_limits::ReferencePrices,
     removals::SweepBudget,
     scan_budget::ScanBudget,
@@ -47,6 +48,7 @@ pub struct Clearing {
     pub funds: Funds,
     pub timers: Timers,
     pub reference_prices: ReferencePrices,
+    pub halt_closures: HaltClosures,
     pub batcher: Batcher,
     /// The last `OrderView` of closed and rejected orders, by account and client order ID.
     pub closed_orders: RetentionLog,
@@ -130,6 +132,9 @@ impl Clearing {
 
 impl BookListener for Clearing {
     fn find_closing_status(&self, order: &Order) -> Option<OrderStatus> {
+        if self.halt_closures.get(&order.terms.market).is_some_and(|it| it.contains_order(order)) {
+            return Some(OrderStatus::Cancelled);
+        }
         if order.get_expiry().is_some_and(|expires_at| expires_at < self.get_log_time()) {
             return Some(OrderStatus::Expired);
         }
@@ -143,7 +148,8 @@ impl BookListener for Clearing {
     }
 
     fn get_sweep_limit(&self) -> Sweep {
-        self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version())
+        let max_fill_count = self.batcher.compute_fill_capacity(&self.ledger);
+        self.sweep_budget.get_sweep_limit(self.ledger.get_rules_version(), max_fill_count)
     }
 
     fn record_sweep(&mut self, sweep: Sweep) {

@@ -15,6 +15,7 @@ enum DueWork {
     Account(AccountId),
     Order(crate::book::OrderSlot),
     Market(MarketId),
+    HaltClosure(MarketId),
 }
 
 impl MatchingEngine {
@@ -47,7 +48,9 @@ impl MatchingEngine {
             return Some(DueWork::Account(account));
         }
         let has_order = |market: &MarketId| self.books.find_market_slot(*market).is_some();
-        self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)
+        (self.halted_markets.iter().copied().find(has_order).map(DueWork::Market)).or_else(|| {
+            self.clearing.halt_closures.keys().next().copied().map(DueWork::HaltClosure)
+        })
     }
 
     pub(super) fn close_due_orders(&mut self) {
@@ -58,6 +61,10 @@ impl MatchingEngine {
             self.expiry_budget -= match work {
                 DueWork::Account(account) => self.close_due_account(account, budget).max(1),
                 DueWork::Market(market) => self.close_market_orders(market, budget),
+                DueWork::HaltClosure(market) => {
+                    self.advance_halt_closure(market);
+                    1
+                }
                 DueWork::Order(slot) => {
                     self.books.close_order(slot, OrderStatus::Expired, &mut self.clearing);
                     1

@@ -8,6 +8,8 @@ mod batcher;
 mod clearing;
 mod expiry;
 mod funds;
+mod halts;
+mod ledger_age;
 mod order_limits;
 mod prefetch;
 mod queries;
@@ -25,11 +27,13 @@ use batcher::Batcher;
 use bexley_ledger::{BlockError, Ledger};
 use bexley_types::{
     BatchHeader, Block, BlockHeader, BlockHeight, Digest, Epoch, LedgerTime, LogPayload, MarketId,
-    MarketStatus, ReceiptBatch, RequestResult, SettlementBlock, Timestamp, Transaction,
+    MarketStatus, ReceiptBatch, RequestResult, RulesVersion, SettlementBlock, Timestamp,
+    Transaction,
 };
 pub use clearing::BookEvent;
 use clearing::Clearing;
 use funds::list_receipt_debits;
+use ledger_age::LedgerAge;
 use prefetch::Prefetcher;
 pub use requests::AdmissionRule;
 pub use restore::{EngineRestorer, RestoreError};
@@ -67,6 +71,8 @@ pub struct MatchingEngine {
     log_height: BlockHeight,
     /// The markets whose books are empty or being emptied.
     halted_markets: Vec<MarketId>,
+    /// `None` until the log holds a settlement block of rules version 3.
+    ledger_age: Option<LedgerAge>,
     /// How many more orders the current block may expire.
     expiry_budget: usize,
     /// Present while the last block is speculative.
@@ -99,6 +105,7 @@ impl MatchingEngine {
             retained_results: RetentionLog::default(),
             log_height,
             halted_markets: Vec::new(),
+            ledger_age: None,
             expiry_budget: 0,
             savepoint: None,
             clearing: Clearing {
@@ -106,6 +113,7 @@ impl MatchingEngine {
                 ledger,
                 funds: Default::default(),
                 reference_prices: Default::default(),
+                halt_closures: Default::default(),
                 timers: Default::default(),
                 closed_orders: RetentionLog::default(),
                 template,
@@ -155,7 +163,9 @@ impl MatchingEngine {
         let template = &mut self.clearing.template;
         template.epoch = header.epoch;
         template.log_block_digest = block.get_digest();
-        template.log_time = header.timestamp.max(template.log_time);
+        let log_time = header.timestamp.max(final_time);
+        self.close_overdue_batch(log_time);
+        self.clearing.template.log_time = log_time;
         self.advance_reference_prices(final_time);
 
         let mut results = Vec::with_capacity(payloads.len());
@@ -219,6 +229,18 @@ impl MatchingEngine {
         }
     }
 
+    /// A batch's time is that of its fills, so one that a stall kept open closes at the previous
+    /// block's time, which `template` still has.
+    fn close_overdue_batch(&mut self, log_time: Timestamp) {
+        let ledger = &self.clearing.ledger;
+        let interval_us = ledger.get_parameters().receipt_batch_interval_us;
+        if ledger.get_rules_version() >= RulesVersion::V3
+            && self.get_batch_close_time().is_some_and(|time| time.add_us(interval_us) < log_time)
+        {
+            self.clearing.batcher.close_batch(&self.clearing.template);
+        }
+    }
+
     fn get_batch_close_time(&self) -> Option<Timestamp> {
         let interval_us = self.clearing.ledger.get_parameters().receipt_batch_interval_us;
         self.clearing.batcher.get_close_time(interval_us)
@@ -226,7 +248,16 @@ impl MatchingEngine {
 
     fn apply_settlement(&mut self, settlement: &SettlementBlock) -> Result<(), BlockError> {
         let clearing = &mut self.clearing;
+        let (parent_timestamp, log_time) =
+            (clearing.ledger.get_timestamp(), clearing.get_log_time());
         clearing.ledger.apply_finalized_block(settlement)?;
+        if clearing.ledger.get_rules_version() >= RulesVersion::V3 {
+            self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
+                clearing.ledger.get_timestamp().get_us_since(parent_timestamp),
+                log_time,
+                clearing.ledger.get_parameters().receipt_ttl_us / 2,
+            );
+        }
 
         // Whatever a receipt's outcome, `locked` now reflects it.
         let next_sequence = clearing.ledger.get_finalized_replay_position().next_batch_sequence;
@@ -236,6 +267,7 @@ impl MatchingEngine {
             clearing.funds.release_pending(&debits.expect("the engine's own batch is valid"));
         }
         let previous_receipt_deadline = clearing.template.deadline;
+        settlement.block.get_transactions().iter().for_each(|executed| self.record_halt(executed));
         self.refresh_from_ledger();
         for executed in settlement.block.get_transactions() {
             self.clearing.reference_prices.apply_transaction(executed);
@@ -260,8 +292,7 @@ impl MatchingEngine {
             .collect();
         for market in std::mem::replace(&mut self.halted_markets, halted_markets) {
             if self.clearing.get_market(market).status != MarketStatus::Halted {
-                // No order survives a halt, however short.
-                self.close_market_orders(market, usize::MAX);
+                self.end_halt(market);
             }
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bexley_ledger::KeyRole;
 use bexley_types::{
     ActionError, Ed25519PublicKey, ExecutedTransaction, GovernanceOperation, MarketId,
-    MarketLimits, NewOrder, RulesVersion, SECOND_US, Side, Timestamp, Transaction,
+    MarketLimits, MarketStatus, NewOrder, RulesVersion, SECOND_US, Side, Timestamp, Transaction,
     compute_band_edge,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,6 +26,9 @@ pub(super) struct RequestKey<'a> {
 
 /// Anyone can make a market's first fill, so close quotes replace its price for this long.
 const PROVISIONAL_DURATION_US: u64 = 60 * SECOND_US;
+/// A side that starts with this many closed orders has no best price until they are removed. It is a
+/// consensus rule.
+const MAX_PRICE_SCAN_COUNT: usize = 256;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Reference {
@@ -127,7 +130,9 @@ impl Clearing {
                 let max_quantity_lots = (self.ledger)
                     .find_trading_key(order.account, key.public_key)
                     .map_or(0, |key| key.get_max_quantity_lots(market));
-                if order.remaining_lots > max_quantity_lots {
+                let limits_total = self.ledger.get_rules_version() >= RulesVersion::V3;
+                let order_lots = if limits_total { quantity_lots } else { order.remaining_lots };
+                if order_lots > max_quantity_lots {
                     return Err(ActionError::KeyLimitExceeded { market, max_quantity_lots });
                 }
                 limits.trading_key_band_ppm
@@ -150,6 +155,17 @@ impl Clearing {
 }
 
 impl MatchingEngine {
+    /// From rules version 3, it ignores the orders that await removal.
+    fn find_best_price(&self, market: MarketId, side: Side) -> Option<u64> {
+        let Self { books, clearing, .. } = self;
+        let counts_closed_orders = clearing.ledger.get_rules_version() < RulesVersion::V3;
+        let is_halted = clearing.get_market(market).status == MarketStatus::Halted;
+        let is_open = |order| !is_halted && books.find_closing_status(order, clearing).is_none();
+        (books.iter_orders(market, side).take(MAX_PRICE_SCAN_COUNT))
+            .find(|order| counts_closed_orders || is_open(order))
+            .map(|order| order.terms.price_ticks)
+    }
+
     /// Takes one step if log time has entered a new second since `previous_time`.
     pub(super) fn advance_reference_prices(&mut self, previous_time: Timestamp) {
         if previous_time.0 / SECOND_US == self.clearing.get_log_time().0 / SECOND_US {
@@ -157,8 +173,8 @@ impl MatchingEngine {
         }
         for market in (0..self.clearing.ledger.get_markets().len() as u16).map(MarketId) {
             let Some(limits) = self.clearing.ledger.get_market_limits(market) else { return };
-            let best_prices = [Side::Buy, Side::Sell]
-                .map(|side| Some(self.books.iter_levels(market, side).next()?.price_ticks));
+            let best_prices =
+                [Side::Buy, Side::Sell].map(|side| self.find_best_price(market, side));
             let (reference, log_time) =
                 (self.clearing.find_reference(market), self.clearing.get_log_time());
             let provisional_until = reference

@@ -19,14 +19,16 @@ const MAX_DEFERRED_REMOVALS_PER_BLOCK: usize = 512;
 pub struct SweepBudget(Sweep);
 
 impl SweepBudget {
-    pub fn get_sweep_limit(&self, rules_version: RulesVersion) -> Sweep {
+    /// `max_fill_count` is what settlement has capacity for.
+    pub fn get_sweep_limit(&self, rules_version: RulesVersion, max_fill_count: usize) -> Sweep {
         if rules_version < RulesVersion::V2 {
             return Sweep::UNLIMITED;
         }
         let compute_limit =
             |max_count: usize, count| FREE_REMOVAL_COUNT + max_count.saturating_sub(count);
         Sweep {
-            fill_count: compute_limit(MAX_BLOCK_SWEEP.fill_count, self.0.fill_count),
+            fill_count: compute_limit(MAX_BLOCK_SWEEP.fill_count, self.0.fill_count)
+                .min(max_fill_count.max(FREE_REMOVAL_COUNT)),
             removal_count: compute_limit(MAX_BLOCK_SWEEP.removal_count, self.0.removal_count),
         }
     }
@@ -50,6 +52,9 @@ impl MatchingEngine {
             && books.find_closed_account().is_none();
         if is_small || clearing.ledger.get_rules_version() < RulesVersion::V2 {
             return books.close_account_orders(scope, usize::MAX, status, clearing);
+        }
+        if clearing.ledger.get_rules_version() >= RulesVersion::V3 {
+            books.retain_closed_statuses(scope, status);
         }
         let closed_count = books.mark_orders_closed(scope, status, clearing.request_expires_at);
         let free_count = if closed_count <= FREE_REMOVAL_COUNT { FREE_REMOVAL_COUNT } else { 0 };

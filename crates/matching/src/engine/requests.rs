@@ -18,7 +18,13 @@ type KeyPrefix = [u8; 4];
 
 enum Admission {
     Retry(RequestAck),
-    New { key_role: KeyRole, is_backlogged: bool },
+    /// A retry with a later `expires_at`. Unless the log extends the result's retention, it could
+    /// execute after that retention ends.
+    LaterRetry(KeyPrefix, RequestAck),
+    New {
+        key_role: KeyRole,
+        is_backlogged: bool,
+    },
 }
 
 /// What [`MatchingEngine::check_request`] needs to pass an ordinary request, apart from a ledger.
@@ -66,7 +72,7 @@ impl MatchingEngine {
         }
     }
 
-    /// Returns the ack that `request` would get from the log as a retry.
+    /// Returns the ack that `request` would get from the log as a retry, unless the log must record it.
     pub fn find_retained_ack(&self, request: &Request) -> Option<RequestAck> {
         match self.admit_request(request, self.clearing.get_log_time()) {
             Ok(Admission::Retry(ack)) => Some(ack),
@@ -90,6 +96,14 @@ impl MatchingEngine {
                     self.execute_request(request, key_role, is_backlogged, &mut results);
                 }
                 Ok(Admission::Retry(ack)) => _ = results.push_ack(ack.log_height, ack.results),
+                Ok(Admission::LaterRetry(key_prefix, ack)) => {
+                    self.retained_results.insert_value(
+                        (request.account, request.request_id),
+                        self.compute_retention_end(request),
+                        &(key_prefix, &ack),
+                    );
+                    results.push_ack(ack.log_height, ack.results);
+                }
                 Err(error) => results.push_error(error),
             }
         }
@@ -108,7 +122,7 @@ impl MatchingEngine {
         self.clearing.request_expires_at = request.expires_at;
         let key = RequestKey { role: key_role, public_key: &request.public_key };
         let execute_action = |action: &Action| {
-            if is_backlogged && !action.is_cancel() {
+            if (is_backlogged || !self.has_settlement_capacity()) && !action.is_cancel() {
                 self.record_rejection(request.account, action);
                 return Err(ActionError::SettlementBacklog);
             }
@@ -121,12 +135,15 @@ impl MatchingEngine {
 
         // It has the encoding of a `RequestAck`.
         let ack = (log_height, results);
-        let retention_us = self.clearing.ledger.get_parameters().result_retention_us;
         self.retained_results.insert_value(
             (request.account, request.request_id),
-            request.expires_at.add_us(retention_us),
+            self.compute_retention_end(request),
             &(get_key_prefix(request), ack),
         );
+    }
+
+    fn compute_retention_end(&self, request: &Request) -> Timestamp {
+        request.expires_at.add_us(self.clearing.ledger.get_parameters().result_retention_us)
     }
 
     fn admit_request(&self, request: &Request, now: Timestamp) -> Result<Admission, RequestError> {
@@ -134,16 +151,27 @@ impl MatchingEngine {
         let (account, ledger) = (request.account, &self.clearing.ledger);
         let log_time = self.clearing.get_log_time();
         let key_role = ledger.authorize_key(account, &request.public_key, log_time);
-        let retained = self.retained_results.find_value((account, request.request_id), log_time);
-        if let Some::<(KeyPrefix, RequestAck)>((key_prefix, ack)) = retained
+        let find_result = |time| -> Option<(KeyPrefix, RequestAck)> {
+            self.retained_results.find_value((account, request.request_id), time)
+        };
+        let is_expiry_too_far = request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US);
+        if let Some((key_prefix, ack)) = find_result(log_time)
             && (key_role.is_some() || key_prefix == get_key_prefix(request))
         {
-            return Ok(Admission::Retry(ack));
+            if ledger.get_rules_version() < RulesVersion::V3
+                || key_role.is_none()
+                || find_result(request.expires_at).is_some()
+            {
+                return Ok(Admission::Retry(ack));
+            }
+            if !is_expiry_too_far {
+                return Ok(Admission::LaterRetry(key_prefix, ack));
+            }
         }
         if request.expires_at < log_time {
             return Err(RequestError::Expired { log_time });
         }
-        if request.expires_at > now.add_us(MAX_REQUEST_LIFETIME_US) {
+        if is_expiry_too_far {
             return Err(RequestError::ExpiryTooFar { log_time: now });
         }
         let key_role = key_role.ok_or(RequestError::UnauthorizedKey { account })?;
@@ -184,10 +212,16 @@ impl MatchingEngine {
         let oldest_batch = batcher.get_unresolved_batches().front();
         let is_backlogged = batcher.count_unresolved_receipts()
             > parameters.max_unresolved_receipts
+            || !self.has_settlement_capacity()
             || oldest_batch.is_some_and(|batch| {
                 batch.get_header().deadline.get_us_since(ledger.get_clock()) <= half_ttl_us
             });
-        (!is_backlogged).then(|| ledger.get_timestamp().add_us(half_ttl_us))
+        let current_at = self.ledger_age.map_or(ledger.get_timestamp(), |age| age.current_at);
+        (!is_backlogged).then(|| current_at.add_us(half_ttl_us))
+    }
+
+    fn has_settlement_capacity(&self) -> bool {
+        self.clearing.batcher.compute_fill_capacity(&self.clearing.ledger) > 0
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     timers::AccountTimers,
 };
 use crate::{
-    book::{OrderSlot, SlotEntry},
+    book::{OrderSlot, SlotEntry, StatusKey},
     collections::Record,
 };
 
@@ -132,6 +132,18 @@ impl MatchingEngine {
                     }
                 }
             }
+            ChunkKind::EarlierStatuses => {
+                self.books
+                    .earlier_statuses
+                    .extend(decode_items(body, <(StatusKey, _)>::deserialize)?);
+            }
+            ChunkKind::HaltClosures => {
+                for (market, closure) in decode_items(body, BorshDeserialize::deserialize)? {
+                    self.find_market(market).map_err(create_error)?;
+                    self.clearing.halt_closures.insert(market, closure);
+                }
+            }
+            ChunkKind::LedgerAge => self.ledger_age = Some(borsh::from_slice(body)?),
             ChunkKind::Ledger | ChunkKind::Summary | ChunkKind::End => {}
         }
         Ok(())

@@ -25,8 +25,11 @@ pub enum ChunkKind {
     ClosedOrders,
     /// Exactly one empty chunk, so that a truncated snapshot does not restore.
     End,
-    /// Precedes `End`.
+    /// It precedes `End`, as the later kinds do.
     Closures,
+    EarlierStatuses,
+    HaltClosures,
+    LedgerAge,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -80,6 +83,9 @@ impl MatchingEngine {
             .chain(fill_chunks(ChunkKind::RetainedResults, retained_results))
             .chain(fill_chunks(ChunkKind::ClosedOrders, closed_orders))
             .chain(encode_items(ChunkKind::Closures, closures))
+            .chain(encode_items(ChunkKind::EarlierStatuses, self.books.earlier_statuses.clone()))
+            .chain(encode_items(ChunkKind::HaltClosures, clearing.halt_closures.clone()))
+            .chain(encode_items(ChunkKind::LedgerAge, self.ledger_age))
             .chain([finish_chunk(ChunkKind::End, Vec::new())]);
         Box::new(chunks)
     }

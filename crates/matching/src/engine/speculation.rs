@@ -6,7 +6,7 @@
 use bexley_types::{BatchHeader, Block, BlockHeight, LogPayload};
 
 use super::{
-    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint,
+    Clearing, LogBlockResult, MatchingEngine, batcher::BatcherSavepoint, halts::HaltClosures,
     order_limits::ReferencePrices,
 };
 
@@ -17,6 +17,7 @@ pub(super) struct Savepoint {
     template: BatchHeader,
     batcher: BatcherSavepoint,
     reference_prices: ReferencePrices,
+    halt_closures: HaltClosures,
 }
 
 impl MatchingEngine {
@@ -33,8 +34,9 @@ impl MatchingEngine {
             clearing,
             retained_results,
             log_height,
-            // Only settlement changes it.
+            // Only settlement changes these.
             halted_markets: _,
+            ledger_age: _,
             // Each block resets these.
             expiry_budget: _,
             savepoint: _,
@@ -43,6 +45,7 @@ impl MatchingEngine {
             funds,
             timers,
             reference_prices,
+            halt_closures,
             batcher,
             closed_orders,
             template,
@@ -61,6 +64,7 @@ impl MatchingEngine {
             template: *template,
             batcher: batcher.create_savepoint(),
             reference_prices: reference_prices.clone(),
+            halt_closures: halt_closures.clone(),
         };
         funds.start_speculation();
         timers.start_speculation();
@@ -79,10 +83,11 @@ impl MatchingEngine {
 
     /// Restores the state before the speculative block.
     pub fn revert_speculation(&mut self) {
-        let Savepoint { log_height, template, batcher, reference_prices } =
+        let Savepoint { log_height, template, batcher, reference_prices, halt_closures } =
             self.finish_speculation(true);
         (self.log_height, self.clearing.template) = (log_height, template);
         self.clearing.reference_prices = reference_prices;
+        self.clearing.halt_closures = halt_closures;
         self.clearing.batcher.restore_savepoint(batcher);
     }
 

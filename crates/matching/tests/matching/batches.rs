@@ -83,6 +83,14 @@ fn new_engine_continues_the_ledger_sequences() {
     let unlock = Action::Unlock { asset: BASE, amount: Amount(1) };
     exchange.submit_action(ALICE, unlock).unwrap();
     exchange.settle_batches(2);
+    exchange.commit_proposal(GovernanceOperation::CloseEpoch {
+        epoch: Epoch(0),
+        expected_status: EpochStatus::Active,
+        drain_period_us: 0,
+    });
+    let schedule = exchange.chain.create_schedule(0..4);
+    exchange.commit_transaction(schedule).unwrap();
+    exchange.header.epoch = Epoch(1);
     exchange.engine = MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
     assert_eq!(
         exchange.submit_action(ALICE, unlock),
@@ -130,4 +138,19 @@ fn check_sweep(version: RulesVersion, fill_count: u64, full_batch_bytes: usize) 
         1_000_000_000 - 100 * settled_count
     );
     assert_eq!(exchange.get_claims(BOB, QUOTE), (0, 0));
+}
+
+#[test]
+fn a_batch_that_a_stall_kept_open_has_the_time_of_its_fills() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 100, 3));
+    exchange.enter_order(BOB, create_bid(1, 100, 1));
+    let match_times = [1, 8 * SECOND_US].map(|elapsed_us| {
+        let request = exchange.create_request(BOB, vec![create_bid(1, 100, 1).to_action()]);
+        exchange.execute_block(elapsed_us, vec![create_payload(vec![request])]);
+        exchange.get_log_time()
+    });
+    let batches = exchange.get_last_result().closed_batches.iter();
+    assert_eq!(batches.map(|it| it.get_header().log_time).collect::<Vec<_>>(), match_times);
+    assert_eq!(exchange.settle_batches(3), [ReceiptOutcome::Settled; 3]);
 }

@@ -127,7 +127,7 @@ fn lock_renewal_does_not_revive_due_orders() {
 
 #[test]
 fn no_order_survives_a_short_halt() {
-    let mut exchange = Exchange::new();
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V2);
     rest_many_asks(&mut exchange, TimeInForce::Gtc);
     for status in [MarketStatus::Halted, MarketStatus::Open] {
         assert_ne!(exchange.list_levels(Side::Sell), []);

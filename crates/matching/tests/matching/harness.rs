@@ -54,7 +54,7 @@ impl Exchange {
     pub fn create_request(&mut self, account: AccountId, actions: Vec<Action>) -> Request {
         self.next_request_id += 1;
         Request {
-            book_generation: BookGeneration(0),
+            book_generation: self.engine.get_position().book_generation,
             account,
             public_key: self.chain.genesis.create_owner(account).get_public_key(),
             request_id: self.next_request_id,

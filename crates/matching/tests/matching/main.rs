@@ -1,5 +1,6 @@
 //! Tests of the matching engine through its public interface, with the real ledger.
 
+mod backpressure;
 mod batches;
 mod expiry;
 mod funds;

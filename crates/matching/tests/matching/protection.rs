@@ -257,3 +257,45 @@ fn stated_price_protects_a_new_market_and_restarted_books() {
     let result = submit_with_key(exchange, create_ask(1, 1, 1));
     assert_eq!(result, Err(OutsidePriceBand { edge_ticks: 2_000 }));
 }
+
+fn create_total_amend(total_quantity_lots: u64) -> Action {
+    Action::AmendTotal {
+        client_order_id: ClientOrderId(1),
+        market: MARKET,
+        price_ticks: 100,
+        total_quantity_lots,
+    }
+}
+
+#[test]
+fn key_limit_bounds_the_total_of_an_amended_order() {
+    let limit = KeyLimit { market: MARKET, max_quantity_lots: 10 };
+    let exchange = &mut create_exchange(RulesVersion::NEWEST, vec![limit]);
+    submit_with_key(exchange, create_bid(1, 100, 10)).unwrap();
+    exchange.enter_order(BOB, create_ask(1, 100, 9));
+    let too_large = Err(KeyLimitExceeded { market: MARKET, max_quantity_lots: 10 });
+    assert_eq!(submit_with_key(exchange, create_total_amend(11)), too_large);
+    assert_eq!(submit_with_key(exchange, create_amend(1, 100, 2)), too_large);
+    assert_eq!(submit_with_key(exchange, create_amend(1, 101, 1)), Ok(()));
+}
+
+#[test]
+fn a_total_of_zero_cancels_the_order() {
+    let exchange = &mut create_exchange(RulesVersion::NEWEST, Vec::new());
+    submit_with_key(exchange, create_bid(1, 100, 10)).unwrap();
+    exchange.enter_order(BOB, create_ask(1, 100, 4));
+    assert_eq!(submit_with_key(exchange, create_total_amend(1_000_004)), Ok(()));
+    assert_eq!(submit_with_key(exchange, create_total_amend(0)), Ok(()));
+    assert_eq!(exchange.list_levels(Side::Buy), []);
+}
+
+#[test]
+fn cancelled_orders_do_not_move_the_reference_price() {
+    let exchange = &mut create_exchange(RulesVersion::NEWEST, Vec::new());
+    trade_at(exchange, 1_000);
+    exchange.submit_actions(ALICE, (0..9_000).map(|id| create_ask(id, 500, 1)));
+    exchange.submit_action(ALICE, Action::CancelAll { market: None }).unwrap();
+    exchange.execute_block(SECOND_US, Vec::new());
+    assert_ne!(exchange.list_levels(Side::Sell), []);
+    assert_eq!(get_reference(exchange), Some(1_000));
+}

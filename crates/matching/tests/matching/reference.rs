@@ -102,14 +102,17 @@ impl Reference {
                 self.amend_order(index, price_ticks, quantity_lots)
             }
             Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots } => {
-                self.check_terms(market, price_ticks, total_quantity_lots)?;
+                self.find_market(market)?;
                 let index = self.find_order(account, client_order_id, market)?;
                 match total_quantity_lots.saturating_sub(self.orders[index].filled_lots) {
                     0 => {
                         self.orders.remove(index);
                         Ok(ActionEffect::Order(OrderEffect::default()))
                     }
-                    remaining_lots => self.amend_order(index, price_ticks, remaining_lots),
+                    remaining_lots => {
+                        self.check_terms(market, price_ticks, remaining_lots)?;
+                        self.amend_order(index, price_ticks, remaining_lots)
+                    }
                 }
             }
             Action::Cancel { client_order_id, market } => {

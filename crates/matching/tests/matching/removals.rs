@@ -155,3 +155,60 @@ fn deferred_removal_changes_no_result_and_survives_restores_and_reverts() {
     assert_restores_match(&deferred, &snapshots[16..], 16);
     assert_reverts_change_nothing(initial_engine, &deferred, 3);
 }
+
+/// Executes `run_block` until no work is due, and checks each block's restore and revert.
+fn finish_removals(exchange: &mut Exchange, mut run_block: impl FnMut(&mut Exchange)) {
+    let (initial_engine, mut snapshots) = (exchange.engine.clone(), Vec::new());
+    exchange.history.clear();
+    while exchange.engine.get_next_due_time().is_some() {
+        run_block(exchange);
+        snapshots.push(list_chunks(&exchange.engine));
+    }
+    assert!(!snapshots.is_empty());
+    assert_restores_match(exchange, &snapshots, 0);
+    assert_reverts_change_nothing(initial_engine, exchange, 3);
+}
+
+#[test]
+fn each_closed_order_keeps_its_first_status() {
+    let mut exchange = create_full_account(RulesVersion::NEWEST, 9_000);
+    exchange
+        .commit_command(ALICE, OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(0) });
+    exchange.advance_settlement(1, &[], 0);
+    let lock_deadline = LedgerTime(9 * RECEIPT_TTL_US);
+    exchange.commit_command(ALICE, OwnerOperation::SetLockDeadline { lock_deadline });
+    finish_removals(&mut exchange, |exchange| {
+        exchange.submit_actions(ALICE, [create_ask(9_000, 1, 1).to_action(), CANCEL_ALL]);
+        assert_eq!(exchange.get_order_status(ALICE, 0), Some(OrderStatus::Expired));
+        assert_eq!(exchange.get_order_status(ALICE, 9_000), Some(OrderStatus::Cancelled));
+    });
+}
+
+#[test]
+fn a_short_halt_cancels_every_order_and_removes_them_over_several_blocks() {
+    for transactions_per_block in [1, 2] {
+        let mut exchange = Exchange::new();
+        exchange.submit_actions(ALICE, (0..5_000).map(|id| create_bid(id, 10 + id % 9, 1)));
+        exchange.submit_actions(ALICE, (5_000..10_000).map(|id| create_ask(id, 20 + id % 9, 1)));
+        let proposals =
+            [(0, MarketStatus::Halted), (1, MarketStatus::Open)].map(|(nonce, status)| {
+                let operation = GovernanceOperation::SetMarketStatus { market: MARKET, status };
+                exchange.chain.genesis.sign_proposal(GovernanceProposal::new(nonce, operation))
+            });
+        for transactions in proposals.chunks(transactions_per_block) {
+            exchange.advance_settlement(0, transactions, 0);
+            assert_eq!(count_removals(&exchange), 2_048);
+        }
+        let results = exchange.submit_actions(BOB, [create_bid(1, 20, 1), create_ask(2, 27, 1)]);
+        assert!(results.iter().all(Result::is_ok));
+        finish_removals(&mut exchange, |exchange| {
+            exchange.execute_block(0, Vec::new());
+            assert!(count_removals(exchange) <= 2_048);
+        });
+        assert_eq!(
+            [Side::Buy, Side::Sell].map(|side| exchange.list_levels(side)),
+            [[(20, 1)], [(27, 1)]]
+        );
+        assert_eq!(exchange.get_order_status(ALICE, 9_999), Some(OrderStatus::Cancelled));
+    }
+}

@@ -281,3 +281,17 @@ fn ingress_expires_a_request_only_by_log_time() {
     let expected = RequestError::Expired { log_time: exchange.get_log_time() };
     assert_eq!(exchange.engine.check_request(&request, wall_time), Err(expected));
 }
+
+#[test]
+fn a_retry_with_a_later_expiry_never_executes() {
+    let mut exchange = Exchange::new();
+    let request = create_ioc_request(&mut exchange, 1);
+    let ack = exchange.submit_request(&request).unwrap();
+    let retry =
+        Request { expires_at: exchange.get_log_time().add_us(MAX_REQUEST_LIFETIME_US), ..request };
+    assert_eq!(exchange.engine.find_retained_ack(&retry), None);
+    assert_eq!(exchange.submit_request(&retry), Ok(ack.clone()));
+    exchange.execute_block(REQUEST_LIFETIME_US + RETENTION_US, Vec::new());
+    exchange.restart_engine();
+    assert_eq!(exchange.submit_request(&retry), Ok(ack));
+}

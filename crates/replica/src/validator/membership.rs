@@ -177,6 +177,7 @@ impl Membership {
         {
             return None;
         }
+        let governance_nonce = registry.get_report_nonce()?;
         let report = ReadinessReport { node_key, governance_nonce, vote_log_nonce: own.nonce };
         let message = report.create_signing_message(&context.environment.chain_id);
         let signature = context.environment.node_signer.sign_message(&message);

@@ -1,0 +1,69 @@
+//! From rules version 3, cancels the orders that a halt left in a reopened market in constant time,
+//! and removes them later.
+//!
+//! Priorities only grow, so those orders are at the front of their price levels. They never match.
+
+use std::collections::BTreeMap;
+
+use bexley_types::{
+    ExecutedTransaction, GovernanceOperation, MarketId, MarketStatus, RulesVersion, Transaction,
+    client_protocol::OrderStatus,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::MatchingEngine;
+use crate::book::Order;
+
+pub type HaltClosures = BTreeMap<MarketId, HaltClosure>;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct HaltClosure {
+    first_open_priority: u64,
+    /// No level with a lower price has a closed order.
+    min_price_ticks: u64,
+}
+
+impl HaltClosure {
+    pub fn contains_order(&self, order: &Order) -> bool {
+        order.priority < self.first_open_priority
+    }
+}
+
+impl MatchingEngine {
+    /// Precedes `refresh_from_ledger`, which does not see a halt that the same block ended.
+    pub(super) fn record_halt(&mut self, executed: &ExecutedTransaction) {
+        if let (Transaction::Governance { proposal, .. }, Ok(_)) =
+            (&executed.transaction, &executed.outcome)
+            && let GovernanceOperation::SetMarketStatus { market, status: MarketStatus::Halted } =
+                proposal.operation
+            && self.clearing.ledger.get_rules_version() >= RulesVersion::V3
+        {
+            self.halted_markets.push(market);
+        }
+    }
+
+    /// No order survives a halt, however short.
+    pub(super) fn end_halt(&mut self, market: MarketId) {
+        if self.clearing.ledger.get_rules_version() < RulesVersion::V3 {
+            self.close_market_orders(market, usize::MAX);
+        } else if self.books.find_market_slot(market).is_some() {
+            let first_open_priority = self.books.slots.get_next_priority();
+            let closure = HaltClosure { first_open_priority, min_price_ticks: 0 };
+            self.clearing.halt_closures.insert(market, closure);
+        }
+    }
+
+    /// Removes one closed order, skips one level that has none, or ends the closure.
+    pub(super) fn advance_halt_closure(&mut self, market: MarketId) {
+        let closure = self.clearing.halt_closures.get_mut(&market).expect("the market has one");
+        let slot = self.books.find_lowest_slot(market, closure.min_price_ticks);
+        if let Some(slot) = slot.filter(|slot| closure.contains_order(self.books.get_order(*slot)))
+        {
+            return self.books.close_order(slot, OrderStatus::Cancelled, &mut self.clearing);
+        }
+        match slot.and_then(|slot| self.books.get_order(slot).terms.price_ticks.checked_add(1)) {
+            Some(price_ticks) => closure.min_price_ticks = price_ticks,
+            None => _ = self.clearing.halt_closures.remove(&market),
+        }
+    }
+}
