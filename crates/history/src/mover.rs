@@ -36,6 +36,7 @@ const MAX_OBJECT_BYTES: u64 = 96 << 20;
 const BLOCK_BYTES_PER_CHECKPOINT_BYTE: u64 = 4;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const LOST_BLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const ADOPTED_NAMES_PER_SYNC: usize = 4_096;
 
 #[derive(Clone, Copy)]
@@ -76,6 +77,7 @@ struct Worker {
     uncheckpointed_bytes: u64,
     has_copied_checkpoint: bool,
     next_scrub_at: Instant,
+    next_retry_at: Instant,
 }
 
 impl Mover {
@@ -98,6 +100,7 @@ impl Mover {
             uncheckpointed_bytes: 0,
             has_copied_checkpoint: false,
             next_scrub_at: Instant::now(),
+            next_retry_at: Instant::now(),
         };
         let run_thread = move || {
             lower_priority();
@@ -145,6 +148,10 @@ impl Worker {
 
     async fn run_round(&mut self) -> Result<()> {
         let tiers = self.store.tiers.clone();
+        if Instant::now() >= self.next_retry_at {
+            tiers.iter().for_each(|tier| self.sealed.retry_lost_blocks(*tier));
+            self.next_retry_at = Instant::now() + LOST_BLOCK_RETRY_INTERVAL;
+        }
         if !self.has_listed_store {
             for tier in &tiers {
                 self.adopt_objects(*tier).await?;

@@ -70,6 +70,10 @@ impl Store for TieredStore {
         self.local.create_snapshot_writer(id)
     }
 
+    fn unlist_snapshot(&self, id: SnapshotId) {
+        self.local.unlist_snapshot(id);
+    }
+
     fn delete_snapshot(&self, id: SnapshotId) {
         self.local.delete_snapshot(id);
     }

@@ -37,12 +37,16 @@ impl StorageError {
         Self::Damaged { path: path.to_owned(), offset }
     }
 
-    /// Whether the data is gone, as opposed to unreadable for now (no file descriptor, say).
+    /// Whether the device failed the operation. The data may be intact.
+    pub(crate) fn is_device_error(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.raw_os_error() == Some(libc::EIO))
+    }
+
+    /// Whether the data is gone, as opposed to unreadable for now (`EIO` or `EMFILE`, say).
     pub(crate) fn is_data_loss(&self) -> bool {
         match self {
             Self::Io { cause, .. } => {
                 matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-                    || cause.raw_os_error() == Some(libc::EIO)
             }
             Self::Damaged { .. } | Self::MissingEntry { .. } => true,
             _ => false,

@@ -79,6 +79,32 @@ impl DiskFile {
         result.add_context("read", &self.path).map(|_| content)
     }
 
+    /// Like `read_content`, with zeros for each page that the device fails to read. Also returns
+    /// whether there is such a page.
+    pub fn read_available_content(&self) -> Result<(Vec<u8>, bool)> {
+        match self.read_content() {
+            Err(error) if error.is_device_error() => tracing::warn!(%error, "reading each page"),
+            result => return result.map(|content| (content, false)),
+        }
+        let mut content = vec![0; self.get_length()?.max(1) as usize];
+        let mut has_read_error = false;
+        for (page, offset) in content.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
+            match self.read_bytes(offset, page.len()) {
+                Err(error) if error.is_device_error() => has_read_error = true,
+                result => page.copy_from_slice(&result?),
+            }
+        }
+        Ok((content, has_read_error))
+    }
+
+    /// Evicts the clean pages below `end_offset`, or all of them if it is 0.
+    pub fn evict_cached_pages(&self, end_offset: u64) -> Result<()> {
+        let length = std::num::NonZero::new(end_offset);
+        rustix::fs::fadvise(&self.file, 0, length, rustix::fs::Advice::DontNeed)
+            .map_err(io::Error::from)
+            .add_context("evict cached pages of", &self.path)
+    }
+
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file.write_all_at(bytes, offset).add_context("write", &self.path)
     }
@@ -94,10 +120,7 @@ impl DiskFile {
             self.sync_range(0..range.start, libc::SYNC_FILE_RANGE_WAIT_BEFORE)?;
             // History is rarely read again. Left in the page cache, it would fill the memory, and
             // then the state machines' page faults would wait for reclaim.
-            let length = std::num::NonZero::new(range.start);
-            rustix::fs::fadvise(&self.file, 0, length, rustix::fs::Advice::DontNeed)
-                .map_err(io::Error::from)
-                .add_context("evict cached pages of", &self.path)?;
+            self.evict_cached_pages(range.start)?;
         }
         self.sync_range(range, libc::SYNC_FILE_RANGE_WRITE)
     }

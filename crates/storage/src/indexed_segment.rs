@@ -9,10 +9,11 @@ use bexley_types::encode_value;
 
 use crate::{
     StorageError,
-    error::{Result, allow_data_loss},
+    error::Result,
     files::{DiskFile, PAGE_BYTES},
     record::{
-        HEADER_BYTES, RecordEncoder, RecordKind, read_header, read_record, read_value, scan_records,
+        HEADER_BYTES, RecordEncoder, RecordKind, find_last_salt, read_header, read_record,
+        read_value, scan_records,
     },
 };
 
@@ -104,6 +105,14 @@ pub(crate) struct SegmentIndex {
     pub offsets: Vec<u64>,
 }
 
+pub(crate) struct SegmentScan {
+    pub index: SegmentIndex,
+    /// Positioned after the last valid entry.
+    pub encoder: RecordEncoder,
+    /// The file may hold intact entries that `index` lacks.
+    pub is_partial: bool,
+}
+
 impl SegmentIndex {
     /// Reads the index of a sealed segment.
     pub fn load_index(file: Arc<DiskFile>) -> Result<Self> {
@@ -113,21 +122,25 @@ impl SegmentIndex {
         Ok(Self { file, first_key: header.key, offsets })
     }
 
-    /// Reads the whole file. The encoder is positioned after the last valid entry.
+    /// Reads the whole file.
     pub fn rebuild_index(
         file: Arc<DiskFile>,
         first_key: u64,
         max_entry_count: usize,
-    ) -> Result<(Self, RecordEncoder)> {
+    ) -> Result<SegmentScan> {
         // Only this writer's own records can be at these two offsets.
-        let header = match allow_data_loss(read_header(&file, 0))? {
-            Some(header) => header,
-            None => read_header(&file, FIRST_ENTRY_OFFSET)?,
-        };
-        let content = file.read_content()?;
-        let mut encoder = RecordEncoder { salt: header.salt, offset: FIRST_ENTRY_OFFSET };
+        let header = [0, FIRST_ENTRY_OFFSET]
+            .into_iter()
+            .map(|offset| read_header(&file, offset))
+            .find(|it| !it.as_ref().is_err_and(|it| it.is_data_loss() || it.is_device_error()))
+            .transpose()?;
+        let (content, has_read_error) = file.read_available_content()?;
+        let salt = header.map(|header| header.salt).or_else(|| find_last_salt(&content));
+        let is_partial = has_read_error
+            || (salt.is_none() && content.iter().skip(HEADER_BYTES).any(|it| *it != 0));
+        let mut encoder = RecordEncoder { salt: salt.unwrap_or(0), offset: FIRST_ENTRY_OFFSET };
         let mut offsets = Vec::new();
-        for record in scan_records(&content, header.salt) {
+        for record in salt.into_iter().flat_map(|salt| scan_records(&content, salt)) {
             let entry_index = record.header.key.wrapping_sub(first_key) as usize;
             let is_next = (offsets.len()..max_entry_count).contains(&entry_index);
             if record.header.has_kind(RecordKind::Entry) && is_next {
@@ -136,7 +149,7 @@ impl SegmentIndex {
                 encoder.offset = record.offset + record.header.get_record_bytes();
             }
         }
-        Ok((Self { file, first_key, offsets }, encoder))
+        Ok(SegmentScan { index: Self { file, first_key, offsets }, encoder, is_partial })
     }
 
     pub fn locate_entry(&self, key: u64) -> Result<EntryLocation> {

@@ -172,6 +172,17 @@ pub(crate) fn scan_records(content: &[u8], salt: u64) -> impl Iterator<Item = Sc
     })
 }
 
+/// Returns the salt of the outermost record that ends exactly at the end of `content`. A record that
+/// a peer forges inside a payload starts after the one that contains it.
+pub(crate) fn find_last_salt(content: &[u8]) -> Option<u64> {
+    (0..content.len()).step_by(HEADER_BYTES).find_map(|offset| {
+        let bytes = &content[offset..];
+        let header = RecordHeader::decode_header(bytes, offset as u64)
+            .filter(|header| header.get_record_bytes() == bytes.len() as u64)?;
+        decode_record(bytes, offset as u64, header.salt).map(|_| header.salt)
+    })
+}
+
 fn decode_record(bytes: &[u8], offset: u64, salt: u64) -> Option<ScannedRecord<'_>> {
     // Comparing the salt first makes the scan of a damaged or unused region fast.
     if bytes.get(8..16)? != salt.to_le_bytes() {

@@ -31,6 +31,11 @@ impl SealedBlocks {
         self.store.get_block_log(tier).list_sealed_ranges()
     }
 
+    /// Reads the blocks whose read failed, and lists the intact ones again. It blocks.
+    pub fn retry_lost_blocks(&self, tier: Tier) {
+        self.store.get_block_log(tier).retry_lost_blocks();
+    }
+
     /// See `StorageWriter::prune_blocks`.
     pub fn prune_blocks(&self, tier: Tier, heights: Range<BlockHeight>) {
         self.store.get_block_log(tier).hide_blocks(&heights);

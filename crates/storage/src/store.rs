@@ -38,6 +38,8 @@ pub(crate) struct DiskStore {
     snapshot_directory: PathBuf,
     genesis_snapshot_path: PathBuf,
     snapshots: SnapshotMap,
+    /// The snapshots that failed to load. Their files remain.
+    unlisted_snapshots: Mutex<Vec<SnapshotId>>,
 }
 
 fn parse_snapshot_name(name: &str) -> Option<SnapshotId> {
@@ -78,6 +80,7 @@ impl DiskStore {
             snapshot_directory,
             genesis_snapshot_path: genesis_snapshot_path.to_owned(),
             snapshots: Arc::new(Mutex::new(snapshots)),
+            unlisted_snapshots: Mutex::default(),
         })
     }
 
@@ -153,14 +156,23 @@ impl Store for DiskStore {
 
     fn create_snapshot_writer(&self, id: SnapshotId) -> Box<dyn SnapshotWriter> {
         assert_ne!(id, SnapshotId::GENESIS, "the genesis snapshot is read-only");
+        self.unlisted_snapshots.lock().retain(|unlisted| *unlisted != id);
         let file = exit_on_error(SnapshotFileWriter::create(&self.get_snapshot_path(id)));
         Box::new(DiskSnapshotWriter { id, file, snapshots: self.snapshots.clone() })
+    }
+
+    fn unlist_snapshot(&self, id: SnapshotId) {
+        let _removed = self.snapshots.lock().remove(&id);
+        self.unlisted_snapshots.lock().push(id);
     }
 
     fn delete_snapshot(&self, id: SnapshotId) {
         if id != SnapshotId::GENESIS {
             let _removed = self.snapshots.lock().remove(&id);
-            exit_on_error(remove_path(&self.get_snapshot_path(id)));
+            let is_older = |it: &mut SnapshotId| it.tier == id.tier && it.height < id.height;
+            for id in self.unlisted_snapshots.lock().extract_if(.., is_older).chain([id]) {
+                exit_on_error(remove_path(&self.get_snapshot_path(id)));
+            }
             exit_on_error(sync_directory(&self.snapshot_directory));
         }
     }

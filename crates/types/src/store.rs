@@ -18,10 +18,12 @@ impl SnapshotId {
     pub const GENESIS: Self = Self { tier: Tier::Settlement, height: BlockHeight(0) };
 }
 
-/// Finalized blocks and snapshots. A read returns `None` for data that is absent or fails its
-/// checksum. A failed write or sync stops the process, so no method returns an error.
+/// Finalized blocks and snapshots. A read returns `None` for data that is absent, damaged or
+/// unreadable for now, so `None` is no reason to delete anything. A failed write or sync stops the
+/// process, so no method returns an error.
 pub trait Store: Send + Sync {
-    /// Returns an encoded `FinalizedBlock`. It may block on the disk.
+    /// Returns an encoded `FinalizedBlock`. It may block on the disk. If the result is `None` and
+    /// `height` is still listed afterwards, the block is unavailable, and a later read may succeed.
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>>;
 
     /// Returns the stored heights as ascending, disjoint, non-adjacent ranges. It does not block.
@@ -60,6 +62,12 @@ pub trait Store: Send + Sync {
     /// them in memory.
     fn create_snapshot_writer(&self, id: SnapshotId) -> Box<dyn SnapshotWriter> {
         Box::new(CollectingWriter { id, chunks: Vec::new() })
+    }
+
+    /// Removes a snapshot that failed to load from the list. A store whose reads can fail keeps its
+    /// data for the next start, until a later snapshot is deleted.
+    fn unlist_snapshot(&self, id: SnapshotId) {
+        self.delete_snapshot(id);
     }
 
     /// It may block.

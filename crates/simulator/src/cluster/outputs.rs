@@ -20,7 +20,7 @@ const LOGGED_PATHS: [(&str, &str); 7] = [
     ("the vote log is complete", "replica.key_requalified"),
     ("downloading a snapshot", "replica.state_sync"),
     ("installing a state", "replica.state_installed"),
-    ("deleting a damaged snapshot", "replica.damaged_snapshot"),
+    ("skipping a snapshot that does not load", "replica.damaged_snapshot"),
     ("invalid proposal", "replica.invalid_proposal"),
     ("reverting a speculative block", "replica.speculation_reverted"),
 ];

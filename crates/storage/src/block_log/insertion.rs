@@ -38,7 +38,7 @@ impl LogState {
     pub(super) fn add_insertion(&mut self, insertion: Insertion) {
         self.insertions.push(insertion);
         self.inserted_heights.insert(insertion.start..insertion.end, insertion);
-        self.heights.insert(insertion.start..insertion.end);
+        self.add_heights(insertion.get_heights());
     }
 }
 
@@ -74,14 +74,13 @@ impl BlockLog {
             .locate_entry(height)
     }
 
-    /// Deletes the insertions below `end_height` that hold no readable block.
+    /// Deletes the insertions below `end_height` whose blocks are all pruned.
     pub(super) fn prune_insertions(&self, end_height: u64) -> Result<()> {
         let _inserting = self.insertion_lock.lock();
         let mut state = self.state.lock();
-        let LogState { insertions, heights, .. } = &mut *state;
-        let is_pruned =
-            |it: &mut Insertion| it.end <= end_height && !heights.overlaps(&(it.start..it.end));
-        let pruned: Vec<_> = insertions.extract_if(.., is_pruned).collect();
+        let pruned: Vec<_>;
+        (pruned, state.insertions) = (std::mem::take(&mut state.insertions).into_iter())
+            .partition(|it| it.end <= end_height && state.is_deletable(&it.get_heights()));
         drop(state);
         pruned.into_iter().try_for_each(|it| remove_path(&self.get_insertion_path(it)))
     }

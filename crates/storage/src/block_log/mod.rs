@@ -42,6 +42,8 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 struct LogState {
     /// The readable heights, queued ones included.
     heights: RangeSet<u64>,
+    /// The heights whose read failed. Their files are kept until they are replaced or pruned.
+    lost_heights: RangeSet<u64>,
     durable_end: u64,
     /// Appended but not yet written, oldest first.
     queued_blocks: VecDeque<(u64, Arc<Vec<u8>>)>,
@@ -51,7 +53,7 @@ struct LogState {
     open_segment: Option<SegmentIndex>,
     /// In `sequence` order.
     insertions: Vec<Insertion>,
-    /// The part of `heights` that is read from an insertion.
+    /// The part of `heights` and `lost_heights` that is read from an insertion.
     inserted_heights: RangeMap<u64, Insertion>,
     /// The most recently used is last.
     cached_segments: Vec<SegmentIndex>,
@@ -69,7 +71,6 @@ enum BlockLocation {
 
 impl LogState {
     fn locate_block(&mut self, height: u64) -> Option<BlockLocation> {
-        self.heights.get(&height)?;
         if let Some((_, block)) = self.queued_blocks.iter().rfind(|(queued, _)| *queued == height) {
             return Some(BlockLocation::Queued(block.clone()));
         }
@@ -79,7 +80,8 @@ impl LogState {
         if let Some(index) = self.open_segment.as_ref().filter(|index| index.first_key <= height) {
             return Some(BlockLocation::Indexed(index.locate_entry(height)));
         }
-        let (&start, &end) = self.sealed_segments.range(..=height).next_back()?;
+        let (&start, &end) =
+            self.sealed_segments.range(..=height).next_back().filter(|it| height < *it.1)?;
         let Some(position) = self.cached_segments.iter().position(|it| it.first_key == start)
         else {
             return Some(BlockLocation::Sealed(start..end));
@@ -91,13 +93,30 @@ impl LogState {
     fn remove_heights(&mut self, range: Range<u64>) {
         if !range.is_empty() {
             self.inserted_heights.remove(range.clone());
+            self.lost_heights.remove(range.clone());
             self.heights.remove(range);
         }
     }
 
+    fn add_heights(&mut self, range: Range<u64>) {
+        self.lost_heights.remove(range.clone());
+        self.heights.insert(range);
+    }
+
+    fn mark_lost(&mut self, range: Range<u64>) {
+        self.lost_heights.extend(self.heights.intersection(&[range.clone()].into()));
+        self.heights.remove(range);
+    }
+
+    /// Returns whether every height in `range` was pruned or discarded.
+    fn is_deletable(&self, range: &Range<u64>) -> bool {
+        !self.heights.overlaps(range) && !self.lost_heights.overlaps(range)
+    }
+
     fn remove_appended_heights(&mut self, range: Range<u64>) {
         if !range.is_empty() {
-            self.inserted_heights.gaps(&range).for_each(|gap| self.heights.remove(gap));
+            let gaps: Vec<_> = self.inserted_heights.gaps(&range).collect();
+            gaps.into_iter().for_each(|gap| self.mark_lost(gap));
         }
     }
 
@@ -161,9 +180,34 @@ impl BlockLog {
     }
 
     pub fn read_block(&self, BlockHeight(height): BlockHeight) -> Option<Vec<u8>> {
+        self.read_block_in(|state| &state.heights, height)
+    }
+
+    /// Reads each run of lost blocks up to its first failure, and lists the intact ones again.
+    pub fn retry_lost_blocks(&self) {
+        let mut state = self.state.lock();
+        let runs = state.lost_heights.clone();
+        // An index that was rebuilt during a read error lacks intact blocks.
+        let evicted: Vec<_> = state.cached_segments.extract_if(.., |_| !runs.is_empty()).collect();
+        drop((state, evicted));
+        let is_readable = |it: &u64| self.read_block_in(|state| &state.lost_heights, *it).is_some();
+        for height in runs.into_iter().flat_map(|run| run.take_while(is_readable)) {
+            let mut state = self.state.lock();
+            if state.lost_heights.contains(&height) {
+                state.add_heights(height..height + 1);
+            }
+        }
+    }
+
+    fn read_block_in(
+        &self,
+        get_heights: fn(&LogState) -> &RangeSet<u64>,
+        height: u64,
+    ) -> Option<Vec<u8>> {
         loop {
             let (location, generation) = {
                 let mut state = self.state.lock();
+                get_heights(&state).get(&height)?;
                 (state.locate_block(height)?, state.generation)
             };
             let is_inserted = matches!(location, BlockLocation::Inserted(_));
@@ -179,9 +223,10 @@ impl BlockLog {
             };
             let mut state = self.state.lock();
             if state.generation == generation {
-                if error.is_data_loss() && is_inserted {
-                    state.remove_heights(height..height + 1);
-                } else if error.is_data_loss() {
+                let is_lost = error.is_data_loss() || error.is_device_error();
+                if is_lost && is_inserted {
+                    state.mark_lost(height..height + 1);
+                } else if is_lost {
                     state.remove_lost_heights(height..height + 1, None);
                 }
                 drop(state);
@@ -238,9 +283,10 @@ fn parse_segment_name(name: &str) -> Option<(u64, Option<u64>)> {
 
 fn read_segment_index(path: &Path, first_height: u64) -> Result<SegmentIndex> {
     let file = Arc::new(DiskFile::open_for_reading(path)?);
-    match allow_data_loss(SegmentIndex::load_index(file.clone()))? {
-        Some(index) if index.first_key == first_height => Ok(index),
-        _ => Ok(SegmentIndex::rebuild_index(file, first_height, MAX_BLOCKS_PER_SEGMENT)?.0),
+    match allow_data_loss(SegmentIndex::load_index(file.clone())) {
+        Ok(Some(index)) if index.first_key == first_height => Ok(index),
+        Err(error) if !error.is_device_error() => Err(error),
+        _ => Ok(SegmentIndex::rebuild_index(file, first_height, MAX_BLOCKS_PER_SEGMENT)?.index),
     }
 }
 

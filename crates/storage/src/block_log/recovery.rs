@@ -2,21 +2,30 @@
 
 use std::{path::Path, sync::Arc};
 
-use bexley_types::Tier;
+use bexley_types::{BlockHeight, Tier};
+use rangemap::RangeSet;
 
 use super::{BlockLog, Insertion, MAX_BLOCKS_PER_SEGMENT, parse_segment_name};
 use crate::{
-    error::{Result, allow_data_loss},
+    error::Result,
     files::{
         DiskFile, create_directory, list_file_names, remove_path, rename_path, sync_directory,
     },
-    indexed_segment::{SegmentIndex, SegmentWriter},
-    record::RecordEncoder,
+    indexed_segment::{LOST_ENTRY_OFFSET, SegmentIndex, SegmentScan, SegmentWriter},
     store::get_tier_name,
 };
 
 /// A node renames a segment about once a second at most, so a second attempt usually succeeds.
 const MAX_LISTING_ATTEMPTS: usize = 16;
+
+/// Returns the first height of a segment that an earlier start could not read completely.
+fn parse_unread_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".unread")?.split_once('-')?.0.parse().ok()
+}
+
+fn scan_segment(file: DiskFile, first_height: u64) -> Result<SegmentScan> {
+    SegmentIndex::rebuild_index(Arc::new(file), first_height, MAX_BLOCKS_PER_SEGMENT)
+}
 
 impl BlockLog {
     fn new(data_directory: &Path, tier: Tier) -> Self {
@@ -36,6 +45,11 @@ impl BlockLog {
         create_directory(&log.directory)?;
         for first_height in log.add_sealed_segments(&list_file_names(&log.directory)?) {
             log.seal_recovered_segment(first_height)?;
+        }
+        for name in list_file_names(&log.directory)? {
+            if let Some(first_height) = parse_unread_name(&name) {
+                log.copy_unread_segment(&log.directory.join(name), first_height)?;
+            }
         }
         sync_directory(&log.directory)?;
         let mut state = log.state.lock();
@@ -61,8 +75,9 @@ impl BlockLog {
                 continue;
             }
             if let Some((first_height, file)) = open_file {
-                let scan = log.scan_open_segment(file?, first_height)?;
-                log.state.lock().open_segment = scan.map(|(index, _)| index);
+                let index = scan_segment(file?, first_height)?.index;
+                log.add_scanned_heights(&index);
+                log.state.lock().open_segment = Some(index);
             }
             return Ok(log);
         }
@@ -87,32 +102,54 @@ impl BlockLog {
         open_heights
     }
 
-    /// Adds the segment's valid blocks to the heights. Returns `None` if it has none.
-    fn scan_open_segment(
-        &self,
-        file: DiskFile,
-        first_height: u64,
-    ) -> Result<Option<(SegmentIndex, RecordEncoder)>> {
-        let scan =
-            SegmentIndex::rebuild_index(Arc::new(file), first_height, MAX_BLOCKS_PER_SEGMENT);
-        let scan = allow_data_loss(scan)?.filter(|(index, _)| !index.offsets.is_empty());
-        if let Some((index, _)) = &scan {
-            let range = first_height..first_height + index.offsets.len() as u64;
+    fn add_scanned_heights(&self, index: &SegmentIndex) {
+        let range = index.first_key..index.first_key + index.offsets.len() as u64;
+        if !range.is_empty() {
             let mut state = self.state.lock();
             state.heights.insert(range.clone());
             state.remove_lost_heights(range, Some(index));
         }
-        Ok(scan)
     }
 
     fn seal_recovered_segment(&self, first_height: u64) -> Result<()> {
         let path = self.get_open_path(first_height);
-        match self.scan_open_segment(DiskFile::open_for_writing(&path)?, first_height)? {
-            Some((index, encoder)) => {
-                self.seal_segment(SegmentWriter::resume_segment(index, encoder))
-            }
-            None => remove_path(&path),
+        let file = DiskFile::open_for_writing(&path)?;
+        // After a failed sync, the kernel caches the pages that it did not write as clean ones.
+        file.evict_cached_pages(0)?;
+        let SegmentScan { index, encoder, is_partial } = scan_segment(file, first_height)?;
+        if is_partial {
+            let name = format!("{first_height:020}-{:x}.unread", rand::random::<u64>());
+            rename_path(&path, &self.directory.join(name))
+        } else if index.offsets.is_empty() {
+            remove_path(&path)
+        } else {
+            self.add_scanned_heights(&index);
+            self.seal_segment(SegmentWriter::resume_segment(index, encoder))
         }
+    }
+
+    /// Inserts the readable blocks of `path` that the log lacks. Deletes the file only if it was
+    /// read completely.
+    fn copy_unread_segment(&self, path: &Path, first_height: u64) -> Result<()> {
+        let SegmentScan { index, mut is_partial, .. } =
+            scan_segment(DiskFile::open_for_reading(path)?, first_height)?;
+        let missing: RangeSet<u64> = (index.offsets.iter().zip(first_height..))
+            .filter(|(offset, height)| {
+                **offset != LOST_ENTRY_OFFSET && !self.state.lock().heights.contains(height)
+            })
+            .map(|(_, height)| height..height + 1)
+            .collect();
+        for range in missing {
+            let read_block = |height| index.locate_entry(height).ok()?.read_entry().ok();
+            let blocks: Vec<_> = range.clone().map_while(read_block).collect();
+            is_partial |= range.start + (blocks.len() as u64) < range.end;
+            self.insert_blocks(BlockHeight(range.start), &blocks)?;
+        }
+        if is_partial {
+            tracing::warn!(?path, "cannot read the whole segment; the next start reads it again");
+            return Ok(());
+        }
+        remove_path(path)
     }
 
     pub(super) fn seal_segment(&self, mut segment: SegmentWriter) -> Result<()> {

@@ -106,13 +106,13 @@ impl BlockLogWriter {
         Ok(())
     }
 
-    /// Deletes the segments below `end_height` that hold no readable block.
+    /// Deletes the segments below `end_height` whose blocks are all pruned.
     pub fn prune_segments(&mut self, end_height: u64) -> Result<()> {
         self.seal_segment_if(|segment| {
             segment.first_key < end_height && segment.get_length() >= MIN_SEGMENT_BYTES
         })?;
         let mut ranges = self.list_segments(|range| range.end <= end_height);
-        ranges.retain(|range| !self.log.state.lock().heights.overlaps(range));
+        ranges.retain(|range| self.log.state.lock().is_deletable(range));
         self.log.prune_insertions(end_height)?;
         ranges.iter().try_for_each(|range| self.delete_segment(range))?;
         if ranges.is_empty() { Ok(()) } else { sync_directory(&self.log.directory) }

@@ -3,5 +3,6 @@
 mod block_log;
 mod data_directory;
 mod fixtures;
+mod read_errors;
 mod snapshot;
 mod vote_log;

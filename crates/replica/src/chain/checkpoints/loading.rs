@@ -48,7 +48,7 @@ impl<'a> SnapshotLoader<'a> {
         A::restore_state(self.genesis.clone(), self.crypto.clone(), &mut chunks)
     }
 
-    /// Loads the newest usable snapshot, and deletes the damaged ones that it meets. An archive skips
+    /// Loads the newest usable snapshot, and unlists those that fail to load. An archive skips
     /// a snapshot above its last block, because the missing blocks may be only in vote logs.
     /// It also skips a snapshot of a generation after `max_generation`.
     pub fn load_newest_snapshot<A: Application>(
@@ -67,8 +67,8 @@ impl<'a> SnapshotLoader<'a> {
             let (genesis, crypto) = (self.genesis.clone(), self.crypto.clone());
             let restored = restore_snapshot::<A>(store, genesis, crypto, height);
             if restored.is_none() {
-                tracing::warn!(?tier, %height, "deleting a damaged snapshot");
-                store.delete_snapshot(SnapshotId { tier, height });
+                tracing::warn!(?tier, %height, "skipping a snapshot that does not load");
+                store.unlist_snapshot(SnapshotId { tier, height });
             }
             restored.filter(|(header, _)| {
                 max_generation.is_none_or(|max| get_book_generation(header) <= max)

@@ -61,7 +61,11 @@ impl Checkpoints {
     pub fn load(context: &Context<'_>, tier: Tier, config: &ChainConfig) -> Self {
         let store = &context.environment.store;
         let roots = store.list_snapshots(tier).into_iter().filter_map(|height| {
-            let manifest = store.read_snapshot_manifest(SnapshotId { tier, height })?;
+            let id = SnapshotId { tier, height };
+            let Some(manifest) = store.read_snapshot_manifest(id) else {
+                store.unlist_snapshot(id);
+                return None;
+            };
             Some((height, MerkleTree::new(manifest).get_root()))
         });
         Self {
