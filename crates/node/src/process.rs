@@ -1,7 +1,11 @@
 //! Operating system resources: descriptors, listening sockets and signals.
 
-use std::net::{SocketAddr, TcpListener};
+use std::{
+    io::{self, ErrorKind, Write},
+    net::{SocketAddr, TcpListener},
+};
 
+use bexley_storage::{STORAGE_FAILURE_EXIT_CODE, StorageError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -48,4 +52,43 @@ pub(crate) fn stop_on_signals(node: &NodeHandle) -> Result<(), NodeError> {
         });
     }
     Ok(())
+}
+
+/// Gives a write that fails at startup the exit status of one that fails later.
+pub(crate) fn exit_on_write_failure(error: &StorageError) {
+    if is_write_failure(error) {
+        _ = writeln!(io::stderr(), "fatal storage error: {error}");
+        std::process::exit(STORAGE_FAILURE_EXIT_CODE);
+    }
+}
+
+/// A wrong path or permission is a configuration error.
+fn is_write_failure(error: &StorageError) -> bool {
+    let StorageError::Io { operation, cause, .. } = error else { return false };
+    match cause.kind() {
+        ErrorKind::StorageFull
+        | ErrorKind::QuotaExceeded
+        | ErrorKind::FileTooLarge
+        | ErrorKind::ReadOnlyFilesystem => true,
+        ErrorKind::PermissionDenied | ErrorKind::NotFound | ErrorKind::NotADirectory => false,
+        _ => matches!(*operation, "write" | "sync"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_a_write_failure_and_a_wrong_permission_is_not() {
+        for (operation, kind, expected) in [
+            ("create", ErrorKind::StorageFull, true),
+            ("sync", ErrorKind::Other, true),
+            ("write", ErrorKind::PermissionDenied, false),
+            ("read", ErrorKind::Other, false),
+        ] {
+            let error = StorageError::Io { operation, path: "data".into(), cause: kind.into() };
+            assert_eq!(is_write_failure(&error), expected, "{error}");
+        }
+    }
 }

@@ -26,7 +26,7 @@ use crate::{
     key_source::FileKeySource,
     keys::{KeyDirectory, generate_seed, read_seed_file},
     metrics::{NodeMetrics, serve_metrics},
-    process::{bind_listener, raise_descriptor_limit, stop_on_signals},
+    process::{bind_listener, exit_on_write_failure, raise_descriptor_limit, stop_on_signals},
     read_genesis,
     status::SharedStatus,
 };
@@ -47,7 +47,8 @@ pub fn start_node(mut config: NodeConfig, options: NodeOptions) -> Result<NodeHa
     let node_seed = keys.read_node_seed()?;
     keys.check_key_files()?;
     let (data_directory, vote_log) =
-        DataDirectory::open(&config.data_directory, &chain_id, &config.genesis_snapshot_file)?;
+        DataDirectory::open(&config.data_directory, &chain_id, &config.genesis_snapshot_file)
+            .inspect_err(exit_on_write_failure)?;
     let Sockets { transport, services, addresses } = Sockets::bind(&config, &node_seed, chain_id)?;
     // The system selects the port if the configured one is 0.
     (config.peer_listen_address, config.client_listen_address) = (addresses.peer, addresses.client);
