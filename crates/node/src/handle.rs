@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use bexley_replica::Event;
+use bexley_replica::{Event, Readiness};
 use bexley_types::{
     GenesisHeader, Store,
     client_protocol::{NodeStatus, Query, Response},
@@ -83,6 +83,10 @@ impl NodeHandle {
     /// Returns the status after the replica thread's latest pass, without waiting for that thread.
     pub fn get_status(&self) -> NodeStatus {
         self.context.status.get_status()
+    }
+
+    pub fn get_readiness(&self) -> Readiness {
+        self.context.status.get_readiness()
     }
 
     pub fn get_staleness(&self) -> Staleness {

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use bexley_replica::Readiness;
 use bexley_types::{
     BlockHeader, BookGeneration, Epoch, GenesisHeader, Timestamp,
     client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
@@ -51,6 +52,7 @@ impl ChainProgress {
 
 struct StatusReport {
     status: NodeStatus,
+    readiness: Readiness,
     updated_at: Instant,
     settlement: ChainProgress,
     order_log: ChainProgress,
@@ -83,16 +85,17 @@ impl SharedStatus {
         };
         Self(Mutex::new(StatusReport {
             status,
+            readiness: Readiness::default(),
             updated_at: Instant::now(),
             settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
         }))
     }
 
-    pub fn set_status(&self, status: NodeStatus) {
+    pub fn set_status(&self, status: NodeStatus, readiness: Readiness) {
         let (now, mut report) = (Instant::now(), self.0.lock());
         let previous = std::mem::replace(&mut report.status, status.clone());
-        report.updated_at = now;
+        (report.readiness, report.updated_at) = (readiness, now);
         if previous.settlement.height != status.settlement.height {
             report.settlement.advanced_at = now;
         }
@@ -107,7 +110,17 @@ impl SharedStatus {
     }
 
     pub fn mark_stopped(&self) {
-        self.0.lock().status.is_ready = false;
+        let mut report = self.0.lock();
+        (report.status.is_ready, report.readiness) = (false, Readiness::default());
+    }
+
+    pub fn get_readiness(&self) -> Readiness {
+        let report = self.0.lock();
+        if report.updated_at.elapsed() < MAX_STATUS_AGE {
+            report.readiness
+        } else {
+            Readiness::default()
+        }
     }
 
     /// A node whose replica thread does not report is not ready.

@@ -180,6 +180,20 @@ pub enum Metric {
     Duration { name: &'static str, duration_us: u64 },
 }
 
+/// The chains about which a node answers clients. One can be ready while the other is halted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Readiness {
+    pub is_settlement_ready: bool,
+    /// On a validator, it equals `is_settlement_ready`.
+    pub is_log_ready: bool,
+}
+
+impl From<NodeStatus> for Readiness {
+    fn from(status: NodeStatus) -> Self {
+        Self { is_settlement_ready: status.is_ready, is_log_ready: status.is_ready }
+    }
+}
+
 pub trait Replica {
     /// Does the cheap part of the work. The driver sends the resulting frames before it calls
     /// `poll`, so a relay forwards a message before it verifies it.
@@ -192,4 +206,8 @@ pub trait Replica {
     fn get_deadline(&self) -> MonotonicTime;
 
     fn get_status(&self) -> NodeStatus;
+
+    fn get_readiness(&self) -> Readiness {
+        self.get_status().into()
+    }
 }

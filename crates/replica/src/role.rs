@@ -7,7 +7,8 @@ use bexley_types::{
 };
 
 use crate::{
-    Caller, Input, Now, Output, PeerMessage, Record, Replica, ReplicaConfig, ReplicaSetup, Role,
+    Caller, Input, Now, Output, PeerMessage, Readiness, Record, Replica, ReplicaConfig,
+    ReplicaSetup, Role,
     addresses::AddressGossip,
     completion::Completion,
     context::{AddressSource, Context, Environment},
@@ -79,6 +80,10 @@ pub(crate) trait RoleLogic {
     fn get_ledger(&self) -> &SettlementApplication;
 
     fn get_status(&self) -> NodeStatus;
+
+    fn get_readiness(&self) -> Readiness {
+        self.get_status().into()
+    }
 }
 
 /// Returns the status of a node without an order log.
@@ -248,5 +253,9 @@ impl Replica for RoleReplica {
 
     fn get_status(&self) -> NodeStatus {
         self.role.get_status()
+    }
+
+    fn get_readiness(&self) -> Readiness {
+        self.role.get_readiness()
     }
 }

@@ -66,5 +66,8 @@ fn check_availability(context: &NodeContext, subscription: &Subscription) -> Res
     if needs_order_log && context.config.role == NodeRole::Validator {
         return Err(CallError::Unsupported);
     }
-    if context.status.get_status().is_ready { Ok(()) } else { Err(CallError::Syncing) }
+    let readiness = context.status.get_readiness();
+    let is_ready =
+        if needs_order_log { readiness.is_log_ready } else { readiness.is_settlement_ready };
+    if is_ready { Ok(()) } else { Err(CallError::Syncing) }
 }

@@ -58,7 +58,7 @@ impl Driver {
     pub fn run_loop(mut self) -> Result<(), NodeError> {
         self.effects.apply_outputs(&mut self.outputs)?;
         self.context.router.open();
-        self.context.status.set_status(self.replica.get_status());
+        self.context.status.set_status(self.replica.get_status(), self.replica.get_readiness());
         loop {
             self.wait_for_inputs()?;
             let started_at = Instant::now();
@@ -73,7 +73,7 @@ impl Driver {
             self.handle_inputs()?;
             self.replica.poll(self.clock.get_now(), &mut self.outputs);
             self.effects.apply_outputs(&mut self.outputs)?;
-            self.context.status.set_status(self.replica.get_status());
+            self.context.status.set_status(self.replica.get_status(), self.replica.get_readiness());
             let busy_seconds = started_at.elapsed().as_secs_f64();
             self.context.metrics.loop_busy_time.inc_by(busy_seconds);
             self.context.metrics.loop_iteration_duration.observe(busy_seconds);

@@ -24,7 +24,7 @@ mod tests;
 mod vote_log_proof;
 
 use bexley_types::{
-    AggregateCertificate, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
+    AggregateCertificate, BlockHeight, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -42,7 +42,7 @@ use self::{
     queries::answer_matcher_query,
 };
 use crate::{
-    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, StartError,
+    Caller, ChainMessage, ChainRecord, MatcherMessage, PeerMessage, Readiness, StartError,
     completion::{Completion, MatcherCompletion},
     context::Context,
     role::{RoleLogic, create_status},
@@ -297,6 +297,16 @@ impl RoleLogic for Matcher {
 
     fn is_pruning_blocked(&self) -> bool {
         self.chains.settlement.is_pruning_blocked() || self.chains.order_log.is_pruning_blocked()
+    }
+
+    fn get_readiness(&self) -> Readiness {
+        let Chains { settlement, ledger, order_log, books } = &self.chains;
+        Readiness {
+            is_settlement_ready: settlement.is_ready()
+                || settlement.check_readable(ledger, BlockHeight(0)).is_ok(),
+            is_log_ready: order_log.check_readable(books, BlockHeight(0)).is_ok()
+                || self.get_status().is_ready,
+        }
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -2,6 +2,7 @@
 //! Every checker runs, and each script ends with the convergence goals.
 
 mod history;
+mod outages;
 mod rotation;
 mod timing;
 mod validators;
