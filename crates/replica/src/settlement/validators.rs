@@ -1,7 +1,7 @@
 //! Follows the validator sets: from this node's ledger, and from peers if it is too far behind to
 //! verify their blocks.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_crypto::{Committee, ValidatorHistory};
 use bexley_ledger::ValidatorRegistry;
@@ -49,6 +49,7 @@ pub(crate) struct ValidatorTracker {
     is_verifying_page: bool,
     useless_pages: Budget<Requester>,
     next_announcement_at: MonotonicTime,
+    next_neighbor_announcement_at: MonotonicTime,
 }
 
 impl ValidatorTracker {
@@ -64,6 +65,7 @@ impl ValidatorTracker {
             is_verifying_page: false,
             useless_pages: Budget::new(USELESS_PAGES_PER_SECOND),
             next_announcement_at: MonotonicTime(0),
+            next_neighbor_announcement_at: MonotonicTime(0),
         }
     }
 
@@ -197,8 +199,8 @@ impl ValidatorTracker {
         }
     }
 
-    /// The leader tells the archives and `matchers` the epoch. One that has missed a change may know
-    /// only validators that are gone, and the other followers then rely on it.
+    /// A voter tells its grid neighbors the epoch, and the leader also the archives, its followers and
+    /// `matchers`. A node that has missed a change may know only validators that are gone.
     pub fn announce_epoch(
         &mut self,
         context: &mut Context<'_>,
@@ -206,10 +208,22 @@ impl ValidatorTracker {
         matchers: &[NodeKey],
     ) {
         let epoch = self.history.get_newest().get_epoch();
-        if epoch > Epoch(0)
+        if epoch == Epoch(0) {
+            return;
+        }
+        let mut recipients = BTreeSet::new();
+        if context.take_interval(&mut self.next_neighbor_announcement_at, ANNOUNCEMENT_INTERVAL_US)
+        {
+            recipients.extend(chain.get_sync_peers().iter().copied());
+        }
+        if chain.is_leader()
             && context.take_interval(&mut self.next_announcement_at, ANNOUNCEMENT_INTERVAL_US)
         {
-            let recipients = chain.list_archive_keys().into_iter().chain(matchers.iter().copied());
+            recipients.extend(chain.list_archive_keys());
+            recipients.extend(matchers.iter().copied());
+            recipients.extend(context.environment.config.followers.iter().map(|it| it.node_key));
+        }
+        if !recipients.is_empty() {
             context.send_message(recipients, &PeerMessage::ValidatorEpoch(epoch));
         }
     }

@@ -318,12 +318,14 @@ impl RoleLogic for Validator {
         if self.chain.is_ready() {
             self.ledger.preexecute_batches(context);
         }
-        if self.chain.is_leader() {
+        if self.chain.get_voting_committee().is_some() {
             self.ledger.get_tracker_mut().announce_epoch(
                 context,
                 &self.chain,
                 &self.current_matchers,
             );
+        }
+        if self.chain.is_leader() {
             let missing_sequences = self.ledger.prepare_batches(context);
             self.puller.poll(context, missing_sequences, &self.last_set_keys);
         }

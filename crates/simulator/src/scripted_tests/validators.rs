@@ -2,7 +2,7 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, GovernanceOperation, RulesVersion, SECOND_US, SnapshotId, Store, Tier,
+    BlockHeight, GovernanceOperation, NodeKey, RulesVersion, SECOND_US, SnapshotId, Store, Tier,
     ValidatorChange,
 };
 
@@ -21,10 +21,24 @@ impl Simulation {
 
     /// Schedules a set of four new validators, without starting them.
     fn schedule_validators(&mut self) -> Vec<NodeId> {
-        let epoch = self.checkers.get_validators().get_epoch().next();
         let removed = self.checkers.get_validators().iter_node_keys().collect();
-        let members: Vec<_> =
-            (0..4).map(|_| self.add_node(Role::Validator, self.nodes.len() as u64)).collect();
+        self.schedule_replacements(removed)
+    }
+
+    /// Replaces `nodes` by as many new validators.
+    fn replace_members(&mut self, nodes: &[NodeId]) {
+        let keys = self.checkers.get_validators().iter_node_keys();
+        let removed = keys.filter(|key| nodes.contains(&self.nodes_by_key[key][0])).collect();
+        let members = self.schedule_replacements(removed);
+        self.activate_validators(&members);
+        self.advance_time(2 * SECOND_US);
+    }
+
+    fn schedule_replacements(&mut self, removed: Vec<NodeKey>) -> Vec<NodeId> {
+        let epoch = self.checkers.get_validators().get_epoch().next();
+        let members: Vec<_> = (0..removed.len())
+            .map(|_| self.add_node(Role::Validator, self.nodes.len() as u64))
+            .collect();
         let added = members.iter().map(|node| self.create_record(*node, epoch)).collect();
         self.operator.validator_sets.push((epoch, members.clone()));
         let change = ValidatorChange { epoch, removed, added };
@@ -139,5 +153,22 @@ fn a_matcher_that_replays_two_handovers_accepts_the_blocks_between_them() {
         for height in (heights.start.0..heights.end.0 / 2).map(BlockHeight) {
             simulation.nodes[ARCHIVE].disk.lock_contents().damage_block(tier, height);
         }
+    });
+}
+
+#[test]
+fn a_member_that_knows_only_stopped_validators_catches_up() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.retire_node(3);
+        simulation.replace_members(&[0, 1, 2]);
+        (0..3).for_each(|node| simulation.retire_node(node));
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.deploy_node(3);
+        simulation.advance_time(2 * SECOND_US);
+        simulation
+            .wait_until(|it| it.get_process(3).replica.get_status().settlement.height >= height);
+        simulation.deploy_node(0);
     });
 }
