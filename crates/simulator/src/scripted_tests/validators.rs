@@ -27,7 +27,8 @@ impl Simulation {
 
     /// Replaces `nodes` by as many new validators.
     fn replace_members(&mut self, nodes: &[NodeId]) {
-        let keys = self.checkers.get_validators().iter_node_keys();
+        let validators = self.checkers.get_validators();
+        let keys = validators.iter_node_keys();
         let removed = keys.filter(|key| nodes.contains(&self.nodes_by_key[key][0])).collect();
         let members = self.schedule_replacements(removed);
         self.activate_validators(&members);
