@@ -17,6 +17,8 @@ use super::{
 use crate::{BatchDelivery, MAX_PULLED_BATCH_COUNT, PeerMessage, budget::Budget, context::Context};
 
 const MIN_RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+/// The limit on how long a difference between the tiers' clocks delays a resend.
+const MAX_CLOCK_LEAD_US: u64 = 2_000 * MILLISECOND_US;
 /// From a few batches to two full settlement blocks.
 const MIN_RESEND_WINDOW_BYTES: usize = 64 << 10;
 const MAX_RESEND_WINDOW_BYTES: usize = 2 << 20;
@@ -124,8 +126,7 @@ impl Disseminator {
         let oldest_sequence = oldest.as_ref().map(get_sequence);
         // A committed block resolves its batches only once it is executed.
         let final_timestamp = chains.ledger.get_view().finalized_block.get_header().timestamp;
-        // The chain's time is ahead after an error of the validators' clocks.
-        let settlement_time = context.wall_time.max(final_timestamp);
+        let settlement_time = estimate_settlement_time(context.wall_time, final_timestamp);
         let turn = context.wall_time.0 / interval_us;
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
             self.overdue_at = settlement_time.add_us(interval_us);
@@ -212,4 +213,25 @@ fn create_delivery(context: &Context<'_>, certified: &CertifiedBatch) -> BatchDe
 
 fn get_sequence(certified: &CertifiedBatch) -> u64 {
     certified.batch.get_header().batch_sequence
+}
+
+/// The validators' clocks may be ahead of `wall_time` or behind it, by any amount.
+fn estimate_settlement_time(wall_time: Timestamp, final_timestamp: Timestamp) -> Timestamp {
+    wall_time.clamp(final_timestamp, final_timestamp.add_us(MAX_CLOCK_LEAD_US))
+}
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::SECOND_US;
+
+    use super::*;
+
+    #[test]
+    fn a_clock_difference_delays_a_resend_by_at_most_two_seconds() {
+        for (wall_s, expected_s) in [(0, 100), (101, 101), (3_600, 102)] {
+            let actual =
+                estimate_settlement_time(Timestamp(wall_s * SECOND_US), Timestamp(100 * SECOND_US));
+            assert_eq!(actual, Timestamp(expected_s * SECOND_US));
+        }
+    }
 }
