@@ -17,11 +17,17 @@ pub(super) struct Availability {
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
     disk_pressure: DiskPressure,
+    /// No block takes orders then, and a batch with one would delay the cancels behind it.
+    is_ledger_stale: bool,
 }
 
 impl Availability {
     pub fn new() -> Self {
-        Self { refusal: Some(RequestError::Syncing), disk_pressure: DiskPressure::default() }
+        Self {
+            refusal: Some(RequestError::Syncing),
+            disk_pressure: DiskPressure::default(),
+            is_ledger_stale: false,
+        }
     }
 
     pub fn accepts_requests(&self) -> bool {
@@ -29,8 +35,9 @@ impl Availability {
     }
 
     pub fn check_request(&self, now: MonotonicTime, request: &Request) -> Result<(), RequestError> {
-        let lacks_space = self.disk_pressure.refuses_orders(now) && !request.is_cancel_only();
-        self.refusal.or(lacks_space.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
+        let is_refused = (self.is_ledger_stale || self.disk_pressure.refuses_orders(now))
+            && !request.is_cancel_only();
+        self.refusal.or(is_refused.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
     }
 
     pub fn add_disk_report(
@@ -49,6 +56,7 @@ impl Availability {
         chains: &Chains,
         membership: &Membership,
     ) -> Option<RequestError> {
+        self.is_ledger_stale = chains.books.is_engine_ledger_stale(context);
         self.refusal = self.find_refusal(context, chains, membership);
         self.refusal
     }

@@ -169,6 +169,11 @@ impl Matcher {
                 SettlementEvent::TransactionsChecked(_) => {}
             }
         }
+        let Chains { settlement, ledger, books, .. } = &mut self.chains;
+        books.set_settlement_tip(
+            ledger.get_view().finalized_block.get_header(),
+            settlement.is_ready(),
+        );
         self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
     }
 }

@@ -4,6 +4,7 @@
 mod history;
 mod outages;
 mod rotation;
+mod stale_ledger;
 mod timing;
 mod validators;
 

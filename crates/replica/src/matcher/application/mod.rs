@@ -11,7 +11,7 @@ use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_matching::{BookEvent, EngineRestorer, MatchingEngine, PayloadResults, PayloadUsage};
 use bexley_types::{
     Block, BlockHeader, BlockHeight, BookGeneration, Digest, Epoch, GenesisHeader, LogPayload,
-    MonotonicTime, OrderLogBlock, ReceiptBatch, SettlementBlock, Tier, View,
+    MonotonicTime, OrderLogBlock, ReceiptBatch, SettlementBlock, Tier, Timestamp, View,
 };
 
 use super::{
@@ -68,6 +68,9 @@ pub(crate) struct OrderLogApplication {
     validators: Arc<ValidatorHistory>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
+    /// The height and the timestamp of this node's own ledger.
+    settlement_tip: (BlockHeight, Timestamp),
+    is_settlement_ready: bool,
     last_unverified_digest: Digest,
     last_speculated_digest: Digest,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
@@ -102,6 +105,8 @@ impl OrderLogApplication {
             may_end_epoch: false,
             validators,
             settlement_blocks: BTreeMap::new(),
+            settlement_tip: (BlockHeight(0), Timestamp(0)),
+            is_settlement_ready: false,
             last_unverified_digest: Digest::ZERO,
             last_speculated_digest: Digest::ZERO,
             first_build_attempt: None,
@@ -148,6 +153,11 @@ impl OrderLogApplication {
         if (1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
             self.settlement_blocks.entry(height).or_insert((block, now));
         }
+    }
+
+    pub fn set_settlement_tip(&mut self, header: &BlockHeader, is_ready: bool) {
+        self.settlement_tip = (header.height, header.timestamp);
+        self.is_settlement_ready = is_ready;
     }
 
     /// Returns the first settlement height that the log needs soon and that is not held.

@@ -1,13 +1,14 @@
 //! The rules of an order log proposal, for its leader and for its voters.
 //!
 //! Settlement blocks come first and in height order, then request batches. A block after the end
-//! of its epoch is empty.
+//! of its epoch is empty. Requests execute before their block's settlement blocks, so a block whose
+//! parent has a stale ledger holds no request other than cancels.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, LogPayload, MAX_PAYLOADS_PER_BLOCK,
-    OrderLogContent, Payload, SettlementBlock,
+    OrderLogContent, Payload, SECOND_US, SettlementBlock,
 };
 
 use super::{OrderLogApplication, OrderLogEvent};
@@ -26,6 +27,15 @@ const MAX_LOG_BLOCK_ACTION_COUNT: usize = 32_768;
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
 /// The last votes of a view bring batches, which would otherwise wait for a whole further view.
 const MAX_CHECK_WAIT_US: u64 = 1_500;
+/// How long a final settlement block may be missing from the ledger on which a leader proposes orders.
+const MAX_LEADER_LEDGER_LAG_US: u64 = SECOND_US;
+/// The same for a voter, which may get the block earlier, and sees the proposal later.
+const MAX_VOTER_LEDGER_LAG_US: u64 = 2 * SECOND_US;
+
+fn has_orders(payload: &LogPayload) -> bool {
+    matches!(payload, LogPayload::Requests(batch)
+        if batch.get_requests().iter().any(|signed| !signed.request.is_cancel_only()))
+}
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
     *header.as_order_log().expect("the order log holds order log blocks")
@@ -43,6 +53,28 @@ fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
 }
 
 impl OrderLogApplication {
+    /// Returns whether this node would vote for no order on the engine's current ledger.
+    pub fn is_engine_ledger_stale(&self, context: &Context<'_>) -> bool {
+        self.is_ledger_stale(
+            context,
+            self.get_view().position.settlement_height,
+            MAX_VOTER_LEDGER_LAG_US,
+        )
+    }
+
+    /// Returns whether the settlement block after `height` has been final for over `max_lag_us`. A
+    /// block that arrives during a catch-up may have any age. A halted chain causes no lag.
+    fn is_ledger_stale(&self, context: &Context<'_>, height: BlockHeight, max_lag_us: u64) -> bool {
+        let (tip_height, tip_timestamp) = self.settlement_tip;
+        let interval_us = context.environment.config.order_log.min_block_interval_us;
+        tip_height > height
+            && self.settlement_blocks.get(&height.next()).is_none_or(|(block, received_at)| {
+                let chain_lag_us = tip_timestamp.get_us_since(block.block.get_header().timestamp);
+                let lag_us = chain_lag_us.max(context.now.get_us_since(*received_at));
+                !self.is_settlement_ready || lag_us > max_lag_us + 2 * interval_us
+            })
+    }
+
     pub(super) fn build_proposal(
         &mut self,
         context: &mut Context<'_>,
@@ -99,7 +131,9 @@ impl OrderLogApplication {
     ) -> Vec<LogPayload> {
         // The other matchers need time to verify a settlement block that just arrived.
         let verification_delay_us = context.environment.config.order_log.min_block_interval_us;
-        let first_height = get_content(branch.parent.get_header()).settlement_height.0 + 1;
+        let parent_height = get_content(branch.parent.get_header()).settlement_height;
+        let is_stale = self.is_ledger_stale(context, parent_height, MAX_LEADER_LEDGER_LAG_US);
+        let first_height = parent_height.0 + 1;
         let settlement =
             (first_height..).take(MAX_SETTLEMENT_BLOCKS_PER_BLOCK).map_while(|height| {
                 let (block, received_at) = self.settlement_blocks.get(&BlockHeight(height))?;
@@ -115,7 +149,9 @@ impl OrderLogApplication {
             .requests
             .iter_proposable(included, member_count)
             .cloned()
-            .map(LogPayload::Requests);
+            .map(LogPayload::Requests)
+            // A later batch may depend on an omitted one.
+            .take_while(|payload| !(is_stale && has_orders(payload)));
         let (mut byte_count, mut action_count) = (0, 0);
         (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
             .take_while(|payload| {
@@ -157,6 +193,11 @@ impl OrderLogApplication {
                 true => Verdict::Valid,
                 false => Verdict::Invalid("a block after the epoch's end is not empty".into()),
             };
+        }
+        if self.is_ledger_stale(context, parent_height, MAX_VOTER_LEDGER_LAG_US)
+            && proposal.payloads.iter().any(has_orders)
+        {
+            return Verdict::Invalid("the parent's settlement_height lags this node's".into());
         }
         let mut is_pending = content.ends_epoch && !self.may_end_epoch;
         for payload in &proposal.payloads[settlement_blocks.len()..] {

@@ -1,0 +1,14 @@
+# Orders executed on an old ledger after a matcher stall
+
+Independent model testers of the money paths and of recovery found it (`revoked-key-trades-after-matcher-stall`,
+`revoked-key-trades-after-matcher-outage`, `fills-expire-early-when-settlement-time-is-ahead`). When the matchers regained
+their quorum, a revoked key traded, a halted market matched, and fills got deadlines that had passed.
+
+A log block embeds at most 32 settlement blocks, and executes its requests first. Changing that order would break replay, so the
+fix is a policy, under every rules version. A leader proposes only cancels while the parent lacks a settlement block that has
+been final for 1 s. From 2 s, voters refuse a proposal with orders, and ingress answers orders with `Overloaded`. A block's age
+is the larger of the time since its arrival and its distance from the newest settlement timestamp, so no two clocks are compared.
+
+The cost: orders wait for the catch-up, and are not proposed while every view takes over 1 s. A quorum that has not received the
+newer blocks still trades, because it cannot tell that from a validator outage.
+Test: `no_order_executes_on_the_ledger_from_before_a_matcher_stall`.
