@@ -1,6 +1,6 @@
 //! Accounts, orders, and the results of relayed requests and transactions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_client::FinalTransaction;
 use bexley_types::{
@@ -99,7 +99,7 @@ json_types! {
         pub sequence: Uint64,
         pub time_us: Uint64,
         /// Null is definite for a request once `time_us` is past its `expires_at`, and until
-        /// `result_retention_us` after that.
+        /// `result_retention_us` after that, if `sequence >> 40` is its `book_generation`.
         pub order: Option<Order>,
     }
 
@@ -171,12 +171,17 @@ impl Account {
         (position, trading): (LogPosition, Option<&TradingAccountView>),
     ) -> Self {
         let funds = trading.map_or(&[][..], |trading| &trading.funds);
-        let balances = view.balances.iter().map(|balance| {
-            let claims = funds.iter().find(|funds| funds.asset == balance.asset);
+        // The two views are of different heights, so either can lack an asset of the other.
+        let mut assets: BTreeSet<_> = view.balances.iter().map(|balance| balance.asset).collect();
+        assets.extend(funds.iter().map(|funds| funds.asset));
+        let balances = assets.into_iter().map(|asset| {
+            let balance = view.balances.iter().find(|balance| balance.asset == asset);
+            let claims = funds.iter().find(|funds| funds.asset == asset);
+            let locked = claims.map(|it| it.locked).or(balance.map(|it| it.locked));
             Balance {
-                asset: balance.asset.0,
-                available: Uint64(balance.available.0),
-                locked: Uint64(claims.map_or(balance.locked, |claims| claims.locked).0),
+                asset: asset.0,
+                available: Uint64(balance.map_or(0, |balance| balance.available.0)),
+                locked: Uint64(locked.map_or(0, |amount| amount.0)),
                 reserved: Uint64(claims.map_or(0, |claims| claims.reserved.0)),
                 pending: Uint64(claims.map_or(0, |claims| claims.pending.0)),
             }

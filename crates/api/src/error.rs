@@ -30,6 +30,7 @@ pub enum ErrorCode {
     Internal,
     Syncing,
     Unavailable,
+    // Only a gateway of an earlier release sends it.
     RequestRefused,
     OutcomeUnknown,
 }
@@ -169,9 +170,25 @@ impl From<ClientError> for ApiError {
                 code: ErrorCode::OutcomeUnknown,
                 ..Self::for_allowance(&error, retry_after_us)
             },
-            ClientError::Submit(SubmitError::Refused(_)) => {
-                Self::new(ErrorCode::RequestRefused, error)
-            }
+            // The transaction itself may have used the sequence, so the refusal is misleading.
+            ClientError::TransactionOutcomeUnknown {
+                digest,
+                refusal: Some(TransactionError::SequenceUsed { .. }),
+                ..
+            } => Self::new(
+                ErrorCode::OutcomeUnknown,
+                format!("transaction {digest} may have executed"),
+            ),
+            ClientError::Submit(SubmitError::Refused(
+                reason @ (RefusalReason::QueueFull | RefusalReason::AccountQueueFull),
+            )) => Self::new(ErrorCode::RateLimited, reason),
+            // The same bytes may have executed through an earlier call or another gateway.
+            ClientError::Submit(SubmitError::Refused(reason)) => Self::new(
+                ErrorCode::OutcomeUnknown,
+                format!(
+                    "another copy of the request may have executed; this one was refused: {reason}"
+                ),
+            ),
             ClientError::Submit(_) | ClientError::TransactionOutcomeUnknown { .. } => {
                 Self::new(ErrorCode::OutcomeUnknown, error)
             }
@@ -186,6 +203,18 @@ impl From<ClientError> for ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_refusal_of_one_copy_is_not_a_definite_outcome() {
+        for (reason, expected_code) in [
+            (RefusalReason::NoMatcherAvailable, ErrorCode::OutcomeUnknown),
+            (RefusalReason::Request(RequestError::NoQuorum), ErrorCode::OutcomeUnknown),
+            (RefusalReason::AccountQueueFull, ErrorCode::RateLimited),
+        ] {
+            let error = ClientError::Submit(SubmitError::Refused(reason));
+            assert_eq!(ApiError::from(error).code, expected_code);
+        }
+    }
 
     #[test]
     fn an_exceeded_allowance_says_when_to_retry() {

@@ -9,7 +9,7 @@
 //! | `gateway-read` | Every read, at a lower priority |
 
 use std::{
-    io,
+    io::{self, Write},
     net::SocketAddr,
     path::Path,
     sync::{Arc, OnceLock},
@@ -45,14 +45,33 @@ const MAX_READ_WORKER_COUNT: usize = 4;
 const MAX_READER_THREAD_COUNT: usize = 16;
 /// A third of the share of a busy core.
 const READ_NICE_INCREMENT: i32 = 5;
+const INDEX_STATUS_INTERVAL: Duration = Duration::from_millis(10);
 const ADDRESS_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Serves until `node` stops. An index error stops the node.
+/// Serves until `node` stops. An index error stops the node, and an I/O failure exits the process.
 pub fn run_gateway(
     node: &NodeHandle,
     settings: &GatewaySettings,
     data_directory: &Path,
 ) -> Result<(), GatewayError> {
+    let directory = data_directory.join(INDEX_DIRECTORY);
+    match serve_until_stopped(node, settings, &directory) {
+        Err(GatewayError::Index(error)) if error.is_io_failure() => {
+            // Standard error may be a file on the disk that failed.
+            let path = directory.display();
+            let _ = writeln!(io::stderr(), "fatal storage error: cannot write {path}: {error}");
+            std::process::exit(bexley_storage::STORAGE_FAILURE_EXIT_CODE)
+        }
+        result => result,
+    }
+}
+
+fn serve_until_stopped(
+    node: &NodeHandle,
+    settings: &GatewaySettings,
+    directory: &Path,
+) -> Result<(), GatewayError> {
+    node.set_index_synced(false);
     let backend = Arc::new(NodeBackend::new(node.clone()));
     let failure = Arc::new(OnceLock::new());
     let on_failure = {
@@ -62,10 +81,10 @@ pub fn run_gateway(
             node.stop();
         }
     };
-    let directory = data_directory.join(INDEX_DIRECTORY);
     let gateway =
-        Gateway::start(backend.clone(), node.subscribe_events(), settings, &directory, on_failure)?;
+        Gateway::start(backend.clone(), node.subscribe_events(), settings, directory, on_failure)?;
     gateway.runtime.spawn(backend.connect_client());
+    gateway.runtime.spawn(report_index_status(gateway.state.clone(), node.clone()));
     node.wait()?;
     drop(gateway);
     Arc::into_inner(failure)
@@ -162,6 +181,13 @@ fn create_state(
         member_probes: Default::default(),
         ledger: Default::default(),
     }))
+}
+
+async fn report_index_status(state: SharedState, node: NodeHandle) {
+    loop {
+        node.set_index_synced(state.check_index_synced().is_ok());
+        tokio::time::sleep(INDEX_STATUS_INTERVAL).await;
+    }
 }
 
 async fn remove_idle_addresses(state: SharedState) {

@@ -1,6 +1,9 @@
 //! What the handlers and the feeds share, with typed reads of the follower and the index.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bexley_api::{ApiError, ApiResult, BookSnapshot, DemoKey, ErrorCode};
 use bexley_types::{
@@ -26,6 +29,7 @@ use crate::{
 /// How long a read waits for the follower to reach `min_height` or `min_log_height`.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const CURSOR_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type SharedState = Arc<GatewayState>;
@@ -73,13 +77,14 @@ impl GatewayState {
         }
     }
 
-    /// Waits until the order log includes the settlement block `height`.
+    /// Waits until the order log includes the settlement block `height`, or is stale: a withdrawal
+    /// needs the account's nonce, and must not depend on the matchers.
     pub async fn wait_for_matchers(&self, height: BlockHeight) -> ApiResult<()> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
             let position = self.backend.get_status().log_position;
             let reached_height = position.map(|log| log.settlement_height).unwrap_or_default();
-            if reached_height >= height {
+            if reached_height >= height || self.backend.get_staleness().is_log_stale {
                 return Ok(());
             } else if Instant::now() >= deadline {
                 return Err(CallError::Behind { height: reached_height }.into());
@@ -175,8 +180,8 @@ impl GatewayState {
         }
     }
 
-    /// The ledger and its history are also current while settlement is halted, which an advancing
-    /// order log shows by including no later settlement block.
+    /// Guards the reads that trading needs. They are also served while an advancing order log
+    /// includes no later settlement block, because the matchers then trade on the same ledger.
     pub fn check_ledger_current(&self) -> ApiResult<()> {
         let staleness = self.backend.get_staleness();
         let is_halted = || {
@@ -190,16 +195,33 @@ impl GatewayState {
         }
     }
 
+    /// Guards each claim that something is not final. Matchers that are cut off from running
+    /// validators look like a settlement halt, so only a recent settlement block supports one.
+    pub fn check_settlement_current(&self) -> ApiResult<()> {
+        match self.backend.get_staleness().is_settlement_stale {
+            true => Err(ApiError::for_stale("the settlement chain")),
+            false => Ok(()),
+        }
+    }
+
     /// Returns `not_found` only if the gateway's data is current.
     pub fn describe_missing(&self, subject: impl std::fmt::Display) -> ApiError {
-        self.check_ledger_current().err().unwrap_or_else(|| ApiError::for_missing(subject))
+        self.check_settlement_current().err().unwrap_or_else(|| ApiError::for_missing(subject))
     }
 
     pub fn check_index_synced(&self) -> ApiResult<()> {
         if self.feeds.fills.is_synced() {
-            return Ok(());
+            return self.check_index_progress();
         }
         let message = format!("the index is rebuilding, at height {}", self.index.get_height());
+        Err(ApiError::new(ErrorCode::Syncing, message))
+    }
+
+    pub fn check_index_progress(&self) -> ApiResult<()> {
+        if !self.feeds.is_index_stalled.load(Relaxed) {
+            return Ok(());
+        }
+        let message = format!("the index is behind, at height {}", self.index.get_height());
         Err(ApiError::new(ErrorCode::Syncing, message))
     }
 
@@ -217,6 +239,25 @@ impl GatewayState {
                 return Err(CallError::Behind { height: self.index.get_height() }.into());
             }
             sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until the index has every item before `cursor`, which another gateway may have given.
+    /// `get_last_number` returns the number of the index's last item.
+    pub async fn wait_for_cursor(
+        self: &Arc<Self>,
+        cursor: u64,
+        get_last_number: fn(&Index) -> Result<u64, IndexError>,
+    ) -> ApiResult<()> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while self.read_index(get_last_number).await? < cursor.saturating_sub(1) {
+            self.check_settlement_current()?;
+            if Instant::now() >= deadline {
+                let message = format!("cursor {cursor} is after this gateway's last item");
+                return Err(ApiError::new(ErrorCode::UnknownCursor, message));
+            }
+            sleep(CURSOR_POLL_INTERVAL).await;
         }
         Ok(())
     }

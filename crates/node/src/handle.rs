@@ -93,6 +93,11 @@ impl NodeHandle {
         self.context.status.get_staleness()
     }
 
+    /// While `is_synced` is false, `/health` and the metrics report that the node is not ready.
+    pub fn set_index_synced(&self, is_synced: bool) {
+        self.context.status.set_index_synced(is_synced);
+    }
+
     pub fn get_addresses(&self) -> ListenAddresses {
         self.addresses
     }

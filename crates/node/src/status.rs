@@ -53,6 +53,8 @@ impl ChainProgress {
 struct StatusReport {
     status: NodeStatus,
     readiness: Readiness,
+    /// Only a gateway clears it.
+    is_index_synced: bool,
     updated_at: Instant,
     settlement: ChainProgress,
     order_log: ChainProgress,
@@ -86,6 +88,7 @@ impl SharedStatus {
         Self(Mutex::new(StatusReport {
             status,
             readiness: Readiness::default(),
+            is_index_synced: true,
             updated_at: Instant::now(),
             settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
@@ -107,6 +110,14 @@ impl SharedStatus {
             let (height, matcher_epoch) = (status.settlement.height.0, status.matcher_epoch.0);
             tracing::info!(is_ready = status.is_ready, height, matcher_epoch, "status changed");
         }
+    }
+
+    pub fn set_index_synced(&self, is_synced: bool) {
+        self.0.lock().is_index_synced = is_synced;
+    }
+
+    pub fn is_index_synced(&self) -> bool {
+        self.0.lock().is_index_synced
     }
 
     pub fn mark_stopped(&self) {

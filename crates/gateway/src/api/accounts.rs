@@ -4,10 +4,10 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{Account, ApiError, ApiResult, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
+use bexley_api::{Account, ApiResult, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
-    client_protocol::{AccountSelector, OrderStatus, Query as NodeQuery, Response},
+    client_protocol::{AccountSelector, AccountView, OrderStatus, Query as NodeQuery, Response},
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -59,6 +59,21 @@ fn to_height(height: Option<Uint64>) -> BlockHeight {
     BlockHeight(height.unwrap_or_default().0)
 }
 
+async fn read_ledger_account(
+    state: &SharedState,
+    selector: AccountSelector,
+    min_height: BlockHeight,
+) -> ApiResult<(BlockHeight, Box<AccountView>)> {
+    let query = NodeQuery::GetAccount { selector, min_height };
+    let (height, view) =
+        query_follower!(state, query, Response::Account { height, account } => (height, account));
+    let view = view.ok_or_else(|| match selector {
+        AccountSelector::Id(account) => state.describe_missing(format!("account {account}")),
+        AccountSelector::OwnerKey(key) => state.describe_missing(format!("the account of {key}")),
+    })?;
+    Ok((height, view))
+}
+
 async fn read_account(
     state: &SharedState,
     selector: AccountSelector,
@@ -66,16 +81,15 @@ async fn read_account(
 ) -> WeightedResult<Account> {
     state.check_ledger_current()?;
     let min_height = to_height(parameters.min_height);
-    let query = NodeQuery::GetAccount { selector, min_height };
-    let (height, view) =
-        query_follower!(state, query, Response::Account { height, account } => (height, account));
-    let view = view.ok_or_else(|| match selector {
-        AccountSelector::Id(account) => ApiError::for_missing(format!("account {account}")),
-        AccountSelector::OwnerKey(key) => ApiError::for_missing(format!("the account of {key}")),
-    })?;
     state.wait_for_matchers(min_height).await?;
+    let (mut height, mut view) = read_ledger_account(state, selector, min_height).await?;
     let min_log_height = to_height(parameters.min_log_height);
     let (position, trading) = state.get_trading_account(view.account, min_log_height).await?;
+    if position.settlement_height > height {
+        // Blocks became final during the wait for `min_log_height`.
+        (height, view) =
+            read_ledger_account(state, AccountSelector::Id(view.account), height).await?;
+    }
     let weight = weigh_orders(trading.as_ref().map_or(0, |trading| trading.open_orders.len()));
     Ok((weight, Json(Account::new((height, &view), (position, trading.as_deref())))))
 }
@@ -120,7 +134,7 @@ pub async fn list_open_orders(
     state.check_log_current()?;
     let (account, max_count) = (AccountId(account), check_optional_limit(limit)?);
     let (position, view) = state.get_trading_account(account, to_height(min_log_height)).await?;
-    let view = view.ok_or_else(|| ApiError::for_missing(format!("account {account}")))?;
+    let view = view.ok_or_else(|| state.describe_missing(format!("account {account}")))?;
     let (weight, mut orders) = (weigh_orders(view.open_orders.len()), view.open_orders);
     if after.is_some() || limit.is_some() {
         orders.retain(|view| after.is_none_or(|id| view.order.client_order_id.0 > id.0));

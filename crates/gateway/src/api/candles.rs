@@ -13,7 +13,10 @@ use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::{JsonResult, paging::check_limit};
+use super::{
+    JsonResult,
+    paging::{check_limit, check_time_units},
+};
 use crate::{
     index::{CandleRecord, Index, select_resolution},
     state::SharedState,
@@ -21,8 +24,6 @@ use crate::{
 
 /// A candle normally closes within two idle settlement blocks of the end of its interval.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A recent Unix time in seconds or in milliseconds, which would select no candle.
-const SECOND_OR_MILLISECOND_TIMES: Range<u64> = 10u64.pow(9)..10u64.pow(15);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -46,12 +47,7 @@ impl CandleParameters {
                 "interval_s {interval_s} is not 1 to 15 times 1, 60, 300, 3600 or 86400"
             ))
         })?;
-        let mut times = self.start_time_us.iter().chain(&self.end_time_us);
-        if let Some(Uint64(time)) = times.find(|time| SECOND_OR_MILLISECOND_TIMES.contains(&time.0))
-        {
-            let message = format!("time {time} is before 2001; state it in Unix microseconds");
-            return Err(ApiError::for_argument(message));
-        }
+        check_time_units([self.start_time_us, self.end_time_us])?;
         let span_s = check_limit(self.limit)? as u64 * u64::from(interval_s);
         let to_seconds = |time_us: Uint64| time_us.0.div_ceil(SECOND_US);
         let end_s = self.end_time_us.map_or(get_wall_time().0 / SECOND_US + 1, to_seconds);

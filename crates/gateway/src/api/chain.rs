@@ -30,7 +30,9 @@ pub async fn get_status(State(state): State<SharedState>) -> Json<Status> {
         chain_id: state.chain_id.to_string(),
         protocol_version: GENESIS_FORMAT_VERSION,
         server_time_us: Uint64(get_wall_time().0),
-        is_ready: status.is_ready && state.feeds.fills.is_synced() && !staleness.is_any_stale(),
+        is_ready: status.is_ready
+            && state.check_index_synced().is_ok()
+            && !staleness.is_any_stale(),
         is_log_stale: staleness.is_log_stale,
         is_settlement_stale: staleness.is_settlement_stale,
         log_time_us: Uint64(status.log_position.map_or(0, |position| position.log_time.0)),
@@ -76,6 +78,7 @@ pub async fn list_validators(
     State(state): State<SharedState>,
     Query(list): Query<ListParameters>,
 ) -> JsonResult<Vec<Member>> {
+    state.check_settlement_current()?;
     let validators = read_validators(&*state.backend).await?;
     Ok(Json(list.select_page(&validators)?.map(Member::from).collect()))
 }
@@ -93,6 +96,9 @@ pub async fn list_validator_handovers(
     use bexley_types::client_protocol::{Query, Response};
     let query = Query::GetHandovers { first_epoch: Epoch(epoch) };
     let page = query_follower!(state, query, Response::Handovers(page) => page);
+    if page.is_empty() {
+        state.check_settlement_current()?;
+    }
     Ok(Json(page.iter().map(Encoded::new).collect()))
 }
 
@@ -136,12 +142,13 @@ pub async fn list_blocks(
     let to_height = |height: Uint64| BlockHeight(height.0);
     let range = select_range(after.map(to_height), before.map(to_height))?;
     let limit = check_limit(limit)?;
+    if let PageRange::Before(Some(cursor)) = range {
+        state.wait_for_cursor(cursor.0, |index| Ok(index.get_staged_height().0)).await?;
+    }
     let page = state.read_index(move |index| index.list_blocks(range, limit)).await?;
     let is_complete = match range {
         PageRange::After(_) => page.next_cursor.is_some(),
-        PageRange::Before(cursor) => {
-            cursor.is_some_and(|height| height <= state.index.get_height().next())
-        }
+        PageRange::Before(cursor) => cursor.is_some(),
     };
     if !is_complete {
         state.check_ledger_current()?;

@@ -62,7 +62,8 @@ pub async fn find_final_fill(state: &SharedState, id: FillId) -> ApiResult<Optio
         FillLookup::Final(record) => Ok(Some(record)),
         FillLookup::Pruned => Err(describe_pruned_fill(id)),
         FillLookup::Void => {
-            let message = format!("the book generation of fill {id} ended before it was final");
+            state.check_market(id.0.market.0).await?;
+            let message = format!("the book generation ended without a final fill {id}");
             Err(ApiError::new(ErrorCode::FillVoid, message))
         }
         FillLookup::Unknown => Ok(None),
@@ -165,5 +166,5 @@ pub async fn get_fill(
         return Ok(Json((&record).into()));
     }
     state.check_ledger_current()?;
-    Ok(Json((&certified.ok_or_else(|| ApiError::for_missing(format!("fill {id}")))?).into()))
+    Ok(Json((&certified.ok_or_else(|| state.describe_missing(format!("fill {id}")))?).into()))
 }

@@ -7,7 +7,10 @@ use std::{collections::HashMap, time::Duration};
 use axum::{Json, extract::State};
 use bexley_api::{ApiResult, MemberReport, MemberState, MemberStatus, Uint64};
 use bexley_client::{NodeEndpoint, get_wall_time};
-use bexley_types::{Member, client_protocol::NodeStatus};
+use bexley_types::{
+    Epoch, Member,
+    client_protocol::{MAX_BLOCK_AGE_US, NodeStatus},
+};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout};
 
@@ -66,7 +69,10 @@ async fn probe_members(state: &SharedState) -> ApiResult<MemberReport> {
     let ledger = state.get_ledger().await.ok().or_else(|| state.ledger.lock().clone());
     members.extend(match ledger.as_ref().and_then(|ledger| ledger.epochs.last()) {
         Some(epoch) => epoch.matcher_set.members.clone(),
-        None => backend.get_genesis().matchers.members.clone(),
+        None if backend.get_status().matcher_epoch == Epoch(0) => {
+            backend.get_genesis().matchers.members.clone()
+        }
+        None => Vec::new(),
     });
     let addresses: HashMap<_, _> = (list_address_records(backend).await.into_iter())
         .map(|signed| (signed.record.node_key, signed.record.client_address))
@@ -76,8 +82,10 @@ async fn probe_members(state: &SharedState) -> ApiResult<MemberReport> {
         let client_address = announced_address.as_ref().unwrap_or(&member.client_address).clone();
         let endpoint = NodeEndpoint { announced_address, ..(&member).into() };
         async move {
+            let own_status = backend.get_status();
             let status = timeout(PROBE_TIMEOUT, backend.probe_node(endpoint)).await.ok().flatten();
-            let (node_key, state) = (member.node_key.to_string(), classify_status(status));
+            let (node_key, state) =
+                (member.node_key.to_string(), classify_status(status, &own_status));
             MemberStatus { node_key, client_address, state }
         }
     };
@@ -87,13 +95,26 @@ async fn probe_members(state: &SharedState) -> ApiResult<MemberReport> {
     Ok(MemberReport { time_us, validators, matchers })
 }
 
-fn classify_status(status: Option<NodeStatus>) -> MemberState {
+/// `own_status` is the follower's, from before the probe.
+fn classify_status(status: Option<NodeStatus>, own_status: &NodeStatus) -> MemberState {
     match status {
         None => MemberState::Down,
         Some(status) if !status.is_ready => MemberState::Syncing,
-        Some(status) => match status.order_log.unwrap_or(status.settlement).is_voting {
-            true => MemberState::Voting,
-            false => MemberState::NotVoting,
-        },
+        Some(status) => {
+            let chain = status.order_log.as_ref().unwrap_or(&status.settlement);
+            // `is_voting` stays true on a member that is cut off. In a halt, no member is behind.
+            let newest_time = match status.order_log {
+                Some(_) => own_status.log_position.map(|position| position.log_time),
+                None => Some(own_status.settlement.timestamp),
+            };
+            if newest_time.is_some_and(|time| time.get_us_since(chain.timestamp) > MAX_BLOCK_AGE_US)
+            {
+                MemberState::Syncing
+            } else if chain.is_voting {
+                MemberState::Voting
+            } else {
+                MemberState::NotVoting
+            }
+        }
     }
 }

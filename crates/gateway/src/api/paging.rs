@@ -1,6 +1,8 @@
 //! The parameters that every list shares.
 
-use bexley_api::{ApiError, ApiResult};
+use std::ops::Range;
+
+use bexley_api::{ApiError, ApiResult, Uint64};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -8,6 +10,17 @@ use crate::index::PageRange;
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1_000;
+/// A recent Unix time in seconds or in milliseconds, which would select nothing.
+const SECOND_OR_MILLISECOND_TIMES: Range<u64> = 10u64.pow(9)..10u64.pow(15);
+
+pub fn check_time_units(times_us: [Option<Uint64>; 2]) -> ApiResult<()> {
+    match times_us.iter().flatten().find(|time| SECOND_OR_MILLISECOND_TIMES.contains(&time.0)) {
+        Some(Uint64(time)) => Err(ApiError::for_argument(format!(
+            "time {time} is before 2001; state it in Unix microseconds"
+        ))),
+        None => Ok(()),
+    }
+}
 
 pub fn check_limit(limit: Option<u32>) -> ApiResult<usize> {
     check_count("limit", limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT).map(|limit| limit as usize)

@@ -4,7 +4,9 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use bexley_api::{ApiError, ApiResult, Encoded, Fill, FillId, FillStatus, Receipt, Uint64, Unlock};
+use bexley_api::{
+    ApiError, ApiResult, Encoded, ErrorCode, Fill, FillId, FillStatus, Receipt, Uint64, Unlock,
+};
 use bexley_types::{
     self as types, BatchExtract, BatchRun, BlockExtract, FillProof, MarketId, PROOF_FORMAT_VERSION,
     Payload, ProvenReceipt, ReceiptBody, ReceiptOutcome, SettlementBlock,
@@ -109,10 +111,20 @@ pub async fn get_receipt(
     let market = MarketId(market);
     let height = state.read_index(move |index| index.find_receipt_height(market, sequence)).await?;
     let Some(height) = height else {
-        state.check_ledger_current()?;
+        state.check_settlement_current()?;
         return Err(describe_missing_receipt(market, sequence));
     };
-    describe_receipt(&*state.read_block(height).await?, market, sequence).map(Json)
+    // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
+    describe_receipt(&*state.read_block(height).await?, market, sequence).map(Json).map_err(
+        |error| {
+            if state.index.get_first_fill_height().0 <= 1 {
+                return error;
+            }
+            let message =
+                format!("receipt {sequence} is older than this gateway's fill_retention_hours");
+            ApiError::new(ErrorCode::FillPruned, message)
+        },
+    )
 }
 
 fn extract_receipt(block: &SettlementBlock, entry: &ReceiptEntry<'_>) -> BlockExtract {

@@ -17,7 +17,10 @@ use bexley_types::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{JsonResult, paging::check_count};
+use super::{
+    JsonResult,
+    paging::{check_count, check_time_units},
+};
 use crate::{
     index::{Balances, StatementReader},
     listener::ClientConnection,
@@ -65,10 +68,11 @@ pub async fn get_statement(
     Query(parameters): Query<StatementParameters>,
 ) -> JsonResult<StatementPage> {
     let limit = check_count("limit", parameters.limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)?;
+    check_time_units([parameters.from_us, parameters.to_us])?;
     if parameters.from_us.zip(parameters.to_us).is_some_and(|(from, to)| from.0 >= to.0) {
         return Err(ApiError::for_argument("from_us is not before to_us"));
     } else if parameters.to_us.is_none() {
-        state.check_ledger_current()?;
+        state.check_settlement_current()?;
     }
     let (current, ledger) = read_current_state(&state, account).await?;
     state.wait_for_transactions(current.0).await?;
@@ -108,9 +112,13 @@ fn select_heights(
         time_us.map(find).transpose()
     };
     let last_height = find_height(parameters.to_us)?;
-    if last_height == Some(*current_height) {
-        let message = format!("to_us is after the newest block, {current_height}");
-        return Err(ApiError::for_argument(message));
+    let opening_height = find_height(parameters.from_us)?;
+    for (name, height) in [("from_us", opening_height), ("to_us", last_height)] {
+        if height == Some(*current_height) {
+            state.check_settlement_current()?;
+            let message = format!("{name} is after the newest block, {current_height}");
+            return Err(ApiError::for_argument(message));
+        }
     }
     let last_height = last_height.unwrap_or(*current_height);
     let cursor = BlockHeight(parameters.after.unwrap_or_default().0);
@@ -118,7 +126,7 @@ fn select_heights(
         let message = format!("cursor {cursor} is after the period's last block, {last_height}");
         return Err(ApiError::new(ErrorCode::UnknownCursor, message));
     }
-    Ok((cursor.max(find_height(parameters.from_us)?.unwrap_or_default()), last_height))
+    Ok((cursor.max(opening_height.unwrap_or_default()), last_height))
 }
 
 fn read_page(

@@ -65,35 +65,31 @@ pub async fn get_transaction(
 }
 
 /// Returns the error that `transaction` gets in every block after the returned height, if the
-/// follower's ledger determines one.
+/// follower's ledger determines one. Only a used sequence does: a later block can authorize a key.
 async fn find_permanent_error(
     state: &SharedState,
     transaction: &Transaction,
 ) -> ApiResult<Option<(BlockHeight, TransactionError)>> {
     let (height, check) = match transaction {
-        Transaction::Owner { command, owner_key, .. } => {
+        Transaction::Owner { command, .. } => {
             let selector = AccountSelector::Id(command.account);
             let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
             query_follower!(state, query, Response::Account { height, account } => {
-                (height, account.map(|it| (it.owner_key == *owner_key, command.nonce, it.next_nonce)))
+                (height, account.map(|it| (command.nonce, it.next_nonce)))
             })
         }
         _ => {
             let Some(signed) = transaction.get_issuer_authorization() else { return Ok(None) };
             let ledger = state.get_ledger().await?;
-            let check = ledger.assets.get(usize::from(signed.asset.0)).map(|view| {
-                let is_authorized = view.asset.issuer_key == signed.issuer_key && !view.is_frozen;
-                (is_authorized, signed.deposit_sequence, view.next_deposit_sequence)
-            });
+            let check = ledger
+                .assets
+                .get(usize::from(signed.asset.0))
+                .map(|view| (signed.deposit_sequence, view.next_deposit_sequence));
             (ledger.height, check)
         }
     };
-    // A used sequence comes first, because the key may have been replaced since it executed.
-    let error = check.and_then(|(is_authorized, sequence, expected)| match sequence < expected {
-        true => Some(TransactionError::SequenceUsed { expected }),
-        false => (!is_authorized).then_some(TransactionError::Unauthorized),
-    });
-    Ok(error.map(|error| (height, error)))
+    let used = check.filter(|(sequence, expected)| sequence < expected);
+    Ok(used.map(|(_, expected)| (height, TransactionError::SequenceUsed { expected })))
 }
 
 /// Returns the outcome of `transaction` if the gateway's own verified blocks determine it.
@@ -112,8 +108,7 @@ async fn find_known_outcome(
                 outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure),
             )
         }
-        None => (is_indexed || error == TransactionError::Unauthorized)
-            .then_some(Err(ClientError::TransactionFailed { height: None, error })),
+        None => is_indexed.then_some(Err(ClientError::TransactionFailed { height: None, error })),
     }
 }
 

@@ -13,7 +13,10 @@ use super::{
     JsonResult,
     paging::{check_limit, select_range},
 };
-use crate::{index::NumberedWithdrawal, state::SharedState};
+use crate::{
+    index::{Index, NumberedWithdrawal},
+    state::SharedState,
+};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -63,12 +66,15 @@ pub async fn list_withdrawals(
     let WithdrawalParameters { asset, after, before, limit, min_height } = parameters;
     let range = select_range(after.map(|it| it.0), before.map(|it| it.0))?;
     let (asset, limit) = (asset.map(AssetId), check_limit(limit)?);
-    state.check_ledger_current()?;
+    state.check_settlement_current()?;
     state.wait_for_transactions(BlockHeight(min_height.unwrap_or_default().0)).await?;
     if let Some(asset) = asset
         && usize::from(asset.0) >= state.get_ledger().await?.assets.len()
     {
         return Err(state.describe_missing(format!("asset {asset}")));
+    }
+    if let Some(Uint64(cursor)) = before {
+        state.wait_for_cursor(cursor, Index::count_withdrawals).await?;
     }
     let page = state.read_index(move |index| index.list_withdrawals(asset, range, limit)).await?;
     Ok(Json(WithdrawalPage {
@@ -92,8 +98,11 @@ pub async fn get_withdrawal(
     State(state): State<SharedState>,
     Path(Uint64(sequence)): Path<Uint64>,
 ) -> JsonResult<Withdrawal> {
-    state.check_ledger_current()?;
-    Ok(Json(describe_withdrawal(find_withdrawal(&state, sequence).await?)))
+    let withdrawal = find_withdrawal(&state, sequence).await?;
+    if withdrawal.resolution.is_none() {
+        state.check_settlement_current()?;
+    }
+    Ok(Json(describe_withdrawal(withdrawal)))
 }
 
 /// A `WithdrawalProof`, which verifies from the genesis header and the validators' handovers

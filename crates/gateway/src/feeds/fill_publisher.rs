@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bexley_api::{MessageBody, Topic};
 use bexley_replica::Event;
-use bexley_types::{BookGeneration, ReceiptBatch};
+use bexley_types::{BookGeneration, ReceiptBatch, SettlementBlock};
 use tokio::sync::{
     broadcast::{self, error::RecvError},
     mpsc,
@@ -44,6 +44,9 @@ pub async fn follow_fills(
             biased;
             event = events.recv() => match event {
                 Ok(Event::BatchCertified(certified)) => publisher.publish_batch(&certified.batch),
+                Ok(Event::SettlementFinalized(block)) if !state.feeds.fills.is_synced() => {
+                    publisher.discard_resolved_batches(&block);
+                }
                 Ok(_) | Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => return,
             },
@@ -81,11 +84,17 @@ impl Publisher<'_> {
         }
     }
 
+    /// Bounds the certified fills during a rebuild, which reaches `block` much later.
+    fn discard_resolved_batches(&self, block: &SettlementBlock) {
+        let last_batch = block.payloads.last().map(get_batch_id);
+        self.feeds.fills.resolve_batches(self.book_generation, last_batch);
+    }
+
     fn publish_batch(&self, batch: &ReceiptBatch) {
         let (feeds, id) = (self.feeds, get_batch_id(batch));
-        if feeds.fills.is_synced() && Some(id) > self.last_batch && id.0 == self.book_generation {
+        if Some(id) > self.last_batch && id.0 >= self.book_generation {
             let records = FillRecord::list_certified(batch).into();
-            if feeds.fills.add_certified_batch(&records) {
+            if feeds.fills.add_certified_batch(&records) && id.0 == self.book_generation {
                 publish_fills(&feeds.hub, &records);
             }
         }

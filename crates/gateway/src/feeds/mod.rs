@@ -21,6 +21,8 @@ mod submissions;
 mod threads;
 mod throughput;
 
+use std::sync::atomic::AtomicBool;
+
 use bexley_types::BlockHeight;
 pub use connection::serve_connection;
 use parking_lot::Mutex;
@@ -37,5 +39,7 @@ pub struct Feeds {
     pub book_height: watch::Sender<Option<BlockHeight>>,
     pub orders: Mutex<orders::OrderHistory>,
     pub fills: fills::FillFeed,
+    /// The index lacks a block that the follower has had for five seconds.
+    pub is_index_stalled: AtomicBool,
     pub throughput: Mutex<throughput::Throughput>,
 }

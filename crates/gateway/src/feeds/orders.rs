@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 
 use bexley_api::{MessageBody, OrderList, Topic};
 use bexley_types::{
-    AccountId, ClientOrderId,
+    AccountId, ClientOrderId, TimeInForce,
     client_protocol::{LogPosition, OrderStatus, OrderView},
 };
 
@@ -59,7 +59,7 @@ impl OrderHistory {
             if self.last_indexes[&oldest.account] == self.first_index {
                 self.last_indexes.remove(&oldest.account);
             }
-            if self.order_indexes[&oldest.get_order_key()] == self.first_index {
+            if self.order_indexes.get(&oldest.get_order_key()) == Some(&self.first_index) {
                 self.order_indexes.remove(&oldest.get_order_key());
             }
             self.start_height = Some(oldest.position.log_height.0);
@@ -67,7 +67,13 @@ impl OrderHistory {
         }
         let index = self.first_index + self.changes.len() as u64;
         self.changes.push_back((change, self.last_indexes.insert(change.account, index)));
-        self.order_indexes.insert(key, index);
+        // As in the engine's lookup, an unfilled `ioc` does not replace an order with fills.
+        let OrderView { order, filled_lots, .. } = change.order;
+        let is_unfilled_ioc = order.time_in_force == TimeInForce::Ioc && filled_lots == 0;
+        if !is_unfilled_ioc || self.find_last_change(key).is_none_or(|it| it.order.filled_lots == 0)
+        {
+            self.order_indexes.insert(key, index);
+        }
         true
     }
 

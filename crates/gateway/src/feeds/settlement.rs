@@ -77,9 +77,11 @@ impl Indexer<'_> {
     async fn update_synced(&self) {
         let (status, index) = (self.state.backend.get_status(), &self.state.index);
         let (height, feed) = (status.settlement.height, &self.state.feeds.fills);
+        // `is_ready` also needs the order log, on which the index does not depend.
+        let is_current = status.is_ready || self.state.check_settlement_current().is_ok();
         if height.0.saturating_sub(index.get_staged_height().0) > MAX_SYNCED_LAG_BLOCKS {
             feed.set_synced(false);
-        } else if !feed.is_synced() && status.is_ready && index.get_staged_height() >= height {
+        } else if !feed.is_synced() && is_current && index.get_staged_height() >= height {
             // Candles come from written blocks only, so the writer's queue must empty first.
             drop(self.writer.reserve_many(self.writer.max_capacity()).await);
             feed.set_synced(true);

@@ -35,9 +35,10 @@ impl FeedThreads {
         let (publisher, blocks) = mpsc::channel(PUBLISHER_QUEUE_CAPACITY);
         let (writer, mut staged_blocks) = mpsc::channel(MAX_STAGED_BLOCK_COUNT);
         let generation = state.index.get_book_generation();
-        let fills = follow_fills(state.clone(), generation, events.resubscribe(), blocks);
         let orders = follow_order_log(state.clone(), events.resubscribe());
-        let settlement = follow_settlement(state.clone(), events, publisher, writer);
+        let settlement = follow_settlement(state.clone(), events.resubscribe(), publisher, writer);
+        // Only this task cannot recover the events that were sent while the index opened.
+        let fills = follow_fills(state.clone(), generation, events, blocks);
         threads.spawn_task("gateway-fills", fills)?;
         threads.spawn_task("gateway-orders", orders)?;
         threads.spawn_task("gateway-stage", settlement)?;

@@ -69,6 +69,10 @@ pub fn select_resolution(interval_s: u32) -> Option<u32> {
 pub struct OpenCandles(BTreeMap<MarketId, [CandleRecord; RESOLUTIONS_S.len()]>);
 
 impl OpenCandles {
+    pub fn get_newest_start_s(&self) -> u64 {
+        self.0.values().map(|candles| candles[0].start_s).max().unwrap_or(0)
+    }
+
     pub fn find_candle(&self, market: MarketId, resolution_s: u32) -> Option<CandleRecord> {
         let index = RESOLUTIONS_S.iter().position(|size| *size == resolution_s)?;
         Some(self.0.get(&market)?[index])

@@ -3,11 +3,40 @@
 //! Batches settle in the order of their log times. A new book generation starts its log at the time
 //! of a later settlement block, so no bound exceeds the time of the last written block.
 
-use bexley_types::{MarketId, SECOND_US, Timestamp, client_protocol::LogPosition};
+use bexley_types::{BlockHeight, MarketId, SECOND_US, Timestamp, client_protocol::LogPosition};
+use fjall::{Keyspace, OwnedWriteBatch};
 
-use super::{BlockEntries, Index, IndexState};
+use super::{
+    BlockEntries, BlockRecord, Index, IndexError, IndexState, read_value, writes::encode_value,
+};
+
+const CLOSED_TIME_KEY: &str = "closed_time";
+
+/// Returns the stored time as an idle position, because its block can be above the checkpoint.
+pub(super) fn load_closed_position(metadata: &Keyspace) -> Result<Option<LogPosition>, IndexError> {
+    let stored = read_value(metadata, CLOSED_TIME_KEY)?;
+    Ok(stored.map(|(settlement_height, book_generation, log_time)| LogPosition {
+        settlement_height,
+        book_generation,
+        log_time,
+        log_height: BlockHeight(0),
+    }))
+}
 
 impl Index {
+    pub(super) fn insert_closed_time(&self, batch: &mut OwnedWriteBatch, block: &BlockRecord) {
+        let value = (block.height, block.book_generation, self.get_closed_time());
+        batch.insert(&self.metadata, CLOSED_TIME_KEY, encode_value(&value));
+    }
+
+    /// The newest candle gives a bound even if the index stores none.
+    pub(super) fn restore_closed_time(&self) {
+        let state = self.get_state();
+        let start_us = state.written.open_candles.get_newest_start_s().saturating_mul(SECOND_US);
+        self.raise_closed_time(Timestamp(start_us).min(state.written_clocks.0));
+        self.apply_idle_position();
+    }
+
     pub fn get_closed_time(&self) -> Timestamp {
         *self.closed_time.borrow()
     }

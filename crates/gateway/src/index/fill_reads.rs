@@ -91,9 +91,18 @@ impl Index {
         let mut runs = self.scan_runs(state, RunOwner::Market(id.market), height..=height);
         let Some((_, run)) = runs.next().transpose()? else { return Ok(None) };
         let mut reader = self.create_reader(state);
-        let index = find_partition(&mut reader, height, &run, |record| record.id < id)?;
-        let record = run.get(index).map(|(offset, _)| reader.read_record(height, *offset));
-        Ok(record.transpose()?.filter(|record| record.id == id))
+        let Some((first_offset, _)) = run.first() else { return Ok(None) };
+        let first_sequence = reader.read_record(height, *first_offset)?.id.fill_sequence;
+        // The IDs are consecutive, unless a dishonest matcher quorum repeated or skipped some.
+        let Some(index) = id.fill_sequence.checked_sub(first_sequence) else { return Ok(None) };
+        let expected = run.get(index as usize);
+        for (offset, _) in expected.into_iter().chain(&run) {
+            let record = reader.read_record(height, *offset)?;
+            if record.id == id {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
     }
 
     /// A cursor must be a final fill.

@@ -153,7 +153,12 @@ impl Index {
                 batch.insert(&self.funds, table.create_key(sequence), encode_value(&position));
             }
         }
-        Ok(batch.commit()?)
+        Ok(self.batches.commit_batch(batch)?)
+    }
+
+    pub fn count_withdrawals(&self) -> Result<u64, IndexError> {
+        let last = self.scan_table::<u64>(Table::Sequences(None), 0, u64::MAX).next_back();
+        Ok(last.transpose()?.map_or(0, |(sequence, _)| sequence))
     }
 
     /// A cursor is a `withdrawal_sequence`, of any asset.

@@ -22,12 +22,14 @@ mod writes;
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    error::Error,
     io,
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicU64},
     time::Instant,
 };
 
+use bexley_database::{BatchSequence, DatabaseError, ensure_database};
 use bexley_types::{
     AccountId, BlockHeight, BookGeneration, FillId, LedgerTime, MarketId, Timestamp,
     client_protocol::LogPosition,
@@ -55,11 +57,23 @@ const CHECKPOINT_KEY: &str = "checkpoint";
 const FILL_RUNS_KEYSPACE: &str = "fill_runs";
 const FILL_HEIGHTS_KEYSPACE: &str = "fill_heights";
 const RECEIPTS_KEYSPACE: &str = "receipts";
+const KEYSPACE_NAMES: [&str; 8] = [
+    FILL_RUNS_KEYSPACE,
+    FILL_HEIGHTS_KEYSPACE,
+    RECEIPTS_KEYSPACE,
+    "blocks",
+    "candles",
+    "transactions",
+    "funds",
+    "metadata",
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     #[error("{0}")]
     Storage(#[from] fjall::Error),
+    #[error("{0}")]
+    Database(#[from] DatabaseError),
     #[error("a value does not decode: {0}")]
     Encoding(#[from] postcard::Error),
     #[error("fill log: {0}")]
@@ -70,6 +84,16 @@ pub enum IndexError {
     InvalidCheckpoint { height: BlockHeight },
     #[error("withdrawal {sequence} has no record")]
     MissingWithdrawal { sequence: u64 },
+}
+
+impl IndexError {
+    /// Returns whether a system call failed, as on a full disk, so that the index may be intact.
+    pub fn is_io_failure(&self) -> bool {
+        let mut causes = std::iter::successors(self.source(), |&error| error.source());
+        causes.any(|error| {
+            error.is::<io::Error>() || matches!(error.downcast_ref(), Some(fjall::Error::Poisoned))
+        })
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -106,6 +130,7 @@ enum RunOwner {
 
 pub struct Index {
     database: Database,
+    batches: BatchSequence,
     fill_directory: PathBuf,
     /// `RunOwner` and height to `FillRun`.
     fill_runs: Keyspace,
@@ -144,14 +169,19 @@ impl Index {
     /// Fills are retained for at least `retention_hours` of block time, or forever if it is 0.
     pub fn open(directory: &Path, retention_hours: u32) -> Result<Self, IndexError> {
         let first_height = Arc::new(AtomicU64::new(0));
-        let database = open_database(&directory.join("keys"), first_height.clone())?;
+        let key_directory = directory.join("keys");
+        ensure_database(&key_directory)?;
+        let database = open_database(&key_directory, first_height.clone())?;
         let open_keyspace = |name| database.keyspace(name, create_keyspace_options);
+        let keyspaces = KEYSPACE_NAMES.into_iter().map(open_keyspace).collect::<Result<_, _>>()?;
+        let batches = BatchSequence::open(&key_directory, database.clone(), keyspaces)?;
         let metadata = open_keyspace("metadata")?;
         let written = Arc::new(read_checkpoint(&metadata)?);
         let blocks = open_keyspace("blocks")?;
         let last_block: Option<BlockRecord> = read_value(&blocks, written.height.0.to_be_bytes())?;
         let written_clocks = last_block.unwrap_or_default().get_clocks();
         let unindexed_height = transactions::load_unindexed_height(&metadata, written.height)?;
+        let idle_position = closing::load_closed_position(&metadata)?;
         let fill_directory = directory.join("fills");
         let index = Self {
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
@@ -165,10 +195,11 @@ impl Index {
             unindexed_transaction_height: unindexed_height.0.into(),
             closed_time: watch::Sender::default(),
             database,
+            batches,
             state: Mutex::new(IndexState {
                 written,
                 written_clocks,
-                idle_position: None,
+                idle_position,
                 staged: VecDeque::new(),
             }),
             day_cache: Mutex::default(),
@@ -184,6 +215,7 @@ impl Index {
         if unindexed_height.0 == 0 {
             index.number_withdrawals(&index.writer.lock())?;
         }
+        index.restore_closed_time();
         Ok(index)
     }
 

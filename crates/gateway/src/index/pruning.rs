@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use bexley_database::MARKER_PREFIX;
 use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
@@ -40,6 +41,9 @@ impl Factory for HeightFilter {
 
 impl CompactionFilter for HeightFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        if item.key().starts_with(&MARKER_PREFIX) {
+            return Ok(Verdict::Keep);
+        }
         let height = if self.is_height_in_key {
             Some(parse_run_height(item.key()).0)
         } else {

@@ -28,6 +28,10 @@ fn write_block(index: &Index) {
     index.write_staged_block().unwrap();
 }
 
+fn count_entries(keyspace: &Keyspace) -> usize {
+    keyspace.range(..bexley_database::MARKER_PREFIX).count()
+}
+
 #[test]
 fn compaction_removes_only_the_keys_of_pruned_blocks() {
     let directory = TempDir::new().unwrap();
@@ -43,8 +47,10 @@ fn compaction_removes_only_the_keys_of_pruned_blocks() {
     for (keyspace, expected_count) in expected_counts {
         keyspace.rotate_memtable_and_wait().unwrap();
         keyspace.major_compact().unwrap();
-        assert_eq!(keyspace.len().unwrap(), expected_count, "{:?}", keyspace.name());
+        assert_eq!(count_entries(keyspace), expected_count, "{:?}", keyspace.name());
     }
+    drop(index);
+    Index::open(directory.path(), 1).unwrap();
 }
 
 #[test]
@@ -53,7 +59,7 @@ fn a_rebuild_stores_no_fill_that_it_would_prune() {
     let [expected, rebuilt] = directories.each_ref().map(|it| Index::open(it.path(), 1).unwrap());
     rebuilt.set_newest_time(Timestamp(10 * 3_600 * SECOND_US));
     (0..8).for_each(|_| write_block(&rebuilt));
-    assert!(rebuilt.fill_runs.is_empty().unwrap());
+    assert_eq!(count_entries(&rebuilt.fill_runs), 0);
     drop(rebuilt);
     let rebuilt = Index::open(directories[1].path(), 1).unwrap();
     (0..2).for_each(|_| write_block(&rebuilt));

@@ -97,7 +97,7 @@ impl Index {
         let mut batch = self.database.batch();
         self.insert_transactions(&mut batch, records);
         batch.insert(&self.metadata, UNINDEXED_HEIGHT_KEY, encode_value(&unindexed_height));
-        batch.commit()?;
+        self.batches.commit_batch(batch)?;
         // No block is written between the numbering and the new height.
         let writer = self.writer.lock();
         if unindexed_height.0 == 0 {

@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley_types::{BlockHeight, FillId, Timestamp};
-use fjall::{OwnedWriteBatch, PersistMode};
+use bexley_types::{BlockHeight, FillId, Timestamp, client_protocol::MAX_BLOCK_AGE_US};
+use fjall::OwnedWriteBatch;
 use serde::Serialize;
 
 use super::{
@@ -41,11 +41,12 @@ impl Index {
         if writer.last_checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
             writer.fills.sync_records()?;
             batch.insert(&self.metadata, CHECKPOINT_KEY, encode_value(&checkpoint));
-            batch.commit()?;
+            self.batches.commit_batch(batch)?;
+            self.batches.sync_batches()?;
             writer.last_checkpoint_time = Instant::now();
             self.delete_fills_below(&writer, state.written.segments.get_first_height())?;
         } else {
-            batch.commit()?;
+            self.batches.commit_batch(batch)?;
         }
         let entries = &state.staged[0];
         if entries.transactions.iter().any(|record| record.funds.has_withdrawal())
@@ -68,7 +69,6 @@ impl Index {
         first_height: BlockHeight,
     ) -> Result<(), IndexError> {
         if first_height.0 > writer.first_height.load(Relaxed) {
-            self.database.persist(PersistMode::SyncData)?;
             writer.fills.remove_segments_below(first_height)?;
             writer.first_height.store(first_height.0, Relaxed);
         }
@@ -93,15 +93,22 @@ impl Index {
         }
         self.insert_fill_heights(batch, checkpoint, fills);
         for record in fills.iter().filter(|record| record.is_settled()) {
-            checkpoint.open_candles.add_fill(record, |resolution_s, candle| {
-                let key = create_candle_key(record.id.market, resolution_s, candle.start_s);
-                batch.insert(&self.candles, key, encode_value(candle));
-            });
+            // A candle in the future would absorb every later fill.
+            let is_ahead = record.log_time.get_us_since(block.timestamp) > MAX_BLOCK_AGE_US;
+            let log_time = if is_ahead { block.timestamp } else { record.log_time };
+            checkpoint.open_candles.add_fill(
+                &FillRecord { log_time, ..*record },
+                |resolution_s, candle| {
+                    let key = create_candle_key(record.id.market, resolution_s, candle.start_s);
+                    batch.insert(&self.candles, key, encode_value(candle));
+                },
+            );
         }
         for (&market, &sequence) in last_receipt_sequences {
             let key = create_receipt_key(market, sequence);
             batch.insert(&self.receipts, key, encode_value(&height));
         }
+        self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
         Ok(())
@@ -137,7 +144,12 @@ impl Index {
     ) {
         let mut last_sequences = BTreeMap::new();
         for FillRecord { id, .. } in records {
-            last_sequences.insert((id.market, id.book_generation), id.fill_sequence);
+            // A repeated ID keeps the height of its first occurrence.
+            let key = (id.market, id.book_generation);
+            let last = last_sequences.get(&key).or(checkpoint.last_fill_sequences.get(&key));
+            if last < Some(&id.fill_sequence) {
+                last_sequences.insert(key, id.fill_sequence);
+            }
         }
         for (&(market, book_generation), &fill_sequence) in &last_sequences {
             let key = create_fill_key(FillId { book_generation, market, fill_sequence });

@@ -28,12 +28,17 @@ pub struct ClusterState {
     pub events: broadcast::Sender<Event>,
     /// While it is false, the gateway misses events.
     pub is_publishing: bool,
+    /// If set, the members report it instead of the follower's status.
+    pub member_status: Option<NodeStatus>,
+    pub is_ready: bool,
+    /// If set, a relayed transaction succeeds in this block, which the follower lacks.
+    pub remote_execution_height: Option<BlockHeight>,
     pub staleness: Staleness,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
     /// The archives supply no block from this height on.
     pub archive_end_height: BlockHeight,
-    engine: MatchingEngine,
+    pub engine: MatchingEngine,
     log_header: BlockHeader,
     blocks: Vec<Arc<SettlementBlock>>,
     unsettled_batches: Vec<ReceiptBatch>,
@@ -49,6 +54,9 @@ impl MockCluster {
             chain,
             events: broadcast::Sender::new(1 << 16),
             is_publishing: true,
+            member_status: None,
+            is_ready: true,
+            remote_execution_height: None,
             staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
             archive_end_height: BlockHeight(u64::MAX),
@@ -115,7 +123,7 @@ impl ClusterState {
         self.commit_block(SECOND_US, &[]);
     }
 
-    fn publish_block(
+    pub fn publish_block(
         &mut self,
         elapsed_us: u64,
         transactions: &[Transaction],
@@ -186,7 +194,8 @@ impl ClusterState {
 
 impl Backend for MockCluster {
     fn probe_node(&self, _: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>> {
-        Box::pin(async { Some(self.get_status()) })
+        let status = self.lock().member_status.clone();
+        ready(status.or_else(|| Some(self.get_status()))).boxed()
     }
 
     fn get_genesis(&self) -> Arc<GenesisHeader> {
@@ -197,7 +206,7 @@ impl Backend for MockCluster {
         let state = self.lock();
         let (header, position) = (&state.chain.header, state.engine.get_position());
         NodeStatus {
-            is_ready: true,
+            is_ready: state.is_ready,
             matcher_epoch: state.log_header.epoch,
             book_generation: position.book_generation,
             settlement: ChainStatus {
@@ -249,6 +258,10 @@ impl Backend for MockCluster {
         &self,
         transaction: Transaction,
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
+        if let Some(height) = self.lock().remote_execution_height {
+            return ready(Ok(FinalTransaction { height, effect: TransactionEffect::Applied }))
+                .boxed();
+        }
         let block = self.lock().commit_block(0, &[transaction]);
         let height = block.get_header().height;
         ready(match block.get_transactions()[0].outcome.clone() {

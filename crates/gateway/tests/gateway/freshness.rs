@@ -11,7 +11,7 @@ const LOG_PATHS: &str =
     "markets/0/book markets/0/ticker tickers accounts/1/orders accounts/1/orders/1";
 const LEDGER_PATHS: &str = "assets markets epochs accounts/1 blocks blocks?after=1 markets/0/trades \
                             accounts/1/fills?after=start markets/0/candles?interval_s=60 fills/0-0-2";
-const IMMUTABLE_PATHS: &str = "status genesis validators blocks/2 blocks?before=2 fills/0-0-1 \
+const IMMUTABLE_PATHS: &str = "status genesis blocks/2 blocks?before=2 fills/0-0-1 \
                                fills/0-0-1/proof receipts/0/0 markets/0/trades?before=0-0-1";
 
 /// Fill 1 is settled, and fill 2 is certified.

@@ -1,6 +1,6 @@
 //! Candles and pages against a plain recomputation, across reopenings of the index.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, os::unix::fs::FileExt, thread, time::Duration};
 
 use bexley_gateway::index::*;
 use bexley_ledger::fixtures::create_fill;
@@ -230,4 +230,64 @@ fn refuses_a_checkpoint_that_has_blocks_but_no_segment() {
     drop((metadata, database));
     let error = Index::open(directory.path(), 0).err();
     assert!(matches!(error, Some(IndexError::InvalidCheckpoint { .. })), "{error:?}");
+}
+
+#[test]
+fn a_damaged_journal_is_reported_at_every_start() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    append_fills(&Index::open(directory.path(), 0).unwrap(), &fills[..100]);
+    // A start syncs the journal.
+    drop(Index::open(directory.path(), 0).unwrap());
+    let journal = fs::File::options().write(true).open(directory.path().join("keys/0.jnl"));
+    journal.unwrap().write_all_at(&[0; 4_096], 4_096).unwrap();
+    for _ in 0..2 {
+        let error = Index::open(directory.path(), 0).err().unwrap();
+        assert!(
+            error.to_string().contains("has lost batches") && !error.is_io_failure(),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn an_interrupted_creation_is_repeated() {
+    let directory = TempDir::new().unwrap();
+    let partial_directory = directory.path().join("keys.tmp");
+    fs::create_dir(&partial_directory).unwrap();
+    fs::write(partial_directory.join("0.jnl"), []).unwrap();
+    Index::open(directory.path(), 0).unwrap();
+    assert!(!partial_directory.exists());
+}
+
+#[test]
+fn a_repeated_fill_id_keeps_its_first_outcome() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let index = Index::open(directory.path(), 0).unwrap();
+    append_fills(&index, &[fills[0], fills[1], FillRecord { id: fills[0].id, ..fills[2] }]);
+    for record in &fills[..2] {
+        assert_eq!(index.find_fill(record.id).unwrap(), FillLookup::Final(*record));
+    }
+}
+
+#[test]
+fn a_fill_with_a_future_time_does_not_stop_the_candles() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let index = Index::open(directory.path(), 0).unwrap();
+    stage_fills(&index, &[fills[0], FillRecord { log_time: Timestamp(u64::MAX), ..fills[1] }]);
+    stage_fills(&index, &[fills[599]]);
+    (0..2).for_each(|_| index.write_staged_block().unwrap());
+    let candles = index.list_candles(MARKET, 1, 0..u64::MAX).unwrap();
+    assert_eq!(Vec::from_iter(candles.iter().map(|candle| candle.fill_count)), [2, 1]);
+}
+
+#[test]
+fn closed_candles_stay_closed_after_a_restart() {
+    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let index = Index::open(directory.path(), 0).unwrap();
+    // The next block writes a checkpoint.
+    thread::sleep(Duration::from_secs(1));
+    append_fills(&index, &fills[..1]);
+    drop(index);
+    let closed_time = Index::open(directory.path(), 0).unwrap().get_closed_time();
+    assert_eq!(closed_time.0 / SECOND_US, fills[0].log_time.0 / SECOND_US);
 }

@@ -1,6 +1,7 @@
 //! A gateway on real sockets, in front of a matching engine and a ledger without consensus.
 
 mod cluster;
+mod completeness;
 mod encoding;
 mod feeds;
 mod freshness;

@@ -21,7 +21,9 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
     let add_gauge = |name: &str, help: &str, value: u64| {
         registry.register(Gauge::new(prefix_name(name), help)).set(value as f64);
     };
-    let is_ready = status.is_ready && !context.status.get_staleness().is_any_stale();
+    let is_ready = status.is_ready
+        && !context.status.get_staleness().is_any_stale()
+        && context.status.is_index_synced();
     add_gauge("ready", "Whether the node has caught up, and has recent blocks", is_ready.into());
     add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());
     let pending_cost = context.router.get_pending_cost() as u64;

@@ -95,7 +95,7 @@ struct Health {
 
 async fn get_health(State(context): State<Arc<NodeContext>>) -> impl IntoResponse {
     let (mut status, staleness) = (context.status.get_status(), context.status.get_staleness());
-    status.is_ready &= !staleness.is_any_stale();
+    status.is_ready &= !staleness.is_any_stale() && context.status.is_index_synced();
     let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (code, Json(Health { status, staleness }))
 }

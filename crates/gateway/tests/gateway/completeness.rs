@@ -1,0 +1,141 @@
+//! An answer is right for the whole range that it claims, or is refused.
+
+use bexley_gateway::Backend;
+use bexley_types::*;
+use serde_json::json;
+
+use crate::harness::*;
+
+fn commit_withdrawal(gateway: &TestGateway) {
+    let (asset, amount) = (AssetId(0), Amount(1));
+    let operation = OwnerOperation::Withdraw { asset, amount, destination: "bank".into() };
+    let mut cluster = gateway.cluster.lock();
+    let transaction = cluster.chain.create_command(AccountId(SELLER), operation);
+    cluster.commit_block(0, &[transaction]);
+    drop(cluster);
+    gateway.settle_fills();
+}
+
+#[test]
+fn a_stale_settlement_chain_denies_nothing_while_the_log_advances() {
+    let gateway = TestGateway::start();
+    commit_withdrawal(&gateway);
+    gateway.cluster.lock().staleness.is_settlement_stale = true;
+    let paths = format!(
+        "transactions/{} withdrawals withdrawals/1 withdrawals/2 validators validators/handovers/0 \
+         fills/0-0-1 receipts/0/0 blocks/9 accounts/99 accounts/1/statement?to_us={}",
+        Digest::ZERO,
+        u64::MAX
+    );
+    for path in paths.split_whitespace() {
+        assert_eq!(gateway.call(&format!("/v1/{path}"), None, 503)["reason"], "stale");
+    }
+    gateway.get_json("/v1/withdrawals/1/proof");
+}
+
+#[test]
+fn a_backward_page_needs_every_item_before_its_cursor() {
+    let gateway = TestGateway::start();
+    commit_withdrawal(&gateway);
+    for (list, last_number) in [("withdrawals", 1), ("blocks", 3)] {
+        gateway.get_json(&format!("/v1/{list}?before={}", last_number + 1));
+        let path = format!("/v1/{list}?before={}", last_number + 2);
+        assert_eq!(gateway.call(&path, None, 400)["code"], "unknown_cursor");
+    }
+}
+
+#[test]
+fn an_index_that_stays_behind_the_follower_is_not_served() {
+    let gateway = TestGateway::start();
+    let mut socket = gateway.subscribe("trades:0", None);
+    gateway.cluster.lock().is_publishing = false;
+    gateway.cluster.lock().commit_block(0, &[]);
+    wait_until("it is not ready", || gateway.get_json("/v1/status")["is_ready"] == false);
+    assert_eq!(gateway.call("/v1/accounts/1/fills", None, 503)["code"], "syncing");
+    assert_eq!(socket.read_typed("error")["data"]["code"], "syncing");
+    gateway.cluster.lock().is_publishing = true;
+    gateway.settle_fills();
+}
+
+#[test]
+fn an_account_read_does_not_wait_for_a_stale_order_log() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().staleness.is_log_stale = true;
+    gateway.cluster.lock().publish_block(0, &[], &[]);
+    let account = gateway.get_json("/v1/accounts/1?min_height=2");
+    assert_eq!(json!([account["height"], account["log_settlement_height"]]), json!(["2", "1"]));
+}
+
+#[test]
+fn a_statement_refuses_a_period_in_another_unit() {
+    let gateway = TestGateway::start();
+    let time_us = gateway.cluster.lock().chain.header.timestamp.0;
+    for time in [time_us / 1_000_000, time_us / 1_000, time_us * 1_000] {
+        for name in ["from_us", "to_us"] {
+            gateway.call(&format!("/v1/accounts/1/statement?{name}={time}"), None, 400);
+        }
+    }
+}
+
+#[test]
+fn an_unfilled_ioc_does_not_hide_a_filled_order_after_the_retention() {
+    let gateway = TestGateway::start();
+    gateway.place_order(SELLER, Side::Sell, 100, 10);
+    let order =
+        NewOrder { time_in_force: TimeInForce::Ioc, ..gateway.create_order(Side::Buy, 100, 10) };
+    (0..2).for_each(|_| gateway.execute_actions(BUYER, [Action::Place(order)]));
+    gateway.settle_fills();
+    gateway.settle_fills_after(600 * SECOND_US);
+    // It waits until the order feeds have every block.
+    gateway.get_json("/v1/markets/0/book");
+    assert_eq!(gateway.get_json("/v1/accounts/2/orders/2")["order"]["filled_lots"], "10");
+}
+
+#[test]
+fn a_transaction_whose_key_the_follower_does_not_know_is_relayed() {
+    let gateway = TestGateway::start();
+    let (recipient, asset, amount) = (AccountId(BUYER), AssetId(0), Amount(1));
+    let operation = OwnerOperation::Transfer { recipient, asset, amount };
+    let mut transaction = gateway.cluster.lock().chain.create_command(AccountId(SELLER), operation);
+    let Transaction::Owner { command, .. } = &mut transaction else { unreachable!() };
+    command.account = AccountId(3);
+    gateway.cluster.lock().remote_execution_height = Some(BlockHeight(9));
+    assert_eq!(gateway.relay_value("/v1/transactions", &transaction, 200)["height"], "9");
+}
+
+#[test]
+fn a_fill_that_is_certified_during_a_rebuild_is_listed_after_it() {
+    let mut gateway = TestGateway::start();
+    gateway.cluster.lock().is_ready = false;
+    gateway.cluster.lock().staleness.is_settlement_stale = true;
+    gateway.replace_gateway(true);
+    gateway.make_trades(1);
+    gateway.get_json("/v1/markets/0/book");
+    gateway.cluster.lock().is_ready = true;
+    gateway.place_order(SELLER, Side::Sell, 100, 1);
+    wait_until("the fill is listed", || gateway.send_call("/v1/fills/0-0-1", None).0 == 200);
+}
+
+#[test]
+fn a_member_that_is_behind_is_not_listed_as_voting() {
+    let gateway = TestGateway::start();
+    let mut status = gateway.cluster.get_status();
+    status.settlement.is_voting = true;
+    gateway.cluster.lock().member_status = Some(status);
+    gateway.settle_fills_after(45 * SECOND_US);
+    wait_until("there is a report", || !gateway.get_json("/v1/members").is_null());
+    assert_eq!(gateway.get_json("/v1/members")["validators"][0]["state"], "syncing");
+}
+
+#[test]
+fn an_account_lists_an_asset_that_only_the_matchers_view_has() {
+    let gateway = TestGateway::start();
+    let (cluster, account) = (gateway.cluster.lock(), AccountId(SELLER));
+    let mut view = cluster.chain.get_account(account);
+    let expected = view.balances.remove(0);
+    let trading = cluster.engine.get_trading_account(account);
+    let position = cluster.engine.get_position();
+    let merged = bexley_api::Account::new((BlockHeight(0), &view), (position, trading.as_ref()));
+    let balance = &merged.balances[0];
+    assert_eq!((balance.asset, balance.locked.0), (expected.asset.0, expected.locked.0));
+}
