@@ -1,7 +1,8 @@
 // The gateway's REST API.
 
 export const RETRY_DELAY_MS = 1000;
-const READ_TIMEOUT_MS = 10_000;
+/** Above the gateway's timeout for an archive, so that its error arrives. */
+const READ_TIMEOUT_MS = 15_000;
 
 /** A failed call. `code` is undefined unless the gateway itself answered. */
 export class CallError extends Error {

@@ -151,7 +151,7 @@ export async function showCluster(stream) {
   });
   setInterval(() => {
     if (!members) return;
-    const isCurrent = health.isAdvancing("validators") && health.isAdvancing("stream");
+    const isCurrent = health.isAdvancing("validators") && health.isAdvancing("blocks");
     const block = isCurrent ? history.lastBlock : undefined;
     const certificate = block && { ...block, signers: new Set(listSigners(block.signer_bitmap)) };
     renderCommittee("Validators", members.validators, certificate);

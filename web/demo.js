@@ -1,6 +1,6 @@
 // Opens an account for a visitor of `bexley demo`, whose gateway publishes the issuer's key.
 
-import { CallError, RETRY_DELAY_MS, getJson, sleep, waitForJson } from "./api.js";
+import { CallError, RETRY_DELAY_MS, getErrorCode, sleep, waitForJson } from "./api.js";
 import { lockFunds } from "./funds.js";
 import { generateSeed, importSeed, signDeposit } from "./signing.js";
 import { submitTransaction } from "./transactions.js";
@@ -27,8 +27,18 @@ async function depositAsset(issuer, status, asset, ownerKey) {
   } catch (error) {
     if (!(error instanceof CallError && error.reason === "sequence_used")) throw error;
     await sleep(Math.random() * RETRY_DELAY_MS);
-    return depositAsset(issuer, status, (await getJson("assets"))[asset.asset], ownerKey);
+    return depositAsset(issuer, status, (await waitForJson("assets"))[asset.asset], ownerKey);
   }
+}
+
+/** A failed lock has no effect, so it is repeated.
+ * @param {import("./funds.js").Payment} payment @returns {Promise<void>} */
+function lockDeposit(payment) {
+  return lockFunds(payment, LOCK_DAYS).catch(async (error) => {
+    if (getErrorCode(error) === "transaction_failed") throw error;
+    await sleep(RETRY_DELAY_MS);
+    return lockDeposit(payment);
+  });
 }
 
 /** Returns the owner key of this browser's demo account, which it opens on the first call. The key
@@ -38,8 +48,18 @@ export async function getDemoSeed(issuerSeed) {
   /** @type {[Status, Asset[]]} */
   const [status, allAssets] = await Promise.all([waitForJson("status"), waitForJson("assets")]);
   const storageKey = `demo-seed-${status.chain_id}`;
-  const storedSeed = localStorage.getItem(storageKey);
-  if (storedSeed !== null) return storedSeed;
+  // Another tab would otherwise open a second account, and overwrite this one's key.
+  return navigator.locks.request(storageKey, async () => {
+    const seed =
+      localStorage.getItem(storageKey) ?? (await openAccount(issuerSeed, status, allAssets));
+    if (seed !== issuerSeed) localStorage.setItem(storageKey, seed);
+    return seed;
+  });
+}
+
+/** Returns the owner key of a new funded account.
+ * @param {string} issuerSeed @param {Status} status @param {Asset[]} allAssets */
+async function openAccount(issuerSeed, status, allAssets) {
   const seed = generateSeed();
   const [issuer, owner] = await Promise.all([issuerSeed, seed].map(importSeed));
   const assets = allAssets.filter(({ issuer_key }) => issuer_key === issuer.publicKey);
@@ -51,8 +71,7 @@ export async function getDemoSeed(issuerSeed) {
   const signer = { ...owner, account, isOwner: true };
   for (const asset of assets) {
     const atoms = (getDepositAtoms(asset) * LOCKED_PERCENT) / 100n;
-    await lockFunds({ signer, asset, atoms, onRetry: ignoreRetry }, LOCK_DAYS);
+    await lockDeposit({ signer, asset, atoms, onRetry: ignoreRetry });
   }
-  localStorage.setItem(storageKey, seed);
   return seed;
 }

@@ -10,6 +10,18 @@ const ROW_COUNT = 60;
 /** While the table is held, the statuses of its rows stay current for this many later fills. */
 const MAX_HELD_FILL_COUNT = 2000;
 
+/** The last fills that this tab saw as certified, because a gateway keeps no void fill.
+ * @type {Map<string, Fill>} */
+export const certifiedFills = new Map();
+
+/** @param {Fill} fill */
+export function recordFill(fill) {
+  if (fill.height === null) certifiedFills.set(fill.id, fill);
+  else certifiedFills.delete(fill.id);
+  const [oldestId] = certifiedFills.keys();
+  if (certifiedFills.size > MAX_HELD_FILL_COUNT) certifiedFills.delete(oldestId);
+}
+
 /** @typedef {Record<string, (fill: Fill, market: Market) => Node | string>} Columns By heading. */
 
 /** @type {Columns} */
@@ -89,6 +101,7 @@ export async function showFills({ stream, catalog, signal }, { table, path, topi
   const addFill = (fill) => {
     if (fill.status === "certified" && fills.has(fill.id)) return;
     fills.set(fill.id, fill);
+    recordFill(fill);
     // A background tab does not render.
     if (fills.size > 2 * MAX_HELD_FILL_COUNT) removeOldFills();
     scheduleRender();

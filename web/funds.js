@@ -5,9 +5,15 @@ import { getErrorMessage, getJson, waitForJson } from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { rewordError } from "./messages.js";
 import { RETRY_TEXT, reportOutcome } from "./outcomes.js";
+import { STALE_AFTER_MS } from "./polling.js";
 import { submitAction } from "./requests.js";
 import { encodeLock, encodeUnlock, encodeWithdrawal } from "./signing.js";
-import { submitOwnerCommand } from "./transactions.js";
+import {
+  findPendingCommand,
+  resolveCommand,
+  sentTransactions,
+  submitOwnerCommand,
+} from "./transactions.js";
 import { Unit, formatAmount } from "./units.js";
 
 const DAY_US = 86_400_000_000n;
@@ -23,7 +29,8 @@ export async function lockFunds({ signer, asset, atoms, onRetry }, dayCount) {
   /** @param {Status} status */
   const createOperation = (status) =>
     encodeLock(asset.asset, atoms, BigInt(status.ledger_clock_us) + dayCount * DAY_US);
-  const { height } = await submitOwnerCommand(signer, createOperation, onRetry);
+  const description = `lock ${formatAmount(atoms, asset)}`;
+  const { height } = await submitOwnerCommand(signer, createOperation, onRetry, description);
   // The lock is final even if trading is stalled.
   await getJson(`accounts/${signer.account}?min_height=${height}`).catch(console.warn);
 }
@@ -31,13 +38,36 @@ export async function lockFunds({ signer, asset, atoms, onRetry }, dayCount) {
 /** Returns once the unlock's receipt has settled.
  * @param {Payment} payment @param {string} subject */
 async function unlockFunds({ signer, asset, atoms, onRetry }, subject) {
-  const { result } = await submitAction(signer, encodeUnlock(asset.asset, atoms), 0n, onRetry);
+  const { result, lookup } = await submitAction(
+    signer,
+    encodeUnlock(asset.asset, atoms),
+    undefined,
+    onRetry,
+  );
+  if (lookup?.isComplete) throw new Error(`Not unlocked: ${subject}`);
   if (!result) throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
+  const timer = setTimeout(onRetry, STALE_AFTER_MS);
   const receipt = await waitForJson(`receipts/${UNLOCK_MARKET}/${result.receipt_sequence}`);
+  clearTimeout(timer);
   // A forced closure voids a receipt, and a later one takes its sequence.
   const { account, amount } = receipt.unlock;
   if (receipt.status !== "settled" || account !== signer.account || BigInt(amount) !== atoms)
     throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
+}
+
+/** Reports the outcome of a lock or a withdrawal from before a reload, or from another tab.
+ * @param {number} account */
+export async function resumePendingCommand(account) {
+  const command = findPendingCommand(await waitForJson("status"), account);
+  if (!command || sentTransactions.has(command.transaction)) return;
+  await reportOutcome(async (showProgress) => {
+    const onRetry = () => showProgress(`${RETRY_TEXT}: ${command.description}`);
+    onRetry();
+    const { height } = await resolveCommand(command, onRetry).catch((error) => {
+      throw new Error(`Refused: ${command.description} (${getErrorMessage(error)})`);
+    });
+    return `Executed: ${command.description}, in block ${height}`;
+  }, true);
 }
 
 /** Each validates the form, and returns the function that executes the operation.
@@ -58,7 +88,8 @@ const OPERATIONS = {
       throw new Error(`the destination must have 1 to ${MAX_DESTINATION_BYTES} bytes`);
     const createOperation = () => encodeWithdrawal(asset.asset, atoms, destination);
     return async () => {
-      const { height } = await submitOwnerCommand(signer, createOperation, onRetry);
+      const description = `withdraw ${subject} to ${destination}`;
+      const { height } = await submitOwnerCommand(signer, createOperation, onRetry, description);
       return `Withdrew ${subject} to ${destination}, in block ${height}`;
     };
   },
@@ -74,6 +105,8 @@ export class FundsDialog {
   #signer;
   #operation = "";
   #isBusy = false;
+  /** Aborts the read for All, whose late result would replace a newer amount. */
+  #readController = new AbortController();
 
   /** @param {Catalog} catalog */
   constructor(catalog) {
@@ -81,11 +114,14 @@ export class FundsDialog {
     for (const button of this.#buttons) button.onclick = () => this.#openDialog(button);
     ignoreRepeatedInput(this.#form, "button");
     getElement("funds-all").onclick = () => this.#selectAll().catch(this.#showError);
+    this.#form.oninput = ({ target }) => {
+      if (target === getElement("funds-amount")) this.#readController.abort();
+    };
     this.#form.onsubmit = (event) => {
       event.preventDefault();
       if (this.#dialog.open) this.#submitForm().catch(this.#showError);
     };
-    // After a reload, nothing would tell whether a withdrawal has executed.
+    // After a reload, nothing would tell whether an unlock has executed.
     addEventListener("beforeunload", (event) => this.#isBusy && event.preventDefault());
   }
 
@@ -113,6 +149,7 @@ export class FundsDialog {
       createElement("option", { value: String(asset) }, symbol),
     );
     getElement("funds-asset").replaceChildren(...options);
+    this.#readController.abort();
     this.#form.reset();
     this.#showError("");
     getElement("funds-title").textContent = getElement("funds-submit").textContent = textContent;
@@ -124,8 +161,12 @@ export class FundsDialog {
   }
 
   async #selectAll() {
+    this.#readController.abort();
+    const { signal } = (this.#readController = new AbortController());
+    getField(this.#form.id, "amount").value = "";
     /** @type {Account} */
     const { balances } = await getJson(`accounts/${this.#signer?.account}`);
+    if (signal.aborted) return;
     const asset = this.#getAsset();
     const balance = balances.find((balance) => balance.asset === asset.asset);
     const atoms =
@@ -157,5 +198,6 @@ export class FundsDialog {
     });
     this.#isBusy = false;
     this.#renderButtons();
+    await resumePendingCommand(signer.account);
   }
 }

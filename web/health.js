@@ -14,6 +14,7 @@ export class Health {
     gateway: -Infinity,
     matchers: -Infinity,
     validators: -Infinity,
+    blocks: -Infinity,
     stream: -Infinity,
   };
   /** The height of an earlier status, which the stream must reach to count as progress. */
@@ -33,13 +34,14 @@ export class Health {
     if (BigInt(status.log_height) > BigInt(previous.log_height)) this.#progressMs.matchers = nowMs;
     if (BigInt(status.height) > BigInt(previous.height)) this.#progressMs.validators = nowMs;
     const hasCaughtUp = streamedBlock && BigInt(streamedBlock.height) >= this.#targetHeight;
-    if (hasCaughtUp && this.#stream.isSubscribed) {
-      this.#progressMs.stream = nowMs;
+    if (hasCaughtUp) {
+      this.#progressMs.blocks = nowMs;
+      if (this.#stream.isSubscribed) this.#progressMs.stream = nowMs;
       this.#targetHeight = BigInt(status.height);
     }
   }
 
-  /** @param {"gateway" | "matchers" | "validators" | "stream"} source */
+  /** @param {"gateway" | "matchers" | "validators" | "blocks" | "stream"} source */
   isAdvancing(source) {
     return performance.now() - this.#progressMs[source] < STALE_AFTER_MS;
   }

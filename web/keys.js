@@ -12,12 +12,12 @@ const ACCOUNT_STORAGE_KEY = "account";
 
 /** Without `accountText`, `seed` must be an owner key.
  * @param {string} seed @param {string} accountText @returns {Promise<Signer>} */
-async function createSigner(seed, accountText) {
+async function createSigner(seed, accountText, readJson = getJson) {
   if (!/^\d*$/.test(accountText)) throw new Error("the account is not a number");
   const keys = await importSeed(seed);
   const path = accountText ? `accounts/${accountText}` : `owners/${keys.publicKey}`;
   /** @type {Account} */
-  const { account, owner_key, trading_keys } = await getJson(path).catch((error) => {
+  const { account, owner_key, trading_keys } = await readJson(path).catch((error) => {
     if (accountText || getErrorCode(error) !== "not_found") throw error;
     throw new Error("this key owns no account; for a trading key, also enter its account");
   });
@@ -45,7 +45,11 @@ export async function manageKeys(onChange) {
       const loadIndex = ++loadCount;
       onChange();
       if (isDemo) showProgress("Opening your demo account");
-      const signer = await createSigner(await getSeed(), accountText);
+      const signer = await createSigner(
+        await getSeed(),
+        accountText,
+        isDemo ? waitForJson : getJson,
+      );
       if (loadIndex !== loadCount) return "";
       for (const storage of [sessionStorage, localStorage]) {
         if (isDemo) storage.removeItem(ACCOUNT_STORAGE_KEY);

@@ -4,6 +4,10 @@ import { formatAmount } from "./units.js";
 
 const PPM = 1_000_000n;
 
+/** Returns whether the fill has ended without moving funds.
+ * @param {Fill} fill */
+export const hasFailed = ({ status }) => status !== "settled" && status !== "certified";
+
 /** Returns the amounts as text. A negative fee is a rebate.
  * @param {Fill} fill @param {Market} market @param {"maker" | "taker"} role */
 export function describeLeg(fill, market, role) {
@@ -19,8 +23,9 @@ export function describeLeg(fill, market, role) {
     side: isBuyer ? "buy" : "sell",
     paid: formatAmount(paid.atoms, paid.asset),
     received: formatAmount(received.atoms, received.asset),
-    fee:
-      rate < 0n
+    fee: hasFailed(fill)
+      ? "none"
+      : rate < 0n
         ? `-${formatAmount((paid.atoms * -rate) / PPM, paid.asset)}`
         : formatAmount((received.atoms * rate + PPM - 1n) / PPM, received.asset),
   };

@@ -5,7 +5,7 @@ import { Catalog } from "./catalog.js";
 import { showCluster } from "./cluster.js";
 import { createElement, getElement } from "./dom.js";
 import { startExplorer } from "./explorer.js";
-import { FundsDialog } from "./funds.js";
+import { FundsDialog, resumePendingCommand } from "./funds.js";
 import { manageKeys } from "./keys.js";
 import { showMarket } from "./market.js";
 import { OpenOrders } from "./orders.js";
@@ -17,11 +17,9 @@ import { Ticket } from "./ticket.js";
 const CATALOG_INTERVAL_MS = 3000;
 const MARKET_STORAGE_KEY = "market";
 
-const [stream, catalog, ticket] = [new Stream(), new Catalog(), new Ticket()];
-const [funds, sources] = [
-  new FundsDialog(catalog),
-  { stream, catalog, openOrders: new OpenOrders() },
-];
+const [stream, catalog, openOrders] = [new Stream(), new Catalog(), new OpenOrders()];
+const [ticket, funds] = [new Ticket(openOrders), new FundsDialog(catalog)];
+const sources = { stream, catalog, openOrders };
 const marketMenu = /** @type {HTMLSelectElement} */ (getElement("market"));
 let [marketController, accountController] = [new AbortController(), new AbortController()];
 
@@ -54,6 +52,7 @@ function selectAccount(account, signer, isDemo) {
   funds.setSigner(signer);
   clearAccount();
   if (account === undefined) return;
+  resumePendingCommand(account);
   const note = isDemo ? ", demo" : signer ? "" : ", read-only";
   getElement("account-name").textContent = `Account ${account}${note}`;
   showAccount({ ...sources, signal: accountController.signal }, account, signer);

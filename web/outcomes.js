@@ -18,11 +18,12 @@ function renderOutcomes() {
   });
 }
 
-/** Shows the text that `run` returns, or its error. It removes the finished operations' lines.
+/** Shows the text that `run` returns, or its error. It removes the finished operations' lines,
+ * unless `keepsLines` is true.
  * @param {(showProgress: (text: string) => void) => Promise<string>} run */
-export async function reportOutcome(run) {
+export async function reportOutcome(run, keepsLines = false) {
   const outcome = { text: "", isPending: true, isFailure: false };
-  outcomes = [...outcomes.filter(({ isPending }) => isPending), outcome];
+  outcomes = [...outcomes.filter(({ isPending }) => isPending || keepsLines), outcome];
   /** @param {string} text */
   const showText = (text) => {
     outcome.text = text;

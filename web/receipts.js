@@ -1,6 +1,6 @@
 // The explorer's pages of a fill and of a receipt: what the matchers' certificate binds.
 
-import { getErrorCode, getJson } from "./api.js";
+import { getErrorCode, getErrorMessage, getJson } from "./api.js";
 import {
   createElement,
   createFieldList,
@@ -9,7 +9,8 @@ import {
   createTable,
   renderMembers,
 } from "./dom.js";
-import { describeLeg } from "./legs.js";
+import { certifiedFills, recordFill } from "./fills.js";
+import { describeLeg, hasFailed } from "./legs.js";
 import { convertLedgerTime, formatAmount, formatExactTime } from "./units.js";
 
 /** The object URL of the last proof. */
@@ -36,7 +37,10 @@ function createLegTable(fills, market) {
     ]);
   };
   const rows = fills.flatMap((fill) => [createLegRow(fill, "taker"), createLegRow(fill, "maker")]);
-  return createTable(["Fill", "Account", "Role", "Price", "Pays", "Gets", "Less a fee of"], rows);
+  const amountHeadings = fills.some(hasFailed)
+    ? ["Did not pay", "Did not get", "Fee"]
+    : ["Pays", "Gets", "Less a fee of"];
+  return createTable(["Fill", "Account", "Role", "Price", ...amountHeadings], rows);
 }
 
 /** @param {Catalog} catalog @param {number} market */
@@ -73,6 +77,7 @@ export async function loadReceipt({ catalog, signal }, market, sequence) {
   const margin = `${Math.abs(marginS).toFixed(1)} s ${marginS < 0 ? "before" : "after"} that block`;
   const summary = createFieldList({
     Status: [receipt.status, receipt.rejection_reason].filter(Boolean).join(": "),
+    ...(receipt.status !== "settled" && { Effect: "Nothing was paid." }),
     Market: marketName,
     Receipt: createLink(`receipts/${market}/${sequence}`, `${market}/${sequence}`),
     ...(receipt.fills[0] && { Matched: formatExactTime(receipt.fills[0].time_us) }),
@@ -95,26 +100,52 @@ export async function loadReceipt({ catalog, signal }, market, sequence) {
   return { content: [summary, body, certificate], isFinal: true };
 }
 
+/** Returns the proof with the validator handovers from genesis to its block.
+ * @param {string} fillId @param {AbortSignal} signal */
+async function fetchProofFile(fillId, signal) {
+  const fill = (await getJson(`fills/${fillId}/proof`, signal)).json;
+  const [epoch, handovers] = [Number(fill.block.header.epoch), /** @type {unknown[]} */ ([])];
+  while (handovers.length < epoch) {
+    /** @type {{json: unknown}[]} */
+    const page = await getJson(`validators/handovers/${handovers.length}`, signal);
+    if (page.length === 0) throw new Error(`the gateway lacks validator epoch ${epoch}`);
+    handovers.push(...page.map(({ json }) => json));
+  }
+  return new Blob([JSON.stringify({ fill, validator_handovers: handovers.slice(0, epoch) })]);
+}
+
 /** @type {RecordLoader} */
 export async function loadFill(context, fillId) {
   const { catalog, signal } = context;
   /** @type {Fill | undefined} */
   const fill = await getJson(`fills/${fillId}`, signal).catch((error) => {
     if (getErrorCode(error) !== "fill_void") throw error;
+    const certified = certifiedFills.get(fillId);
+    return certified && { ...certified, status: "void" };
   });
-  if (!fill) return { content: [createFieldList({ Status: "void" })], isFinal: true };
+  if (!fill) {
+    const Status = "not found: no such fill became final. If it was certified, it is void";
+    return { content: [createFieldList({ Status })], isFinal: true };
+  }
+  recordFill(fill);
   if (fill.height === null) {
+    const isFinal = fill.status === "void";
     const market = await findMarket(catalog, fill.market);
-    const summary = createFieldList({ Status: `${fill.status}, not final`, Market: market.symbol });
-    return { content: [summary, createLegTable([fill], market)], isFinal: false };
+    const summary = createFieldList({
+      Status: isFinal ? "void: nothing was paid" : "certified, not final",
+      Market: market.symbol,
+    });
+    return { content: [summary, createLegTable([fill], market)], isFinal };
   }
   const [{ content }, proof] = await Promise.all([
     loadReceipt(context, String(fill.market), fill.receipt_sequence),
-    getJson(`fills/${fillId}/proof`, signal),
+    fetchProofFile(fillId, signal).catch(getErrorMessage),
   ]);
   signal.throwIfAborted();
+  if (typeof proof === "string")
+    return { content: [...content, createFieldList({ "No proof yet": proof })], isFinal: false };
   URL.revokeObjectURL(proofUrl);
-  proofUrl = URL.createObjectURL(new Blob([JSON.stringify({ fill: proof.json })]));
+  proofUrl = URL.createObjectURL(proof);
   const properties = { id: "receipt-proof", href: proofUrl, download: `fill-${fillId}.json` };
   const link = createElement("a", properties, "Download the proof, for bexley proof verify");
   return { content: [...content, createElement("p", {}, link)], isFinal: true };

@@ -34,8 +34,9 @@ async function lookUpOrder(path, expiresAtUs, bookGeneration) {
 
 /** Returns the action's `result`. If no ack arrives before the request expires, it returns a
  * `lookup` of the order `clientOrderId` instead, with the first `refusal` of a retry. It throws
- * only if the action did not execute.
- * @param {Signer} signer @param {number[]} action @param {bigint} clientOrderId
+ * only if the action did not execute. An action without an order is sent until the matchers report
+ * its expiry, so that `lookup.isComplete` means that it did not execute.
+ * @param {Signer} signer @param {number[]} action @param {bigint | undefined} clientOrderId
  * @param {() => void} onRetry Called while the outcome is unknown. */
 export async function submitAction(signer, action, clientOrderId, onRetry) {
   /** @type {Status} */
@@ -47,8 +48,8 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
   const expiresAtUs = BigInt(nowUs) + BigInt(1000 * REQUEST_LIFETIME_MS);
   const expiresAtMs = performance.now() + REQUEST_LIFETIME_MS;
   const signedRequest = await signRequest(signer, status, expiresAtUs, action);
-  const orderPath = `accounts/${signer.account}/orders/${clientOrderId}`;
-  let refusal = "";
+  const orderPath = `accounts/${signer.account}/orders/${clientOrderId ?? 0}`;
+  let [refusal, isExpired] = ["", false];
   // The matchers execute the same bytes at most once, and answer a retry with the first result.
   for (let isFirstAttempt = true; ; isFirstAttempt = false) {
     const timeout = AbortSignal.timeout(RELAY_TIMEOUT_MS);
@@ -56,6 +57,7 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
       if (!REFUSAL_CODES.includes(getErrorCode(error) ?? "")) return;
       // The refusal of a later copy says nothing about an earlier one.
       if (isFirstAttempt) throw error;
+      isExpired ||= error.reason === "expired";
       refusal ||= ` (${getErrorMessage(error)})`;
     });
     const result = ack?.results?.[0];
@@ -66,7 +68,8 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
       const lookup = await lookUpOrder(orderPath, expiresAtUs, status.book_generation).catch(
         console.warn,
       );
-      if (lookup) return { lookup, refusal };
+      const isConclusive = clientOrderId !== undefined || isExpired || !lookup?.isComplete;
+      if (lookup && isConclusive) return { lookup, refusal };
     }
     await sleep(RETRY_DELAY_MS);
   }

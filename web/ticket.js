@@ -16,17 +16,20 @@ export class Ticket {
   #market;
   #isBusy = false;
 
-  constructor() {
+  /** @param {import("./orders.js").OpenOrders} openOrders */
+  constructor(openOrders) {
     const form = getElement("ticket");
     ignoreRepeatedInput(form, "#submit");
     form.oninput = () => this.#renderEstimate();
+    // The browser reports an empty field without a `submit` event.
+    form.addEventListener("invalid", () => reportOutcome(async () => ""), { capture: true });
     form.onsubmit = async (event) => {
       event.preventDefault();
       const [signer, market] = [this.#signer, this.#market];
       if (this.#isBusy || !signer || !market) return;
       this.#setBusy(true);
       const placement = reportOutcome((showProgress) =>
-        placeOrder(signer, market, showProgress).catch(rewordError({ market })),
+        placeOrder(signer, market, openOrders.list, showProgress).catch(rewordError({ market })),
       );
       await Promise.all([placement, sleep(DOUBLE_CLICK_MS)]);
       this.#setBusy(false);
@@ -90,8 +93,9 @@ function parseTerms({ tick, lot }) {
   };
 }
 
-/** @param {Signer} signer @param {Market} listing @param {(text: string) => void} showProgress */
-async function placeOrder(signer, listing, showProgress) {
+/** @param {Signer} signer @param {Market} listing @param {Order[]} restingOrders
+ * @param {(text: string) => void} showProgress */
+async function placeOrder(signer, listing, restingOrders, showProgress) {
   const { market, symbol, tick, lot } = listing;
   const [side, timeInForce] = ["side", "timeInForce"].map((name) => getField("ticket", name).value);
   const { priceTicks, quantityLots } = parseTerms(listing);
@@ -118,7 +122,19 @@ async function placeOrder(signer, listing, showProgress) {
   const [filled, resting] = [order.filled_lots, order.resting_lots].map((lots) =>
     lot.formatCount(lots),
   );
-  return `Accepted: ${filled} filled, ${resting} resting (${subject})`;
+  /** @param {Order} own */
+  const isCrossed = (own) =>
+    own.market === market &&
+    own.side !== side &&
+    (side === "buy"
+      ? BigInt(own.price_ticks) <= priceTicks
+      : BigInt(own.price_ticks) >= priceTicks);
+  const note = restingOrders.some(isCrossed)
+    ? ". It cancelled each of your own orders that it reached"
+    : "";
+  if (order.filled_lots === "0" && order.resting_lots === "0")
+    return `Not filled: ${subject} traded nothing, and is not open${note}`;
+  return `Accepted: ${filled} filled, ${resting} resting (${subject})${note}`;
 }
 
 /** @param {Signer} signer @param {Order} order @param {string} subject */

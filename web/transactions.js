@@ -4,6 +4,7 @@ import { RETRY_DELAY_MS, getErrorCode, getJson, relayBytes, sleep } from "./api.
 import { encodeExpiry, signOwnerCommand } from "./signing.js";
 
 const RELAY_TIMEOUT_MS = 10_000;
+const SYNC_TIMEOUT_MS = 10_000;
 const COMMAND_LIFETIME_US = 3_600_000_000n;
 const FIRST_RULES_VERSION_WITH_EXPIRY = 2;
 /** The codes with which the gateway reports that it did not relay this copy. */
@@ -11,12 +12,15 @@ const REFUSAL_CODES = ["invalid_argument", "rate_limited"];
 
 /** The block of this page's last transaction. An older account could have a nonce that is used. */
 let lastHeight = 0n;
+/** The commands whose outcomes this tab reports.
+ * @type {Set<string>} */
+export const sentTransactions = new Set();
 
 /** It throws only if the transaction has no effect.
  * @param {string} transaction @param {() => void} onRetry Called while the outcome is unknown.
  * @returns {Promise<{height: Uint64, account: number | null}>} */
-export async function submitTransaction(transaction, onRetry) {
-  for (let isFirstAttempt = true; ; isFirstAttempt = false) {
+export async function submitTransaction(transaction, onRetry, isNew = true) {
+  for (let isFirstAttempt = isNew; ; isFirstAttempt = false) {
     try {
       const timeout = AbortSignal.timeout(RELAY_TIMEOUT_MS);
       const result = await relayBytes("transactions", transaction, timeout);
@@ -32,13 +36,42 @@ export async function submitTransaction(transaction, onRetry) {
   }
 }
 
+/** @param {Status} status @param {number} account */
+const getStorageKey = (status, account) => `pending-command-${status.chain_id}-${account}`;
+
+/** Returns the account's command without an outcome, from before a reload or from another tab.
+ * @param {Status} status @param {number} account @returns {PendingCommand | null} */
+export const findPendingCommand = (status, account) =>
+  JSON.parse(localStorage.getItem(getStorageKey(status, account)) ?? "null");
+
+/** Sends a stored command, and deletes it once it has an outcome.
+ * @param {PendingCommand} command @param {() => void} onRetry */
+export function resolveCommand(command, onRetry, isNew = false) {
+  const { storageKey, transaction } = command;
+  sentTransactions.add(transaction);
+  return submitTransaction(transaction, onRetry, isNew).finally(() => {
+    if (localStorage.getItem(storageKey) === JSON.stringify(command))
+      localStorage.removeItem(storageKey);
+  });
+}
+
+/** The gateway answers `syncing` from when the matchers stop until it finds their log stale.
+ * @param {string} path @returns {Promise<any>} */
+function getSyncedJson(path, deadlineMs = performance.now() + SYNC_TIMEOUT_MS) {
+  return getJson(path).catch(async (error) => {
+    if (getErrorCode(error) !== "syncing" || performance.now() > deadlineMs) throw error;
+    await sleep(RETRY_DELAY_MS);
+    return getSyncedJson(path, deadlineMs);
+  });
+}
+
 /** Signs the operation that `createOperation` encodes, with the account's next nonce.
  * @param {Signer} signer @param {(status: Status) => number[]} createOperation
- * @param {() => void} onRetry */
-export async function submitOwnerCommand(signer, createOperation, onRetry) {
+ * @param {() => void} onRetry @param {string} description Names it after a reload. */
+export async function submitOwnerCommand(signer, createOperation, onRetry, description) {
   const paths = ["status", "rules", `accounts/${signer.account}?min_height=${lastHeight}`];
   const [status, { rules_version }, { next_nonce }] = await Promise.all(
-    paths.map((path) => getJson(path)),
+    paths.map((path) => getSyncedJson(path)),
   ).catch((error) => {
     throw new Error(`Not sent: ${error.message}`);
   });
@@ -46,5 +79,11 @@ export async function submitOwnerCommand(signer, createOperation, onRetry) {
   const expiry = rules_version < FIRST_RULES_VERSION_WITH_EXPIRY ? [] : encodeExpiry(expiresAtUs);
   const operation = [...expiry, ...createOperation(status)];
   const transaction = await signOwnerCommand(signer, status, next_nonce, operation);
-  return submitTransaction(transaction, onRetry);
+  const command = { storageKey: getStorageKey(status, signer.account), transaction, description };
+  await navigator.locks.request(command.storageKey, () => {
+    if (findPendingCommand(status, signer.account))
+      throw new Error(`Not sent: ${description}, because an earlier operation had no confirmation`);
+    localStorage.setItem(command.storageKey, JSON.stringify(command));
+  });
+  return resolveCommand(command, onRetry, true);
 }

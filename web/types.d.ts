@@ -152,6 +152,13 @@ interface Signer extends KeyPair {
   isOwner: boolean;
 }
 
+/** A signed lock or withdrawal, which the browser stores until it has an outcome. */
+interface PendingCommand {
+  storageKey: string;
+  transaction: string;
+  description: string;
+}
+
 interface RecordContext {
   catalog: Catalog;
   signal: AbortSignal;

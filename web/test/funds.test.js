@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Cluster, RESPONSE_FAULTS, sendBadGateway } from "./support.js";
+import { Cluster, RESPONSE_FAULTS, holdResponses, sendBadGateway } from "./support.js";
 
 const RELAY = /v1\/transactions$/;
 const cluster = new Cluster();
@@ -112,4 +112,75 @@ test("a trading key moves no funds, and gets the market's limits in units", asyn
   await tab.waitForText("#ticket-result", "an order must be worth at least 2.5 USD");
   await tab.placeOrder("200");
   await tab.waitForText("#ticket-result", /the limit is now \d+\.\d{3} USD/);
+});
+
+test("reports a withdrawal that had no outcome before a reload", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  await page.route(RELAY, (route) =>
+    route
+      .fetch()
+      .then(() => route.abort())
+      .catch(() => {}),
+  );
+  await tab.moveFunds("Withdraw", { amount: "30", destination: "bank" });
+  await tab.waitForText("#ticket-result", "may have executed");
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.reload();
+  await tab.waitForText("#ticket-result", /may have executed.*withdraw 30 USD to bank/);
+  await tab.loadKey(trader);
+  await tab.moveFunds("Withdraw", { amount: "30", destination: "bank" });
+  await tab.waitForText("#ticket-result", "an earlier operation had no confirmation");
+  await page.unroute(RELAY);
+  await tab.waitForText("#ticket-result", "Executed: withdraw 30 USD to bank");
+  assert.equal(getAvailableAtoms(trader), "70000000");
+});
+
+test("a late balance for All does not replace a typed amount", async (context) => {
+  const { trader, tab, page } = await openOwnerTab(context);
+  const accountPattern = /accounts\/\d+$/;
+  const { release } = await holdResponses(page, accountPattern);
+  await page.click("button[value=withdraw]");
+  await page.click("#funds-all");
+  await page.fill("#funds-amount", "25");
+  await page.fill("[name=destination]", "bank");
+  release();
+  await tab.waitForPolls(accountPattern);
+  await page.click("#funds-submit");
+  await tab.waitForText("#ticket-result", "Withdrew");
+  assert.equal(getAvailableAtoms(trader), "75000000");
+});
+
+test("withdraws twice without the matchers, and keeps the validators lit", async (context) => {
+  const { tab, page } = await openOwnerTab(context);
+  await cluster.runWhilePaused("matcher", async () => {
+    for (const destination of ["first", "second"]) {
+      await tab.moveFunds("Withdraw", { amount: "1", destination });
+      await tab.waitForText("#ticket-result", `Withdrew 1 USD to ${destination}`);
+    }
+    await tab.waitForPolls(/v1\/status/, 16);
+    await page.locator("#validators .signer").first().waitFor();
+  });
+  await tab.waitForState("live");
+});
+
+test("learns the outcome of an unlock after its request has expired", async (context) => {
+  const { tab, page } = await openOwnerTab(context);
+  await tab.moveFunds("Lock", { amount: "10" });
+  await tab.waitForText("#ticket-result", "Locked 10 USD");
+  await cluster.waitForMatchers();
+  for (const [isDelivered, expectedText] of [
+    [true, "Unlocked 1 USD"],
+    [false, "Not unlocked: 1 USD"],
+  ]) {
+    await page.route(/v1\/requests/, sendBadGateway);
+    if (isDelivered)
+      await page.route(/v1\/requests/, (route) => route.fetch().then(() => route.abort()), {
+        times: 1,
+      });
+    await tab.moveFunds("Unlock", { amount: "1" });
+    // The page reads it once the order log is past the request's expiry.
+    await page.waitForResponse(/v1\/genesis/);
+    await page.unroute(/v1\/requests/);
+    await tab.waitForText("#ticket-result", expectedText);
+  }
 });

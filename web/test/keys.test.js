@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Cluster, holdResponses } from "./support.js";
+import { Cluster, TIMEOUT_MS, holdResponses } from "./support.js";
 
 const cluster = new Cluster();
 
@@ -116,4 +116,18 @@ test("a slow load does not replace a later key", async (context) => {
   release();
   await tab.waitForPolls(/ticker/);
   assert.equal(await tab.page.textContent("#account-name"), `Account ${second.account}`);
+});
+
+test("two tabs open one demo account, even if a read fails", async (context) => {
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  const { page } = await cluster.openTab(context, (page) => offerDemoKey(page, released));
+  const otherPage = await page.context().newPage();
+  otherPage.setDefaultTimeout(TIMEOUT_MS);
+  await offerDemoKey(otherPage, released);
+  await otherPage.goto(cluster.url);
+  await page.context().route(/v1\/rules/, (route) => route.abort(), { times: 1 });
+  release();
+  const readName = (page) => page.locator("#account-name", { hasText: "demo" }).textContent();
+  assert.equal(await readName(page), await readName(otherPage));
 });

@@ -1,9 +1,11 @@
 // The page reports an order's true outcome, whatever happens to the responses.
 
 import assert from "node:assert/strict";
+import { cpSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
-import { Cluster, RESPONSE_FAULTS, sendBadGateway } from "./support.js";
+import { Cluster, RESPONSE_FAULTS, runBexley, sendBadGateway } from "./support.js";
 
 const RELAY = /v1\/requests/;
 const cluster = new Cluster();
@@ -65,4 +67,62 @@ test("does not send an order late after the gateway hung", async (context) => {
   });
   await tab.waitForState("live");
   assert.equal(cluster.countOpenOrders(trader), 0);
+});
+
+test("shows an unfilled order and a cancelled own order, inside the viewport", async (context) => {
+  const viewport = { width: 1280, height: 800 };
+  const { trader, tab, page } = await cluster.openTraderTab(context, undefined, { viewport });
+  cluster.placeOrder(trader.account, "sell", 900);
+  await tab.waitForText("#orders", "0.900");
+  await page.selectOption("[name=timeInForce]", "ioc");
+  await tab.placeOrder("0.9");
+  await tab.waitForText("#ticket-result", /Not filled: .* cancelled each of your own orders/);
+  await page.evaluate(() => scrollTo(0, 480));
+  assert.ok((await page.locator("#ticket-result").boundingBox()).y >= 0);
+  await tab.placeOrder("");
+  assert.equal(await page.textContent("#ticket-result"), "");
+});
+
+test("new trades do not scroll the page", async (context) => {
+  const tab = await cluster.openTab(context, undefined, { viewport: { width: 1280, height: 800 } });
+  for (let tradeCount = 1; tradeCount <= 8; tradeCount++) {
+    cluster.placeOrder(90, "sell", 700);
+    cluster.placeOrder(91, "buy", 700);
+    await tab.page
+      .locator("#trades .settled")
+      .nth(tradeCount - 1)
+      .waitFor();
+    if (tradeCount === 5) await tab.page.evaluate(() => scrollTo(0, 480));
+  }
+  assert.equal(await tab.page.evaluate(() => scrollY), 480);
+});
+
+test("an expired receipt shows no payment, even without its proof", async (context) => {
+  const tab = await cluster.openTab(context);
+  cluster.placeOrder(90, "sell", 700);
+  cluster.placeOrder(91, "buy", 700);
+  await tab.page.route(/\/proof/, sendBadGateway);
+  await tab.page.route(/v1\/receipts/, async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const item of [json, ...json.fills]) item.status = "expired";
+    await route.fulfill({ json });
+  });
+  await tab.search("0-0-1");
+  await tab.waitForText("#record[open]", /Nothing was paid.*Did not pay.*none.*No proof yet/);
+});
+
+test("a proof verifies from genesis alone after a change of the validators", async (context) => {
+  cluster.runCommand("admin rotate-validators");
+  cluster.placeOrder(90, "sell", 700, 1);
+  cluster.placeOrder(91, "buy", 700, 1);
+  const tab = await cluster.openTab(context);
+  await tab.search("0-1-1");
+  const [download] = await Promise.all([
+    tab.page.waitForEvent("download"),
+    tab.page.click("#receipt-proof"),
+  ]);
+  const directory = join(cluster.directory, "verifier");
+  cpSync(join(cluster.directory, "genesis.json"), join(directory, "genesis.json"));
+  const commandArguments = ["proof", "verify", await download.path(), "--genesis", "genesis.json"];
+  assert.equal(runBexley(directory, ...commandArguments).outcome, "settled");
 });
