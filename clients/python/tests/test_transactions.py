@@ -152,20 +152,13 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])
-def test_repetition_after_the_expiry_pays_once(client, trader, monkeypatch, is_relayed):
-    def lose_answer(path, body, call):
-        if is_relayed and body:
-            call(path, body)
-        raise GatewayError("internal", "the answer was lost")
-
-    client.intercept = lose_answer
-    with pytest.raises(TransactionOutcomeUnknownError) as failure:
-        trader.execute_operation(WITHDRAWAL)
-    client.intercept = None
+def test_repetition_after_the_expiry_pays_once(cluster, client, trader, monkeypatch, is_relayed):
+    digest = execute_without_answer(client, trader, is_relayed)
     if is_relayed:
-        wait_until(lambda: client.find_transaction(failure.value.digest))
+        observer = Client(cluster.gateway_url, cluster.genesis)
+        wait_until(lambda: observer.find_transaction(digest))
     monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda _: True)
-    assert (trader.execute_operation(WITHDRAWAL).digest == failure.value.digest) == is_relayed
+    assert (trader.execute_operation(WITHDRAWAL).digest == digest) == is_relayed
     assert get_available(client, trader) == 900
 
 
@@ -204,3 +197,56 @@ def test_only_a_verified_block_moves_the_time_of_an_expiry(client, monkeypatch):
     monkeypatch.setattr(bexley.UnixTime, "now", lambda: now + -bexley.DAY_US)
     client.refresh_log_clock(status)
     assert status.log_time_us <= client.get_log_time() < now + bexley.DAY_US // 24
+
+
+def execute_without_answer(client, trader, is_relayed):
+    """Returns the digest of a withdrawal whose outcome is unknown."""
+
+    def lose_answer(path, body, call):
+        if is_relayed and body:
+            call(path, body)
+        raise GatewayError("internal", "the answer was lost")
+
+    client.intercept = lose_answer
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
+        trader.execute_operation(WITHDRAWAL)
+    client.intercept = None
+    return failure.value.digest
+
+
+def test_equal_payment_after_a_lookup_pays_again(client, trader):
+    digest = execute_without_answer(client, trader, is_relayed=True)
+    wait_until(lambda: client.find_transaction(digest))
+    trader.execute_operation(WITHDRAWAL)
+    assert get_available(client, trader) == 800
+
+
+def test_successor_of_a_lost_nonce_does_not_claim_another_payment(cluster, client, trader):
+    execute_without_answer(client, trader, is_relayed=False)
+    other = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
+    for _ in range(2):
+        other.execute_operation(WITHDRAWAL)
+    with pytest.raises(TransactionOutcomeUnknownError):
+        trader.execute_operation(WITHDRAWAL, nonce=1)
+    trader.execute_operation(WITHDRAWAL, nonce=2)
+    assert get_available(client, trader) == 700
+
+
+def test_old_nonce_and_rules_version_do_not_replay_a_payment(client, trader, monkeypatch):
+    account, get_json = client.get_account(trader.account), client.get_json
+    earlier = trader.execute_operation(WITHDRAWAL)
+
+    def get_false_json(path, **parameters):
+        return {"rules_version": 1} if path == "/rules" else get_json(path, **parameters)
+
+    monkeypatch.setattr(client, "get_account", lambda _: account)
+    monkeypatch.setattr(client, "get_json", get_false_json)
+    assert trader.execute_operation(WITHDRAWAL).height > earlier.height
+    assert trader.sign_operation(WITHDRAWAL).command.operation.expires_at > bexley.UnixTime.now()
+
+
+def test_lagging_gateway_does_not_lower_the_deposit_sequence(client, trader, monkeypatch):
+    expected, assets = client.list_assets()[0].next_deposit_sequence, client.get_json("/assets")
+    assets[0]["next_deposit_sequence"] = 0
+    monkeypatch.setattr(client, "get_json", lambda _: assets)
+    assert client.list_assets()[0].next_deposit_sequence == expected > 0

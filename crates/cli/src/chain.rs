@@ -146,7 +146,7 @@ pub struct AccountOptions {
     key: Option<PathBuf>,
     /// The account's ID [default: the account that --key owns]
     #[arg(long, global = true)]
-    account: Option<AccountId>,
+    pub account: Option<AccountId>,
     #[command(flatten)]
     pub chain: ChainOptions,
 }

@@ -1,11 +1,12 @@
 //! The handle to a whole cluster.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
-    BookGeneration, ChainId, GenesisHeader, LedgerTime, MatcherSet, RequestAck, SignedRequest,
-    Timestamp,
+    BookGeneration, ChainId, Digest, GenesisHeader, LedgerTime, MatcherSet, RequestAck,
+    SignedRequest, Timestamp,
 };
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -19,6 +20,8 @@ use crate::{
 pub struct Client {
     pub(crate) directory: Arc<Directory>,
     submissions: SubmissionQueue,
+    /// The transactions of this client's traders whose outcome no call has returned.
+    pub(crate) pending_digests: Arc<Mutex<BTreeSet<Digest>>>,
 }
 
 impl Client {
@@ -43,14 +46,16 @@ impl Client {
         let directory = Arc::new(run_blocking(create_directory).await?);
         directory.add_address_records(address_records).await;
         directory.read_initial_ledger().await?;
-        Ok(Self { submissions: SubmissionQueue::start(directory.clone(), None), directory })
+        let submissions = SubmissionQueue::start(directory.clone(), None);
+        Ok(Self { submissions, directory, pending_digests: Arc::default() })
     }
 
     /// Returns a client with its own request queue and its own connection to each matcher. It
     /// shares this client's verifier and view of the ledger. It must run inside a Tokio runtime.
     pub fn clone_with_new_connections(&self) -> Self {
         let (directory, parent) = (self.directory.clone(), Some(self.submissions.clone()));
-        Self { submissions: SubmissionQueue::start(directory.clone(), parent), directory }
+        let submissions = SubmissionQueue::start(directory.clone(), parent);
+        Self { submissions, directory, pending_digests: self.pending_digests.clone() }
     }
 
     pub fn get_genesis(&self) -> &GenesisHeader {

@@ -5,6 +5,7 @@ import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from typing import Any, TypeVar
 
 from . import views
@@ -42,7 +43,7 @@ _FAILURE_PROOF_TIMEOUT_S = 5
 _MIN_LEAD_US = 2_000_000
 # How far a gateway's claim of that time may exceed the time of a verified settlement block.
 _MAX_UNVERIFIED_LEAD_US = 60_000_000
-_AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "outcome_unknown"})
+_AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "internal", "outcome_unknown"})
 
 _Result = TypeVar("_Result")
 
@@ -56,6 +57,12 @@ class Client:
         """With a list of URLs, calls and subscriptions move to the next when one fails."""
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
+        self._next_sequences: dict[int, int] = {}
+        self._next_nonces: dict[int, int] = {}
+        self._rules_version = 1
+        self._counter_lock = threading.Lock()
+        # The transactions of this client's traders whose outcome no call has returned.
+        self.pending_digests: set[bytes] = set()
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
         self._log_clock = (0, time.monotonic())
@@ -94,7 +101,35 @@ class Client:
         return min(claimed_time, LedgerTime(max(UnixTime.now() - self._genesis.timestamp, 0)))
 
     def list_assets(self) -> list[views.Asset]:
-        return decode_json(list[views.Asset], self.get_json("/assets"))
+        """No `next_deposit_sequence` is one that this client's deposits have used."""
+        assets = decode_json(list[views.Asset], self.get_json("/assets"))
+        for index, asset in enumerate(assets):
+            sequence = max(asset.next_deposit_sequence, self._next_sequences.get(index, 0))
+            assets[index] = replace(asset, next_deposit_sequence=sequence)
+        return assets
+
+    def get_rules_version(self) -> int:
+        """Returns the highest version that a gateway has reported, since none is ever undone."""
+        version = int(self.get_json("/rules")["rules_version"])
+        with self._counter_lock:
+            self._rules_version = max(self._rules_version, version)
+            return self._rules_version
+
+    def get_min_nonce(self, account: int) -> int:
+        """Returns the nonce after those that this client's verified commands have used."""
+        return self._next_nonces.get(account, 0)
+
+    def record_final_transaction(self, transaction: Transaction) -> None:
+        """Records that a verified block has used the transaction's nonce or `deposit_sequence`."""
+        if isinstance(transaction, SignedOwnerCommand):
+            command = transaction.command
+            counters, key, sequence = self._next_nonces, command.account, command.nonce
+        else:
+            deposit = transaction.deposit
+            counters, key, sequence = self._next_sequences, deposit.asset, deposit.deposit_sequence
+        with self._counter_lock:
+            counters[key] = max(counters.get(key, 0), sequence + 1)
+        self.pending_digests.discard(compute_transaction_digest(transaction))
 
     def list_markets(self) -> list[views.Market]:
         return decode_json(list[views.Market], self.get_json("/markets"))
@@ -191,6 +226,7 @@ class Client:
         if verified.validator_epoch < known_epoch:
             message = f"the proof is of validator epoch {verified.validator_epoch}, which had ended"
             raise TransactionOutcomeUnknownError(digest, ProofError(message))
+        self.record_final_transaction(transaction)
         if reason := verified.failure_reason:
             detail = f" ({refusal})" if refusal else ""
             message = f"{reason} in block {verified.height}{detail}"
@@ -200,11 +236,13 @@ class Client:
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """`None` is the gateway's claim, and the transaction can still execute after it."""
         try:
-            return self._get_verified_transaction(digest, [], self._timeout_s)
+            verified = self._get_verified_transaction(digest, [], self._timeout_s)
         except GatewayError as error:
             if error.code == "not_found":
                 return None
             raise
+        self.pending_digests.discard(verified.digest)
+        return verified
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
         signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)

@@ -139,17 +139,38 @@ class Trader:
         key = operation
         if isinstance(key, Lock):
             key = replace(key, lock_deadline=LedgerTime(0))
-        if nonce is not None or key not in self._pending_commands:
-            self._pending_commands[key] = [self.sign_operation(operation, nonce)]
-        command = self._select_command(operation, self._pending_commands[key])
+        attempts = self._pending_commands.get(key, [])
+        if not self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts)):
+            # Another call has returned the outcome.
+            self._client.record_final_transaction(attempts[0])
+            self._remove_attempts(key)
+            attempts = []
+        if not attempts or nonce not in (None, attempts[0].command.nonce):
+            has_expiry = attempts and isinstance(attempts[0].command.operation, ExpiringOperation)
+            if has_expiry and nonce is not None:
+                # Without an expiry, another process's equal payment would count as this one.
+                signed = self._sign_command(nonce, self._add_expiry(operation))
+            else:
+                signed = self.sign_operation(operation, nonce)
+            self._remove_attempts(key)
+            attempts = self._pending_commands[key] = [signed]
+        try:
+            command = self._select_command(operation, attempts)
+        finally:
+            # The caller has not seen the results of these lookups.
+            self._client.pending_digests.update(map(compute_transaction_digest, attempts))
         try:
             verified = self._client.submit_transaction(command)
         except GatewayError as error:
             if error.code == "transaction_failed":
-                del self._pending_commands[key]
+                self._remove_attempts(key)
             raise
-        del self._pending_commands[key]
+        self._remove_attempts(key)
         return verified
+
+    def _remove_attempts(self, key: OwnerOperation) -> None:
+        for signed in self._pending_commands.pop(key, []):
+            self._client.pending_digests.discard(compute_transaction_digest(signed))
 
     def _select_command(
         self, operation: OwnerOperation, attempts: list[SignedOwnerCommand]
@@ -177,10 +198,11 @@ class Trader:
         if account.owner_key != self._key.public_key:
             message = f"the key is not the owner key of account {self.account}"
             raise GatewayError("transaction_failed", message, "unauthorized")
-        return self._sign_command(account.next_nonce, self._add_expiry(operation))
+        nonce = max(account.next_nonce, self._client.get_min_nonce(self.account))
+        return self._sign_command(nonce, self._add_expiry(operation))
 
     def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
-        if self._client.get_json("/rules")["rules_version"] < _FIRST_RULES_VERSION_WITH_EXPIRY:
+        if self._client.get_rules_version() < _FIRST_RULES_VERSION_WITH_EXPIRY:
             return operation
         self._read_status()
         return ExpiringOperation(self._client.get_log_time() + _COMMAND_LIFETIME_US, operation)

@@ -154,7 +154,7 @@ impl AccountCommand {
             AccountAction::Unlock { funds, repeat } => {
                 let trader = options.create_trader(client).await?;
                 let (payer, command) = (json!(trader.get_account_id()), json!({ "unlock": funds }));
-                let journal = repeat.open_journal(client.get_chain_id(), payer, command)?;
+                let journal = repeat.open_journal(client.get_chain_id(), payer, command, None)?;
                 let height =
                     unlock_once(client, &trader, journal, (funds.asset, funds.amount)).await?;
                 return output.print_result(
@@ -190,7 +190,7 @@ impl OwnerAction {
             | Self::Lock { payment, .. } => {
                 let payer = json!(trader.get_account_id());
                 let journal =
-                    payment.repeat.open_journal(client.get_chain_id(), payer, json!(self))?;
+                    payment.repeat.open_journal(client.get_chain_id(), payer, json!(self), None)?;
                 let sign =
                     async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
                 submit_once(client, journal, sign).await?

@@ -9,14 +9,14 @@ use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
     Amount, AssetId, BlockHeight, Deposit, Digest, Ed25519PublicKey, ExecutedTransaction,
-    IssuerCommand, IssuerOperation, Transaction, Withdrawal,
+    IssuerCommand, IssuerOperation, RulesVersion, Transaction, Withdrawal,
 };
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::{
     account::Funds,
-    journal::RepeatOptions,
+    journal::{JournalAlias, RepeatOptions},
     transaction::{TransactionReport, submit_once},
 };
 use crate::chain::{AccountOptions, ChainOptions};
@@ -100,12 +100,25 @@ impl DepositOptions {
             command["reference"] = json!(reference);
         }
         let (chain_id, payer) = (client.get_chain_id(), json!(signer.get_public_key()));
-        let journal = issuer.repeat.open_journal(chain_id, payer, command)?;
+        let mut arguments = command.clone();
+        if let (None, Some(account)) = (owner, options.account) {
+            arguments["deposit"]["owner"] = json!({ "account": account });
+        }
+        let alias = JournalAlias { payer: json!({ "asset": funds.asset }), arguments };
+        let journal = issuer.repeat.open_journal(chain_id, payer, command, Some(alias))?;
         let sign = async || {
             let funds = (funds.asset, funds.amount);
             let deposit =
                 create_deposit(client, &*signer, owner_key, funds, deposit_sequence).await?;
-            Ok(match issuer.reference.clone() {
+            let mut reference = issuer.reference.clone();
+            // Two equal deposits that read the same `deposit_sequence` must differ in their bytes.
+            if reference.is_none()
+                && deposit_sequence.is_none()
+                && client.get_ledger().await?.rules_version >= RulesVersion::V2
+            {
+                reference = Some(format!("auto-{:032x}", rand::random::<u128>()));
+            }
+            Ok(match reference {
                 Some(reference) => {
                     let command = IssuerCommand { reference, ..deposit.into() };
                     sign_issuer_command(&*signer, chain_id, command)
@@ -141,7 +154,8 @@ impl WithdrawalCommand {
         let reference = issuer.reference.clone().unwrap_or_default();
         let command = json!({ "asset": asset, "operation": operation, "reference": reference });
         let (chain_id, payer) = (client.get_chain_id(), json!(signer.get_public_key()));
-        let journal = issuer.repeat.open_journal(chain_id, payer, command)?;
+        let alias = JournalAlias { payer: json!({ "asset": asset }), arguments: command.clone() };
+        let journal = issuer.repeat.open_journal(chain_id, payer, command, Some(alias))?;
         let sign = async || {
             let deposit_sequence = get_next_sequence(client, &*signer, asset).await?;
             let command =

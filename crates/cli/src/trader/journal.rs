@@ -7,7 +7,7 @@ use std::{
     fs::File,
     io::{ErrorKind, Read, Write},
     os::unix::fs::{OpenOptionsExt, symlink},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -46,6 +46,9 @@ pub enum Stage<Signed, Outcome> {
 #[derive(Serialize, Deserialize)]
 struct Record<S> {
     command: Value,
+    /// See [`JournalAlias`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    arguments: Option<Value>,
     recorded_at: Timestamp,
     stage: S,
 }
@@ -55,7 +58,25 @@ pub struct Journal {
     path: PathBuf,
     file: File,
     command: Value,
+    arguments: Option<Value>,
     has_key: bool,
+}
+
+/// A second identity of a command whose `payer` or `command` holds a replaceable public key. It
+/// keeps naming the first run's file after that key is replaced.
+pub struct JournalAlias {
+    pub payer: Value,
+    pub arguments: Value,
+}
+
+/// Links `path` to `target` unless it exists, and returns its target. A symbolic link appears
+/// atomically with its content.
+fn ensure_link(path: &Path, target: &Path) -> Result<PathBuf> {
+    match symlink(target, path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => path.read_link(),
+    }
+    .with_context(|| format!("cannot create {}", path.display()))
 }
 
 impl RepeatOptions {
@@ -65,16 +86,24 @@ impl RepeatOptions {
         chain_id: &ChainId,
         payer: Value,
         command: Value,
+        alias: Option<JournalAlias>,
     ) -> Result<Journal> {
         let directory = dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?;
         let directory = directory.join("bexley/payments").join(chain_id.to_string());
-        let identity = match &self.idempotency_key {
-            Some(key) => json!([payer, key]),
-            None => json!([payer, command]),
+        let hash_identity = |payer: &Value, command: &Value| {
+            let identity = match &self.idempotency_key {
+                Some(key) => json!([payer, key]),
+                None => json!([payer, command]),
+            };
+            blake3::hash(identity.to_string().as_bytes())
         };
-        let path =
-            directory.join(format!("{}.jsonl", blake3::hash(identity.to_string().as_bytes())));
         create_directory(&directory).context("set XDG_DATA_HOME to a writable directory")?;
+        let mut file_name = PathBuf::from(format!("{}.jsonl", hash_identity(&payer, &command)));
+        if let Some(JournalAlias { payer, arguments }) = &alias {
+            let link_path = directory.join(format!("{}.alias", hash_identity(payer, arguments)));
+            file_name = ensure_link(&link_path, &file_name)?;
+        }
+        let path = directory.join(file_name);
         let open_file = || {
             let file =
                 File::options().read(true).append(true).create(true).mode(0o600).open(&path)?;
@@ -83,7 +112,8 @@ impl RepeatOptions {
             std::io::Result::Ok(file)
         };
         let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Journal { path, file, command, has_key: self.idempotency_key.is_some() })
+        let arguments = alias.map(|alias| alias.arguments);
+        Ok(Journal { path, file, command, arguments, has_key: self.idempotency_key.is_some() })
     }
 }
 
@@ -98,10 +128,12 @@ impl Journal {
         let Some(line) = lines.find_map(|line| serde_json::from_slice::<Value>(line).ok()) else {
             return Ok(Stage::Unsigned);
         };
-        let Record { command, recorded_at, stage } =
+        let Record { command, arguments, recorded_at, stage } =
             serde_json::from_value(line).with_context(describe_error)?;
         ensure!(
-            command == self.command || matches!(stage, Stage::Unsigned),
+            command == self.command
+                || (arguments.is_some() && arguments == self.arguments)
+                || matches!(stage, Stage::Unsigned),
             "--idempotency-key already names another command: {command}"
         );
         let age_s = get_wall_time().get_us_since(recorded_at) / SECOND_US;
@@ -125,19 +157,22 @@ impl Journal {
     /// Returns whether `token` is the first to claim the transaction `digest`. Two identical payments
     /// without an expiry that read the same nonce sign the same bytes, which are only one of them.
     pub fn claim_digest(&self, digest: Digest, token: u64) -> Result<bool> {
-        let path = self.path.with_file_name(format!("{digest}.claim"));
         let token = PathBuf::from(token.to_string());
-        // A symbolic link appears atomically with its content.
-        match symlink(&token, &path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => path.read_link().map(|first_token| first_token == token),
-        }
-        .with_context(|| format!("cannot create {}", path.display()))
+        Ok(ensure_link(&self.get_claim_path(digest), &token)? == token)
+    }
+
+    pub fn is_claimed(&self, digest: Digest) -> bool {
+        self.get_claim_path(digest).is_symlink()
+    }
+
+    fn get_claim_path(&self, digest: Digest) -> PathBuf {
+        self.path.with_file_name(format!("{digest}.claim"))
     }
 
     /// Returns once `stage` is durable.
     pub fn write_stage<S: Serialize, O: Serialize>(&mut self, stage: Stage<S, O>) -> Result<()> {
-        let record = Record { command: self.command.clone(), recorded_at: get_wall_time(), stage };
+        let (command, arguments) = (self.command.clone(), self.arguments.clone());
+        let record = Record { command, arguments, recorded_at: get_wall_time(), stage };
         let line = format!("\n{}", serde_json::to_string(&record)?);
         (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_all()))
             .with_context(|| format!("cannot write {}", self.path.display()))

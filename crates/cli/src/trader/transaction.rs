@@ -118,7 +118,7 @@ pub async fn submit_once(
         let (mut digest, lookup_digest) =
             (transaction.compute_digest(), transaction.compute_lookup_digest());
         let mut is_own = journal.claim_digest(digest, claim_token)?;
-        let outcome = match client.resubmit_transaction(transaction, from_height).await {
+        let outcome = match client.resubmit_transaction(transaction.clone(), from_height).await {
             outcome @ (Ok(_) | Err(ClientError::TransactionFailed { .. })) => outcome,
             Err(error) => {
                 return Err(error).context(format!(
@@ -127,11 +127,11 @@ pub async fn submit_once(
                 ));
             }
         };
-        // The block may hold a command that differs from this one in its expiry.
+        // The block may hold a command that differs from this one in its expiry or lock deadline.
         if let Ok(FinalTransaction { height, .. }) = outcome
             && lookup_digest != digest
         {
-            let record = client.find_transaction(lookup_digest, Some(height)).await;
+            let record = client.find_equivalent_transaction(&transaction, height).await;
             let record =
                 record.context("the payment is final; repeat the same command to read it")?;
             digest =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bexley_client::{Client, ClientError, SubmitError, Trader};
 use bexley_types::{
-    Action, ActionEffect, Amount, AssetId, BlockHeight, LedgerTime, Receipt, ReceiptBody,
+    Action, ActionEffect, Amount, AssetId, BlockHeight, Digest, LedgerTime, Receipt, ReceiptBody,
     ReceiptOutcome, RejectionReason, SECOND_US, SignedRequest,
 };
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,22 @@ pub async fn unlock_once(
         journal.write_stage(UnlockStage::Unsigned)?;
         return Err(error.into());
     }
+    if let Some(sequence) = pending.receipt_sequence {
+        journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
+        journal.claim_digest(
+            pending.compute_claim_digest(sequence),
+            pending.signed.request.request_id,
+        )?;
+    }
     let body = ReceiptBody::Unlock { account: trader.get_account_id(), asset, atoms: amount.0 };
-    match tokio::time::timeout(UNLOCK_TIMEOUT, pending.find_outcome(client, &body)).await {
+    match tokio::time::timeout(UNLOCK_TIMEOUT, pending.find_outcome(client, &journal, &body)).await
+    {
+        Ok(ReceiptOutcome::Settled) if pending.receipt_sequence.is_none() => bail!(
+            "the outcome is unknown: the request got no ack, so the equal unlock that settled at \
+             height {} may be another client's; check `bexley account show`, and set a new \
+             --idempotency-key to unlock again",
+            pending.next_height
+        ),
         Ok(ReceiptOutcome::Settled) => {
             let height = pending.next_height;
             // If this write fails, a repetition still finds the receipt of the pending request.
@@ -77,6 +91,13 @@ pub async fn unlock_once(
 }
 
 impl PendingUnlock {
+    /// Identifies the account's unlock receipt `sequence` in the journal.
+    fn compute_claim_digest(&self, sequence: u64) -> Digest {
+        let request = &self.signed.request;
+        let identity = format!("unlock {} {} {sequence}", request.book_generation, request.account);
+        Digest(blake3::hash(identity.as_bytes()).into())
+    }
+
     /// Fails only if the request issues no receipt.
     async fn submit_request(
         &mut self,
@@ -102,7 +123,12 @@ impl PendingUnlock {
     }
 
     /// Advances `next_height` to the block that determines the outcome.
-    async fn find_outcome(&mut self, client: &Client, body: &ReceiptBody) -> ReceiptOutcome {
+    async fn find_outcome(
+        &mut self,
+        client: &Client,
+        journal: &Journal,
+        body: &ReceiptBody,
+    ) -> ReceiptOutcome {
         const NOT_CONSUMED: ReceiptOutcome =
             ReceiptOutcome::Rejected(RejectionReason::UnexpectedSequence);
         let mut blocks = client.stream_blocks(self.next_height);
@@ -112,7 +138,10 @@ impl PendingUnlock {
             let block = blocks.recv().await;
             let is_own = |receipt: &Receipt| {
                 receipt.body == *body
-                    && self.receipt_sequence.is_none_or(|sequence| sequence == receipt.sequence)
+                    && match self.receipt_sequence {
+                        Some(sequence) => sequence == receipt.sequence,
+                        None => !journal.is_claimed(self.compute_claim_digest(receipt.sequence)),
+                    }
             };
             let mut receipts = block.iter_receipts().filter(|entry| entry.2 != NOT_CONSUMED);
             if let Some((_, _, outcome)) = receipts.find(|entry| is_own(&entry.1)) {

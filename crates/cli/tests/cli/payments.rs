@@ -134,3 +134,50 @@ fn makes_each_of_several_concurrent_identical_payments() {
     wait_for_balance(&test, 970, 0);
     test.assert_call_failure(&format!("{transfer} --nonce 0"), "already used");
 }
+
+#[test]
+fn repeats_a_deposit_after_the_owner_key_is_replaced() {
+    let test = start_with_account();
+    let account = get_account(&test)["account"].clone();
+    let deposit = format!("account deposit --account {account} --asset 0 --amount 5");
+    let named_deposit = format!("{deposit} --idempotency-key wire");
+    test.call(&deposit);
+    let first = test.call(&named_deposit);
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    test.assert_call_failure(&deposit, "the same command executed at height");
+    assert_eq!(test.call(&named_deposit), first);
+    assert_eq!(test.call(&format!("{named_deposit} --issuer-key new.key")), first);
+}
+
+#[test]
+fn signs_a_distinct_reference_for_each_deposit() {
+    let test = start_with_account();
+    let references = ["a", "b"].map(|key| {
+        let deposit = "account deposit --key alice.key --asset 0 --amount 5";
+        let result = test.call(&format!("{deposit} --idempotency-key {key}"));
+        let found = test.call(&format!("transaction show {}", result["digest"].as_str().unwrap()));
+        found.to_string().split_once("auto-").expect("a generated reference").1[..32].to_owned()
+    });
+    assert_ne!(references[0], references[1]);
+}
+
+#[test]
+fn reports_no_success_for_an_unlock_without_an_ack() {
+    let test = start_with_account();
+    test.call("account lock --asset 0 --amount 50 --key alice.key");
+    let (unlock, old_paths) =
+        ("account unlock --asset 0 --amount 20 --key alice.key", list_journals(&test));
+    test.call(unlock);
+    // The journal becomes that of a request that no matcher accepts, beside another client's unlock.
+    let path = list_journals(&test).into_iter().find(|path| !old_paths.contains(path)).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let mut record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();
+    record["stage"]["pending"]["signed"]["signature"] = json!("00".repeat(64));
+    record["stage"]["pending"]["signed"]["request"]["public_key"] =
+        json!(test.create_key("other.key").to_string());
+    let directory = path.parent().unwrap();
+    fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
+    fs::write(&path, record.to_string()).unwrap();
+    test.assert_call_failure(unlock, "may be another client's");
+}

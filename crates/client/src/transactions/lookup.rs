@@ -7,6 +7,7 @@ use bexley_types::{
     Block, BlockHeight, Digest, ErrorCode, Transaction, TransactionError, TransactionOutcome,
     client_protocol::AccountSelector,
 };
+use tokio::time::timeout;
 
 use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence};
 use crate::{Client, ClientError, get_wall_time};
@@ -22,6 +23,19 @@ pub struct TransactionRecord {
     pub outcome: TransactionOutcome,
 }
 
+fn find_record(
+    block: &Block,
+    is_match: impl Fn(&Transaction) -> bool,
+) -> Option<TransactionRecord> {
+    let executed = (block.get_transactions().iter())
+        .find(|executed| has_consumed_sequence(executed) && is_match(&executed.transaction))?;
+    Some(TransactionRecord {
+        height: block.get_header().height,
+        transaction: executed.transaction.clone(),
+        outcome: executed.outcome.clone(),
+    })
+}
+
 impl Client {
     /// Searches the blocks from `from_height` to the newest, or without it backward from the
     /// newest. After `None` the transaction can still execute, until it expires or its sequence is used.
@@ -33,41 +47,63 @@ impl Client {
         self.directory.read_initial_ledger().await?;
         let end = self.get_next_height().0;
         let find = |block: &Block| {
-            let executed = block.get_transactions().iter().find(|executed| {
-                let transaction = &executed.transaction;
-                has_consumed_sequence(executed)
-                    && (transaction.compute_digest() == digest
-                        || transaction.compute_intent_digest() == Some(digest))
-            })?;
-            Some(TransactionRecord {
-                height: block.get_header().height,
-                transaction: executed.transaction.clone(),
-                outcome: executed.outcome.clone(),
+            find_record(block, |transaction| {
+                transaction.compute_digest() == digest
+                    || transaction.compute_intent_digest() == Some(digest)
             })
         };
-        let search = async {
-            match from_height {
-                Some(start) => self.search_forward(start.0..end, &find).await,
-                None => self.search_backward(end, &find).await,
+        let record = match from_height {
+            // The node that reported `end` may not have reached `start`.
+            Some(start) => {
+                self.search_forward(start.0..end.max(start.0.saturating_add(1)), &find).await?
             }
+            None => self.search_backward(end, &find).await?,
         };
-        self.run_with_timeout(format!("the search for transaction {digest}"), search).await
+        if let Some(record) = &record {
+            self.pending_digests.lock().remove(&record.transaction.compute_digest());
+        }
+        Ok(record)
+    }
+
+    /// Returns the command of block `height` that used the nonce of the owner's `transaction`. After a
+    /// successful submission, the two differ at most in their expiry and lock deadline.
+    pub async fn find_equivalent_transaction(
+        &self,
+        transaction: &Transaction,
+        height: BlockHeight,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        let Transaction::Owner { command, .. } = transaction else { return Ok(None) };
+        let has_same_nonce = |other: &Transaction| match other {
+            Transaction::Owner { command: other, .. } => {
+                (other.account, other.nonce) == (command.account, command.nonce)
+            }
+            _ => false,
+        };
+        self.search_forward(height.0..height.0.saturating_add(1), &|block| {
+            find_record(block, has_same_nonce)
+        })
+        .await
     }
 
     /// Searches outward from `height` for the block that consumed the sequence of `transaction`.
+    /// One validator's claim starts it, so `operation_timeout` limits the search of earlier and of
+    /// future blocks.
     pub(super) async fn search_outcome(
         &self,
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Option<FinalOutcome> {
         let find = |block: &Block| find_outcome(transaction, block);
-        let search = async {
-            tokio::select! {
-                found = self.search_forward(height.0..u64::MAX, &find) => found,
-                Some(found) = self.search_backward(height.0, &find) => Some(found),
-            }
-        };
-        tokio::time::timeout(self.directory.options.operation_timeout, search).await.ok()?
+        let (end, duration) =
+            (self.get_next_height().max(height).0, self.directory.options.operation_timeout);
+        let future_search = timeout(duration, self.search_forward(end..u64::MAX, &find));
+        let backward_search = timeout(duration, self.search_backward(height.0, &find));
+        tokio::select! {
+            Ok(Some(found)) = self.search_forward(height.0..end, &find) => Some(found),
+            Ok(Ok(Some(found))) = future_search => Some(found),
+            Ok(Ok(Some(found))) = backward_search => Some(found),
+            else => None,
+        }
     }
 
     /// Searches from `height` to the newest block, and waits for no later one.
@@ -76,11 +112,10 @@ impl Client {
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Option<FinalOutcome> {
-        let search = async {
-            let end = self.get_ledger().await.ok()?.height.next();
-            self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block)).await
-        };
-        tokio::time::timeout(self.directory.options.operation_timeout, search).await.ok()?
+        let end = self.get_ledger().await.ok()?.height.next();
+        self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block))
+            .await
+            .ok()?
     }
 
     /// Returns a failure if a verified block is past an owner's command's `expires_at`, and f + 1
@@ -109,38 +144,41 @@ impl Client {
             let next_nonce = self.get_account_credentials(selector).await.ok()??.next_nonce;
             (next_nonce <= command.nonce).then_some((header.height, Err(error)))
         };
-        tokio::time::timeout(self.directory.options.operation_timeout, confirm).await.ok()?
+        timeout(self.directory.options.operation_timeout, confirm).await.ok()?
     }
 
+    /// Fails only if no block arrives for `operation_timeout`.
     async fn search_forward<T>(
         &self,
         heights: Range<u64>,
         find: &impl Fn(&Block) -> Option<T>,
-    ) -> Option<T> {
+    ) -> Result<Option<T>, ClientError> {
         // The genesis block is implicit.
         let heights = heights.start.max(1)..heights.end;
         let mut blocks = self.stream_blocks(BlockHeight(heights.start));
-        for _ in heights {
-            if let Some(found) = find(&blocks.recv().await.block) {
-                return Some(found);
+        for height in heights {
+            let condition = format!("block {height} of the search for a transaction");
+            let finalized = self.run_with_timeout(condition, blocks.recv()).await?;
+            if let Some(found) = find(&finalized.block) {
+                return Ok(Some(found));
             }
         }
-        None
+        Ok(None)
     }
 
     async fn search_backward<T>(
         &self,
         mut end: u64,
         find: &impl Fn(&Block) -> Option<T>,
-    ) -> Option<T> {
+    ) -> Result<Option<T>, ClientError> {
         let mut window_length = FIRST_WINDOW_LENGTH;
         while end > 1 {
             let start = end.saturating_sub(window_length);
-            if let Some(found) = self.search_forward(start..end, find).await {
-                return Some(found);
+            if let Some(found) = self.search_forward(start..end, find).await? {
+                return Ok(Some(found));
             }
             (end, window_length) = (start, window_length.saturating_mul(2));
         }
-        None
+        Ok(None)
     }
 }

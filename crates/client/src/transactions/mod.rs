@@ -69,6 +69,20 @@ impl Client {
         transaction: Transaction,
         from_height: BlockHeight,
     ) -> Result<FinalTransaction, ClientError> {
+        let digest = transaction.compute_digest();
+        let result = self.resolve_transaction(transaction, from_height).await;
+        if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
+            self.pending_digests.lock().remove(&digest);
+        }
+        result
+    }
+
+    /// Submits `transaction` and finds its outcome, but leaves it in `pending_digests`.
+    async fn resolve_transaction(
+        &self,
+        transaction: Transaction,
+        from_height: BlockHeight,
+    ) -> Result<FinalTransaction, ClientError> {
         check_frame_size(&transaction)?;
         (self.check_transaction(&transaction))
             .map_err(|error| ClientError::TransactionFailed { height: None, error })?;

@@ -1,8 +1,8 @@
 //! What a final block says about a transaction.
 
 use bexley_types::{
-    Block, BlockHeight, ErrorCode, ExecutedTransaction, Transaction, TransactionError,
-    TransactionOutcome,
+    Block, BlockHeight, ErrorCode, ExecutedTransaction, LedgerTime, OwnerOperation, Transaction,
+    TransactionError, TransactionOutcome,
 };
 
 /// An outcome, after the height of the block that determined it.
@@ -32,6 +32,15 @@ pub fn has_consumed_sequence(executed: &ExecutedTransaction) -> bool {
     }
 }
 
+/// A caller computes a new lock deadline for each attempt.
+pub fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
+    let mut operation = operation.clone();
+    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
+        *lock_deadline = LedgerTime(0);
+    }
+    operation
+}
+
 /// Signatures do not count: anyone can resubmit a proposal with a subset of its approvals.
 fn infer_outcome(
     transaction: &Transaction,
@@ -49,9 +58,13 @@ fn infer_outcome(
         }
         (Owner { command, .. }, Owner { command: other, .. }) => (
             // See `Transaction::compute_lookup_digest`.
-            (command.account, command.nonce, &command.operation)
-                == (other.account, other.nonce, &other.operation)
-                && command.expires_at.is_none_or(|time| other.expires_at == Some(time)),
+            match command.expires_at {
+                Some(_) => command == other,
+                None => {
+                    (command.account, command.nonce, remove_times(&command.operation))
+                        == (other.account, other.nonce, remove_times(&other.operation))
+                }
+            },
             (command.account, command.nonce) == (other.account, other.nonce),
             command.nonce,
         ),

@@ -9,6 +9,7 @@ use bexley_types::{
     client_protocol::AccountSelector, create_owner_key_message,
 };
 
+use super::outcome::remove_times;
 use crate::{
     AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
 };
@@ -18,15 +19,6 @@ const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
 /// The commands that may have executed, each with the first height that can hold it.
 #[derive(Default)]
 pub struct PendingCommands(Vec<(OwnerOperation, Transaction, BlockHeight)>);
-
-/// A caller computes a new lock deadline for each attempt.
-fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
-    let mut operation = operation.clone();
-    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
-        *lock_deadline = LedgerTime(0);
-    }
-    operation
-}
 
 impl Trader {
     pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
@@ -121,13 +113,17 @@ impl Trader {
     ) -> Result<FinalTransaction, ClientError> {
         let (key, PendingCommands(pending)) =
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
+        let pending_digests = &self.client.pending_digests;
+        pending.retain(|entry| pending_digests.lock().contains(&entry.1.compute_digest()));
         if !pending.iter().any(|entry| entry.0 == key) {
             let from_height = self.client.get_next_height();
-            pending.push((key.clone(), self.sign_operation(operation, None).await?, from_height));
+            let transaction = self.sign_operation(operation, None).await?;
+            pending_digests.lock().insert(transaction.compute_digest());
+            pending.push((key.clone(), transaction, from_height));
         }
         let (_, transaction, from_height) =
             pending.iter().find(|entry| entry.0 == key).expect("the entry was added above");
-        let result = self.client.resubmit_transaction(transaction.clone(), *from_height).await;
+        let result = self.client.resolve_transaction(transaction.clone(), *from_height).await;
         if let (Ok(_), Transaction::Owner { command, owner_key, .. }) = (&result, transaction) {
             let (account, owner_key, next_nonce) = (self.account, *owner_key, command.nonce + 1);
             *self.expected_credentials.lock() =
@@ -139,7 +135,7 @@ impl Trader {
             self.client.wait_for_settlement_height(transaction.height).await?;
         }
         if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
-            pending.retain(|entry| entry.0 != key);
+            pending_digests.lock().remove(&transaction.compute_digest());
         }
         result
     }
@@ -171,7 +167,7 @@ impl Trader {
         limits: Vec<KeyLimit>,
     ) -> Result<FinalTransaction, ClientError> {
         let expires_at =
-            Some(get_wall_time().add_us(Self::DEFAULT_KEY_LIFETIME.as_micros() as u64));
+            Some(self.client.get_log_time().add_us(Self::DEFAULT_KEY_LIFETIME.as_micros() as u64));
         let key = TradingKey { public_key, expires_at, limits };
         self.execute_pending(OwnerOperation::AddTradingKey(key), true).await
     }

@@ -226,3 +226,41 @@ async fn reports_a_repetition_by_nonce_as_the_payment_that_executed() {
     let repetition = trader.sign_operation(create_withdrawal("bank"), Some(0)).await.unwrap();
     assert_eq!(client.submit_transaction(repetition).await, Ok(first.unwrap()));
 }
+
+#[tokio::test]
+async fn pays_again_after_a_lookup_returned_the_outcome() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+    let result = trader.execute_operation(create_withdrawal("bank")).await;
+    let Err(ClientError::TransactionOutcomeUnknown { digest, from_height, .. }) = result else {
+        panic!("{result:?}")
+    };
+    cluster.set_fault(VALIDATORS, Fault::None);
+    assert!(client.find_transaction(digest, Some(from_height)).await.unwrap().is_some());
+    trader.execute_operation(create_withdrawal("bank")).await.unwrap();
+    assert_eq!(get_next_nonce(&cluster), 2);
+}
+
+#[tokio::test]
+async fn ignores_the_deadline_of_a_lock_that_is_repeated_by_nonce() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
+    let submit_lock = async |amount, lock_deadline| {
+        let lock = OwnerOperation::Lock { asset: AssetId(0), amount, lock_deadline };
+        client.submit_transaction(trader.sign_operation(lock, Some(0)).await.unwrap()).await
+    };
+    let first = submit_lock(Amount(1), LedgerTime(1)).await.unwrap();
+    assert_eq!(submit_lock(Amount(1), LedgerTime(2)).await, Ok(first));
+    assert!(submit_lock(Amount(2), LedgerTime(1)).await.is_err());
+}
+
+#[tokio::test]
+async fn reports_no_absence_before_reading_from_height() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_with(create_short_timeout_options()).await;
+    let result = client.find_transaction(Digest::ZERO, Some(BlockHeight(1))).await;
+    assert!(matches!(result, Err(ClientError::WaitTimeout { .. })), "{result:?}");
+}
