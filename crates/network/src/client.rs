@@ -48,6 +48,9 @@ const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const CLIENT_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 /// A reader frees a queue that has grown beyond this.
 const MAX_RETAINED_FRAME_COUNT: usize = 64;
+/// One socket read can hold 16,384 frames. The caller may close a flooding connection before it has
+/// paid for decoding them all.
+const MAX_DECODED_FRAME_COUNT: usize = 576;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
@@ -147,6 +150,7 @@ fn split_stream(
         budget,
         partial_frame_start: None,
         results: VecDeque::new(),
+        undecoded_ciphertext: None,
         has_ended: false,
     };
     let (plaintext, ciphertext) = Default::default();
@@ -162,6 +166,8 @@ pub struct FrameReader {
     partial_frame_start: Option<Instant>,
     /// What one socket read produced: frames, then possibly an error or the end of the stream.
     results: VecDeque<Result<Option<Bytes>, NetworkError>>,
+    /// The rest of that read, if it held `MAX_DECODED_FRAME_COUNT` frames. `session` can hold more.
+    undecoded_ciphertext: Option<Vec<u8>>,
     has_ended: bool,
 }
 
@@ -174,6 +180,11 @@ impl FrameReader {
             }
             if self.has_ended {
                 return Ok(None);
+            }
+            if let Some(ciphertext) = self.undecoded_ciphertext.take() {
+                let result = self.decrypt_frames(&ciphertext, false);
+                self.record_error(result);
+                continue;
             }
             self.results.shrink_to(MAX_RETAINED_FRAME_COUNT);
             let frame_timeout = self.budget.as_ref().map(|_| CLIENT_FRAME_TIMEOUT);
@@ -201,21 +212,34 @@ impl FrameReader {
             let mut buffer = ReadBuf::new(buffer);
             let result = ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer));
             let result = result.map_err(NetworkError::from);
-            if let Err(error) = result.and_then(|()| self.decrypt_frames(buffer.filled())) {
-                self.results.push_back(Err(error));
-                self.has_ended = true;
-            }
+            let ciphertext = buffer.filled();
+            let result =
+                result.and_then(|()| self.decrypt_frames(ciphertext, ciphertext.is_empty()));
+            self.record_error(result);
             Poll::Ready(())
         })
     }
 
-    /// Empty `ciphertext` is the end of the stream.
-    fn decrypt_frames(&mut self, mut ciphertext: &[u8]) -> Result<(), NetworkError> {
+    fn record_error(&mut self, result: Result<(), NetworkError>) {
+        if let Err(error) = result {
+            self.results.push_back(Err(error));
+            self.has_ended = true;
+        }
+    }
+
+    fn decrypt_frames(
+        &mut self,
+        mut ciphertext: &[u8],
+        is_end_of_stream: bool,
+    ) -> Result<(), NetworkError> {
         let mut session = self.session.lock();
-        let is_end_of_stream = ciphertext.is_empty();
         while let Some(frame) = session.decrypt_frame(&mut ciphertext, self.limit_bytes)? {
             self.results.push_back(Ok(Some(frame)));
             self.partial_frame_start = None;
+            if self.results.len() == MAX_DECODED_FRAME_COUNT {
+                self.undecoded_ciphertext = Some(ciphertext.to_vec());
+                return Ok(());
+            }
         }
         if let Some(budget) = &mut self.budget {
             budget.set_buffered_bytes(session.get_decoder().get_buffered_bytes())?;

@@ -58,6 +58,23 @@ async fn survives_cancellation_of_reads_and_flushes() {
 }
 
 #[tokio::test]
+async fn decodes_a_bounded_number_of_frames_ahead() {
+    let (client, server) = create_connection(get_server_key(), CHAIN_ID, forward_byte).await;
+    let ((_client_reader, mut writer), (mut reader, _writer)) = (client.unwrap(), server.unwrap());
+    let frames = (0..20_000u16).map(u16::to_le_bytes);
+    frames.clone().for_each(|frame| writer.queue_frame(&frame));
+    let send_frames = async move { writer.flush().await.unwrap() };
+    let receive_frames = async {
+        for expected in frames {
+            assert_eq!(reader.read_frame().await.unwrap().unwrap(), expected[..]);
+            assert!(reader.count_buffered_frames() < 1_000);
+        }
+        assert_eq!(reader.read_frame().await.unwrap(), None);
+    };
+    tokio::join!(send_frames, receive_frames);
+}
+
+#[tokio::test]
 async fn refuses_an_oversized_frame_and_can_still_reply() {
     let filter = |offset, byte| (offset < 20_000).then_some(byte);
     let (client, server) = create_connection(get_server_key(), CHAIN_ID, filter).await;
