@@ -157,7 +157,6 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
 | [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
-| [pending-fixes](pending-fixes.md) | Fixes that are written but not in force |
 | [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
 | [rotate-reports-replaced-change](rotate-reports-replaced-change.md) | A rotation command reported a change that governance had replaced |
 | [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |

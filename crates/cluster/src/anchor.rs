@@ -4,16 +4,15 @@
 //! keys sign, and verifies a proof offline. It exists once the validators or an address have changed.
 
 use std::{
-    io::Write,
+    io::{Write, stderr},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use bexley_client::{Anchor, Client, ClientError, ClientOptions, Verifier};
-use bexley_terminal::files::{add_version, read_versioned_file};
+use bexley_terminal::files::{add_version, read_versioned_file, replace_json_file};
 use bexley_types::{GenesisHeader, SECOND_US};
-use tempfile::NamedTempFile;
 
 use crate::manifest::MANIFEST_FILE;
 
@@ -67,15 +66,12 @@ impl AnchorFile {
         let anchor = client.get_anchor();
         let write_file = || -> Result<()> {
             if is_newer(&anchor, self.read_anchor()?.as_ref()) {
-                let mut file = NamedTempFile::new_in(self.path.parent().expect("it has a name"))?;
-                file.write_all(add_version(&anchor)?.to_string().as_bytes())?;
-                file.as_file().sync_all()?;
-                file.persist(&self.path)?;
+                replace_json_file(&self.path, &add_version(&anchor)?)?;
             }
             Ok(())
         };
         if let Err(error) = write_file() {
-            eprintln!("warning: cannot write {}: {error:#}", self.path.display());
+            _ = writeln!(stderr(), "warning: the anchor is not stored: {error:#}");
         }
     }
 }

@@ -178,3 +178,32 @@ impl AccountRecord {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bexley_types::{
+        AssetId, KeyLimit, MAX_ASSET_COUNT, MAX_LIMITS_PER_KEY, MAX_SNAPSHOT_CHUNK_BYTES, MarketId,
+    };
+
+    use super::*;
+    use crate::ACCOUNTS_PER_CHUNK;
+
+    #[test]
+    fn a_chunk_of_the_largest_accounts_fits_its_limit() {
+        let public_key = Ed25519PublicKey([0; 32]);
+        let limits =
+            vec![KeyLimit { market: MarketId(0), max_quantity_lots: 1 }; MAX_LIMITS_PER_KEY];
+        let key = TradingKey { public_key, expires_at: Some(Timestamp(1)), limits };
+        let trading_keys = TradingKeys::new(vec![key; MAX_TRADING_KEYS_PER_ACCOUNT]);
+        let amounts = vec![AssetAmount { asset: AssetId(0), amount: Amount(1) }; MAX_ASSET_COUNT];
+        let record = AccountRecord {
+            credentials: Credentials { trading_keys, ..Credentials::new(public_key) },
+            lock: LockStatus::default(),
+            available: amounts.clone(),
+            locked: amounts,
+        };
+        // One more record stands for the chunk's header.
+        let record_count = ACCOUNTS_PER_CHUNK as usize + 1;
+        assert!(borsh::object_length(&record).unwrap() * record_count <= MAX_SNAPSHOT_CHUNK_BYTES);
+    }
+}

@@ -4,7 +4,9 @@ use std::{fs, path::Path};
 
 use bexley_genesis::verify_genesis_cached;
 use bexley_storage::SnapshotFile;
-use bexley_types::{GENESIS_FORMAT_VERSION, GenesisHeader, merkle::MerkleTree};
+use bexley_types::{
+    GENESIS_FORMAT_VERSION, GenesisHeader, merkle::MerkleTree, strip_byte_order_mark,
+};
 use serde::Deserialize;
 
 use crate::NodeError;
@@ -19,12 +21,13 @@ pub fn read_genesis(path: impl AsRef<Path>) -> Result<GenesisHeader, NodeError> 
 
     let path = path.as_ref();
     let bytes = fs::read(path).map_err(NodeError::for_file("read", path))?;
+    let bytes = strip_byte_order_mark(&bytes);
     let convert_error = |error| NodeError::for_content(path, error);
-    let Versioned { protocol_version } = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    let Versioned { protocol_version } = serde_json::from_slice(bytes).map_err(convert_error)?;
     if protocol_version != GENESIS_FORMAT_VERSION {
         return Err(NodeError::ProtocolVersion { path: path.into(), version: protocol_version });
     }
-    let genesis = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    let genesis = serde_json::from_slice(bytes).map_err(convert_error)?;
     verify_genesis_cached(&genesis).map_err(|error| NodeError::for_content(path, error))?;
     Ok(genesis)
 }

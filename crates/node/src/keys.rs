@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_crypto::SecretSeed;
-use bexley_types::Epoch;
+use bexley_types::{Epoch, strip_byte_order_mark};
 
 use crate::NodeError;
 
@@ -39,11 +39,6 @@ impl KeyDirectory {
 
     pub fn read_node_seed(&self) -> Result<SecretSeed, NodeError> {
         read_seed_file(self.get_node_key_path())
-    }
-
-    /// After it succeeds, and only then, call `bexley_storage::register_epoch_key`.
-    pub fn create_epoch_seed(&self, epoch: Epoch) -> Result<SecretSeed, NodeError> {
-        create_seed_file(self.get_epoch_key_path(epoch))
     }
 
     /// Returns `None` if the node has no key for `epoch`.
@@ -134,7 +129,7 @@ pub fn read_seed_file(path: impl AsRef<Path>) -> Result<SecretSeed, NodeError> {
     file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut text).map_err(&convert_error)?;
     let mut seed = SecretSeed([0; 32]);
     // The decoder's error quotes the file's content, so it is omitted.
-    hex::decode_to_slice(text.trim_ascii(), &mut seed.0)
+    hex::decode_to_slice(strip_byte_order_mark(&text).trim_ascii(), &mut seed.0)
         .map_err(|_| NodeError::for_content(path, "expected 64 hexadecimal digits"))?;
     Ok(seed)
 }

@@ -1,15 +1,17 @@
 //! Reads and writes the JSON files that commands exchange. Each error names the path.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::Write,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use bexley_types::strip_byte_order_mark;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
+use tempfile::NamedTempFile;
 
 /// The format of member records, proposals and approvals.
 const FILE_FORMAT_VERSION: u16 = 1;
@@ -19,9 +21,9 @@ const PRIVATE_MODE: u32 = 0o600;
 
 /// Reads UTF-8 text, without the byte order mark that some editors add.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
+    let read_file = || Ok(str::from_utf8(strip_byte_order_mark(&fs::read(path)?))?.to_owned());
+    let text: Result<String> = read_file();
+    text.with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -38,8 +40,13 @@ pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
         "{} has {VERSION_FIELD} {version}, but this build has {FILE_FORMAT_VERSION}",
         path.display()
     );
-    serde_json::from_value(fields.into())
-        .with_context(|| format!("{} is malformed", path.display()))
+    // A misspelled optional field would otherwise read as absent, which can mean another operation.
+    let mut unknown_fields = Vec::new();
+    let value = serde_ignored::deserialize(Value::from(fields), |field| {
+        unknown_fields.push(field.to_string())
+    });
+    ensure!(unknown_fields.is_empty(), "{} has unknown fields {unknown_fields:?}", path.display());
+    value.with_context(|| format!("{} is malformed", path.display()))
 }
 
 pub fn read_versioned_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
@@ -71,6 +78,19 @@ fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {
 
 pub fn create_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     create_file(path, &encode_json(value)?)
+}
+
+/// Atomically creates or replaces `path`, which every user can then read.
+pub fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write_file = || -> Result<()> {
+        let mut file = NamedTempFile::new_in(path.parent().context("it has no parent")?)?;
+        file.as_file().set_permissions(Permissions::from_mode(PUBLIC_MODE))?;
+        file.write_all(&encode_json(value)?)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn create_private_json_file(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -18,6 +18,11 @@ impl DecodeError {
     }
 }
 
+/// Returns the content of a UTF-8 file without the byte order mark that some editors add.
+pub fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
+}
+
 pub fn encode_value<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }

@@ -318,6 +318,17 @@ fn refuses_bad_records_and_approvals_offline() {
     let text = text.replace("\"protocol_version\": 1", "\"protocol_version\": 9");
     fs::write(workspace.get_path("p9"), text).unwrap();
     workspace.assert_failure("governance show p9 --genesis genesis.json", "protocol_version 9");
+    network.sign_proposal(
+        2,
+        &format!("set-issuer --asset 0 --issuer-key {}", workspace.create_key("new.key")),
+    );
+    let text = fs::read_to_string(workspace.get_path("p2")).unwrap();
+    fs::write(workspace.get_path("p8"), text.replace("issuer_key", "issuer-key")).unwrap();
+    workspace.assert_failure("governance show p8 --genesis genesis.json", "issuer-key");
+    let text = fs::read_to_string(workspace.get_path("genesis.json")).unwrap();
+    let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    fs::write(workspace.get_path("edited.json"), text).unwrap();
+    workspace.run_text("governance show p0 --genesis edited.json");
     workspace.run_json("cluster init --directory other");
     workspace.assert_failure("governance show p0 --directory other", "is for chain");
     workspace.assert_failure("key create --output g0.key", "exists");

@@ -72,3 +72,20 @@ fn forces_a_rotation_onto_wiped_members_with_prepared_keys() {
     test.place_order(0, "sell", 5);
     assert_eq!(test.buy_and_prove()["epoch"], 1);
 }
+
+#[test]
+fn a_repeated_forced_rotation_keeps_the_books_of_the_interrupted_one() {
+    let test = TestCluster::start("--standby-matchers 4");
+    let arguments = "admin rotate-matchers --force --drain-period-ms 10000";
+    let mut command = test.create_command(&format!("{arguments} --directory net")).spawn().unwrap();
+    wait_until("the set is scheduled", || !test.call("ledger")["scheduled_set"].is_null());
+    command.kill().unwrap();
+    assert!(!command.wait().unwrap().success());
+    wait_until("the new set is active", || test.call("ledger")["book_generation"] == 1);
+    assert_eq!(test.call(arguments)["book_generation"], 1);
+    // Once a command has reported the outcome, the same line starts another rotation.
+    assert_eq!(
+        test.call("admin rotate-matchers --force --drain-period-ms 0")["book_generation"],
+        2
+    );
+}

@@ -6,7 +6,7 @@
 use std::{
     fs::{DirBuilder, File},
     io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt, chown},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -19,6 +19,7 @@ use bexley_node::{
 };
 use bexley_storage::register_epoch_key;
 use bexley_types::{ChainId, Epoch, Member, NodeKey, Tier};
+use rustix::process::geteuid;
 use tempfile::TempPath;
 
 pub struct NodeKeys {
@@ -68,6 +69,12 @@ impl NodeKeys {
                     path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
                 let seed = create_seed_file(&unregistered_path)?;
                 let unregistered_path = TempPath::try_from_path(unregistered_path)?;
+                // Under `sudo`, the node's user could otherwise not read its key.
+                if geteuid().is_root() {
+                    let owner = directory.metadata().with_context(describe_failure)?;
+                    chown(&unregistered_path, Some(owner.uid()), None)
+                        .with_context(describe_failure)?;
+                }
                 register_epoch_key(&self.data_directory, epoch)?;
                 unregistered_path.persist_noclobber(&path).with_context(describe_failure)?;
                 seed
@@ -112,6 +119,19 @@ mod tests {
             [(); 8].map(|()| scope.spawn(ensure_key)).map(|thread| thread.join().unwrap())
         });
         assert!(public_keys.iter().all(|key| *key == public_keys[0]));
+    }
+
+    #[test]
+    fn a_key_belongs_to_the_owner_of_its_directory() {
+        let directory = tempfile::TempDir::new().unwrap();
+        if geteuid().is_root() {
+            chown(directory.path(), Some(1234), None).unwrap();
+        }
+        let key_directory = KeyDirectory::new(directory.path());
+        let keys = NodeKeys { key_directory, data_directory: directory.path().join("data") };
+        keys.ensure_epoch_key(Epoch(1)).unwrap();
+        let key_metadata = keys.key_directory.get_epoch_key_path(Epoch(1)).metadata().unwrap();
+        assert_eq!(key_metadata.uid(), directory.path().metadata().unwrap().uid());
     }
 
     #[test]

@@ -1,23 +1,27 @@
 //! Rotates the matchers of a generated cluster, whose directory holds the governance keys.
 //!
 //! The replicas do the handover once the schedule is final. An interrupted command can be
-//! repeated: it reuses the keys that it generated, and replaces the schedule.
+//! repeated: it reuses the keys that it generated, and only waits for a set that it has scheduled.
 
 use std::{
-    fmt,
+    fmt, fs,
+    path::Path,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, FinalTransaction};
 use bexley_node::NodeRole;
-use bexley_terminal::progress::create_spinner;
+use bexley_terminal::{
+    files::{read_json, replace_json_file},
+    progress::create_spinner,
+};
 use bexley_types::{
     BookGeneration, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, MILLISECOND_US,
-    MatcherSet, Member, Tier, compute_quorum_size,
+    MatcherSet, Member, Tier, client_protocol::LedgerView, compute_quorum_size,
 };
 use clap::Parser;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{NodeKeys, POLL_INTERVAL};
 use crate::{
@@ -29,6 +33,8 @@ use crate::{
     operator::{ProposalFile, check_matcher_set},
     query_statuses,
 };
+
+const PENDING_ROTATION_FILE: &str = "pending-rotation.json";
 
 #[derive(Clone, Debug, Parser)]
 pub struct RotationOptions {
@@ -60,6 +66,24 @@ pub struct RotationReport {
     pub members: Vec<String>,
 }
 
+/// A rotation whose outcome no command has reported yet.
+#[derive(Serialize, Deserialize)]
+struct PendingRotation {
+    members: Vec<String>,
+    force: bool,
+    set: MatcherSet,
+}
+
+impl PendingRotation {
+    fn is_resumable(&self, options: &RotationOptions, ledger: &LedgerView) -> bool {
+        let active_set = (ledger.epochs.last())
+            .filter(|epoch| epoch.status == EpochStatus::Active)
+            .map(|epoch| &epoch.matcher_set);
+        (&self.members, self.force) == (&options.members, options.force)
+            && ledger.scheduled_set.as_ref().or(active_set) == Some(&self.set)
+    }
+}
+
 /// Changes nothing on the ledger unless the new set is valid and a quorum of it answers.
 pub async fn rotate_matchers(
     cluster: &Cluster,
@@ -67,6 +91,24 @@ pub async fn rotate_matchers(
 ) -> Result<RotationReport> {
     let client = cluster.connect_client().await?;
     let ledger = client.get_ledger().await?;
+    let path = cluster.directory.join(PENDING_ROTATION_FILE);
+    let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
+    let set = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
+        Some(pending) => pending.set,
+        None => schedule_rotation(cluster, &client, &ledger, options, &path).await?,
+    };
+    let report = wait_for_rotation(cluster, &client, &set, options).await;
+    fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    report
+}
+
+async fn schedule_rotation(
+    cluster: &Cluster,
+    client: &Client,
+    ledger: &LedgerView,
+    options: &RotationOptions,
+    pending_path: &Path,
+) -> Result<MatcherSet> {
     let current = ledger.epochs.last().context("the ledger reports no epoch")?;
     let nodes = match options.members.as_slice() {
         [] => select_members(cluster, &current.matcher_set),
@@ -81,17 +123,35 @@ pub async fn rotate_matchers(
             expected_status: EpochStatus::Active,
             drain_period_us: drain_period_us.min(cluster.genesis.parameters.receipt_ttl_us),
         };
-        execute_governance(cluster, &client, operation).await?;
+        execute_governance(cluster, client, operation).await?;
     }
-    execute_governance(cluster, &client, GovernanceOperation::ScheduleMatchers(set.clone()))
-        .await?;
+    let pending = PendingRotation {
+        members: options.members.clone(),
+        force: options.force,
+        set: set.clone(),
+    };
+    replace_json_file(pending_path, &pending)?;
+    execute_governance(cluster, client, GovernanceOperation::ScheduleMatchers(set.clone())).await?;
+    Ok(set)
+}
+
+async fn wait_for_rotation(
+    cluster: &Cluster,
+    client: &Client,
+    set: &MatcherSet,
+    options: &RotationOptions,
+) -> Result<RotationReport> {
+    let mut nodes: Vec<_> = (cluster.list_nodes(NodeRole::Matcher))
+        .filter(|node| set.find_member(&node.node_key).is_some())
+        .collect();
+    nodes.sort_by_key(|node| set.find_member(&node.node_key));
     let timeout = Duration::from_secs(options.timeout_s);
     let book_generation = wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
-    tokio::time::timeout(timeout, compare_matcher_set(&client, &set))
+    tokio::time::timeout(timeout, compare_matcher_set(client, set))
         .await
         .with_context(|| format!("no validator reports epoch {}", set.epoch))??;
     Ok(RotationReport {
-        matcher_epoch: ledger.next_epoch,
+        matcher_epoch: set.epoch,
         book_generation,
         members: nodes.iter().map(|node| node.name.clone()).collect(),
     })

@@ -85,14 +85,16 @@ fn documented_example_loads() {
 fn key_files_are_private_and_never_overwritten() {
     let directory = tempfile::tempdir().unwrap();
     let keys = KeyDirectory::new(directory.path().join("keys"));
-    let seed = keys.create_epoch_seed(Epoch(3)).unwrap();
-    assert!(keys.create_epoch_seed(Epoch(3)).is_err());
+    let seed = create_seed_file(keys.get_epoch_key_path(Epoch(3))).unwrap();
+    assert!(create_seed_file(keys.get_epoch_key_path(Epoch(3))).is_err());
     assert_eq!(keys.read_epoch_seed(Epoch(3)).unwrap().unwrap().0, seed.0);
     assert_ne!(keys.create_node_seed().unwrap().0, seed.0);
     assert!(keys.read_epoch_seed(Epoch(4)).unwrap().is_none());
 
     let path = keys.get_epoch_key_path(Epoch(3));
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::write(&path, format!("\u{feff}{}\r\n", "07".repeat(32))).unwrap();
+    assert_eq!(read_seed_file(&path).unwrap().0, [7; 32]);
     fs::write(&path, "abc").unwrap();
     assert!(matches!(read_seed_file(&path), Err(NodeError::MalformedFile { .. })));
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();

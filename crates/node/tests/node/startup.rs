@@ -1,6 +1,9 @@
 use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, sync::mpsc};
 
-use bexley_node::{NodeError, NodeRole, keys::KeyDirectory};
+use bexley_node::{
+    NodeError, NodeRole,
+    keys::{KeyDirectory, create_seed_file},
+};
 use bexley_replica::Output;
 use bexley_storage::register_epoch_key;
 use bexley_types::{client_protocol::*, *};
@@ -26,7 +29,7 @@ fn refuses_another_version_or_genesis_root() {
 fn refuses_a_readable_epoch_key() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let keys = KeyDirectory::new(files.directory.path().join("keys"));
-    keys.create_epoch_seed(Epoch(7)).unwrap();
+    create_seed_file(keys.get_epoch_key_path(Epoch(7))).unwrap();
     fs::set_permissions(keys.get_epoch_key_path(Epoch(7)), fs::Permissions::from_mode(0o604))
         .unwrap();
     assert!(matches!(get_start_error(&files), NodeError::KeyPermissions { .. }));
@@ -108,7 +111,8 @@ async fn loads_an_epoch_key_that_appears_later() {
     let files = NodeFiles::create(NodeRole::Matcher);
     let (_node, key_source) = files.start_and_inspect(|setup| setup.keys).await;
     assert!(key_source.load_epoch_key(Epoch(1)).is_none());
-    KeyDirectory::new(&files.config.key_directory).create_epoch_seed(Epoch(1)).unwrap();
+    create_seed_file(KeyDirectory::new(&files.config.key_directory).get_epoch_key_path(Epoch(1)))
+        .unwrap();
     assert!(!key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
     register_epoch_key(&files.config.data_directory, Epoch(1)).unwrap();
     assert!(key_source.load_epoch_key(Epoch(1)).unwrap().has_complete_vote_log);
