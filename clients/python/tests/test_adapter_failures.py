@@ -1,11 +1,15 @@
 """The adapter while it, its gateway or the chain fails. Each test has its own cluster."""
 
+import hmac
+import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
 
 import ccxt
 import pytest
+from adapter_support import run_proxy
 from cluster_support import TIMEOUT_S, run_cluster, wait_until
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
@@ -141,3 +145,51 @@ def test_ended_kline_never_changes(cluster, adapter):
     wait_for_order(adapter, order, "FILLED", "1.000")
     wait_until(lambda: sum(kline[8] for kline in adapter.call_public(path)) == 2)
     assert adapter.call_public(path)[: len(ended_klines)] == ended_klines
+
+
+def test_start_waits_for_a_syncing_gateway(cluster, adapter):
+    refusal_count = 0
+
+    def refuse_first_reads(data):
+        """A read of an unreached height gets `syncing`."""
+        nonlocal refusal_count
+        path = f"GET /v1/accounts/{adapter.market}"
+        if refusal_count == 2 or not data.startswith(f"{path} ".encode()):
+            return data
+        refusal_count += 1
+        return data.replace(path.encode(), f"{path}?min_log_height={2**39}".encode())
+
+    with run_proxy(cluster.gateway_url, refuse_first_reads) as adapter.gateway_url:
+        adapter.restart()
+        assert refusal_count == 2
+        assert adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)["id"]
+
+
+def test_settlement_halt_does_not_fire_the_switch(cluster, adapter):
+    adapter.extra_arguments = "--cancel-after-s 15"
+    adapter.restart()
+    order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+    with cluster.pause_nodes("validator"):
+        # The chain is stale after about 6 s, and an unrenewed switch fires 15 s later.
+        end_us = cluster.client.get_status().log_time_us + 23_000_000
+        wait_until(lambda: cluster.client.get_status().log_time_us > end_us)
+        wait_for_order(adapter, order, "NEW", "0.000")
+
+
+def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
+    def subscribe_events(socket):
+        parameters = {"apiKey": adapter.exchange.apiKey, "timestamp": time.time_ns() // 10**6}
+        payload = urlencode(parameters).encode()
+        signature = hmac.new(adapter.exchange.secret.encode(), payload, "sha256").hexdigest()
+        method = "userDataStream.subscribe.signature"
+        socket.send(json.dumps({"method": method, "params": parameters | {"signature": signature}}))
+        return json.loads(socket.recv(TIMEOUT_S))["status"]
+
+    url = f"ws://{adapter.address}/ws-api/v3"
+    with connect(url) as socket:
+        assert subscribe_events(socket) == 200
+        cluster.run_command("cluster stop --node gateway-0")
+        with pytest.raises(ConnectionClosed):
+            list(iter(lambda: socket.recv(TIMEOUT_S / 3), None))
+    with connect(url) as socket:
+        assert subscribe_events(socket) == 503

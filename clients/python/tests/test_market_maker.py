@@ -231,6 +231,8 @@ def test_listen_key_stream(adapter):
         assert [next(reports), next(reports)] == [("NEW", "2.000"), ("REPLACED", "1.000")]
         exchange.public_delete_userdatastream(key)
         next(event for event in events if event["e"] == "listenKeyExpired")
+        socket.send(json.dumps({"id": 1, "method": "SUBSCRIBE", "params": [key["listenKey"]]}))
+        assert "error" in next(events)
     with pytest.raises(ccxt.BaseError, match="-1125"):
         exchange.public_put_userdatastream(key)
 

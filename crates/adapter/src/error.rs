@@ -10,6 +10,7 @@ use axum::{
     http::{StatusCode, header::RETRY_AFTER},
     response::{AppendHeaders, IntoResponse, Response},
 };
+use bexley_api::ErrorCode;
 use bexley_client::{ClientError, RefusalReason, SubmitError};
 use bexley_types::{ActionError, RequestError, SECOND_US};
 use serde::Serialize;
@@ -26,6 +27,9 @@ pub enum StartError {
     Database { path: PathBuf, reason: String },
     #[error("cannot use gateway {reason}")]
     Gateway { reason: String },
+    /// At least one gateway is syncing, stale or overloaded, so a later attempt may succeed.
+    #[error("cannot yet use gateway {reason}")]
+    GatewayNotReady { reason: String },
     #[error("the owner key of account {account} is {expected_key}, not {key}")]
     OwnerKey { account: u32, key: String, expected_key: String },
     #[error("cannot read the markets: {0}")]
@@ -86,6 +90,9 @@ pub struct ApiError {
     message: String,
     #[serde(skip)]
     retry_after_s: Option<u64>,
+    /// The code with which a gateway answered.
+    #[serde(skip)]
+    pub gateway_code: Option<ErrorCode>,
 }
 
 impl ApiError {
@@ -99,7 +106,8 @@ impl ApiError {
             Code::BadApiKeyFormat | Code::RejectedApiKey => StatusCode::UNAUTHORIZED,
             _ => StatusCode::BAD_REQUEST,
         };
-        Self { status, code: code as i32, message: message.to_string(), retry_after_s: None }
+        let (code, message) = (code as i32, message.to_string());
+        Self { status, code, message, retry_after_s: None, gateway_code: None }
     }
 
     pub fn for_gateway(reason: impl Display) -> Self {
@@ -131,6 +139,12 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let retry_after = self.retry_after_s.map(|delay_s| (RETRY_AFTER, delay_s));
         (self.status, AppendHeaders(retry_after), Json(self)).into_response()
+    }
+}
+
+impl From<bexley_api::ApiError> for ApiError {
+    fn from(error: bexley_api::ApiError) -> Self {
+        Self { gateway_code: Some(error.code), ..Self::for_gateway(error.message) }
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{iter::successors, sync::Arc, time::Duration};
 
 use axum::{body::Bytes, http::Uri};
-use bexley_api::{MessageBody, ServerMessage, Status};
+use bexley_api::{Account, ErrorCode, MessageBody, ServerMessage, Status};
 use futures_util::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -14,12 +14,13 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
+use parking_lot::Mutex;
 use rustls::{ClientConfig, RootCertStore};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 use tokio::{
     net::TcpStream,
-    sync::watch,
+    sync::{Semaphore, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_tungstenite::{
@@ -29,22 +30,32 @@ use tokio_tungstenite::{
 use crate::error::{ApiError, ApiResult, BoxedError, StartError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
-/// The gateway sends a ping every 20 s.
-const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A stream fails after 8 s of silence, like a call.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_UNANSWERED_PROBE_COUNT: u32 = 3;
+/// The gateway answers it without weight. A ping would close the socket of a rate-limited address.
+const PROBE_CALL: &str = r#"{"op":"unsubscribe","topic":"blocks"}"#;
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_RETRY_COUNT: usize = 16;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
+
+type HttpClient = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
 
 pub struct GatewayClient {
     urls: Vec<String>,
     /// Counts the selections. Modulo the number of `urls`, it is the index of the gateway in use.
     pub selection: watch::Sender<usize>,
     tls_config: Arc<ClientConfig>,
-    client: Client<HttpsConnector<HttpConnector>, Empty<Bytes>>,
+    client: Mutex<HttpClient>,
+    /// Rate-limited calls repeat in the order of their arrival, so that none starves.
+    retry_permits: Semaphore,
 }
 
 pub struct GatewayStream {
     socket: WebSocketStream<MaybeTlsStream<TcpStream>>,
-    idle_deadline: Instant,
+    next_probe_at: Instant,
+    unanswered_probe_count: u32,
 }
 
 impl GatewayClient {
@@ -64,13 +75,12 @@ impl GatewayClient {
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
-        let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config.clone());
         Ok(Self {
             urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             selection: watch::Sender::new(urls.len() - 1),
+            client: create_http_client(&tls_config).into(),
             tls_config: Arc::new(tls_config),
-            client: Client::builder(TokioExecutor::new())
-                .build(connector.https_or_http().enable_http1().build()),
+            retry_permits: Semaphore::new(MAX_CONCURRENT_RETRY_COUNT),
         })
     }
 
@@ -78,33 +88,60 @@ impl GatewayClient {
         &self.urls[*self.selection.borrow() % self.urls.len()]
     }
 
-    /// Selects the next gateway that follows `chain_id` and retains every fill. It tries the one in
-    /// use last, and at the start the first one first.
-    pub async fn select_gateway(&self, chain_id: &str) -> Result<(), StartError> {
+    /// Selects the next gateway that follows `chain_id`, retains every fill and has current data,
+    /// and returns its view of `account`. It tries the one in use last, and at the start the first
+    /// one first.
+    pub async fn select_gateway(
+        &self,
+        chain_id: &str,
+        account: u32,
+    ) -> Result<Account, StartError> {
+        self.discard_connections();
         let (first_selection, mut reasons) = (*self.selection.borrow() + 1, Vec::new());
+        let mut is_transient = false;
         for selection in (first_selection..).take(self.urls.len()) {
             let url = &self.urls[selection % self.urls.len()];
-            match self.check_gateway(url, chain_id).await {
-                Ok(()) => {
+            match self.check_gateway(url, chain_id, account).await {
+                Ok(view) => {
                     reasons
                         .iter()
                         .for_each(|reason| tracing::warn!("skipped the gateway {reason}"));
                     self.selection.send_replace(selection);
-                    return Ok(());
+                    return Ok(view);
                 }
-                Err(error) => reasons.push(format!("{url}: {error}")),
+                Err(error) => {
+                    use ErrorCode::{RateLimited, Syncing, Unavailable};
+                    is_transient |=
+                        matches!(error.gateway_code, Some(RateLimited | Syncing | Unavailable));
+                    reasons.push(format!("{url}: {error}"));
+                }
             }
         }
-        Err(StartError::Gateway { reason: reasons.join("; ") })
+        let reason = reasons.join("; ");
+        Err(match is_transient {
+            true => StartError::GatewayNotReady { reason },
+            false => StartError::Gateway { reason },
+        })
     }
 
-    async fn check_gateway(&self, url: &str, chain_id: &str) -> ApiResult<()> {
+    /// `is_ready` is false during a settlement halt, in which trading continues. So this makes the
+    /// reads that the tracker needs instead.
+    async fn check_gateway(&self, url: &str, chain_id: &str, account: u32) -> ApiResult<Account> {
         let status: Status = self.get_json_from(url, "/status").await?;
         if status.chain_id != chain_id {
             let reason = format!("its chain ID is {}; expected {chain_id}", status.chain_id);
             return Err(ApiError::for_gateway(reason));
         }
-        check_first_fill(&status)
+        check_first_fill(&status)?;
+        check_log_current(&status)?;
+        let path = format!("/accounts/{account}");
+        self.get_json_from::<IgnoredAny>(url, &format!("{path}/fills?limit=1")).await?;
+        self.get_json_from(url, &path).await
+    }
+
+    /// A fault that silences one pooled connection, such as a NAT's restart, silences all of them.
+    fn discard_connections(&self) {
+        *self.client.lock() = create_http_client(&self.tls_config);
     }
 
     /// `path` is relative to `/v1`, and includes the query.
@@ -113,21 +150,52 @@ impl GatewayClient {
     }
 
     async fn get_json_from<T: DeserializeOwned>(&self, url: &str, path: &str) -> ApiResult<T> {
-        run_with_timeout(async {
-            let uri: Uri = format!("{url}/v1{path}").parse()?;
-            let (head, body) = self.client.get(uri).await?.into_parts();
-            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
-            if !head.status.is_success() {
-                let error: bexley_api::ApiError = serde_json::from_slice(&body)?;
-                return Err(error.message.into());
+        let (mut last_refusal, mut permit) = (None, None);
+        let call = timeout(CALL_TIMEOUT, async {
+            loop {
+                match self.send_call(url, path).await.map_err(describe_failure)? {
+                    Err(error) if error.code == ErrorCode::RateLimited => {
+                        last_refusal = Some(error)
+                    }
+                    result => return result.map_err(ApiError::from),
+                }
+                if permit.is_none() {
+                    permit = self.retry_permits.acquire().await.ok();
+                }
+                sleep(RATE_LIMIT_DELAY).await;
             }
-            Ok(serde_json::from_slice(&body)?)
+        });
+        call.await.unwrap_or_else(|elapsed| {
+            Err(last_refusal.map(ApiError::from).unwrap_or_else(|| {
+                self.discard_connections();
+                ApiError::for_gateway(elapsed)
+            }))
         })
-        .await
+    }
+
+    async fn send_call<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        path: &str,
+    ) -> Result<bexley_api::ApiResult<T>, BoxedError> {
+        let uri: Uri = format!("{url}/v1{path}").parse()?;
+        let response = self.client.lock().get(uri);
+        let (head, body) = response.await?.into_parts();
+        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
+        Ok(match head.status.is_success() {
+            true => Ok(serde_json::from_slice(&body)?),
+            false => Err(serde_json::from_slice(&body)?),
+        })
     }
 
     pub async fn get_status(&self) -> ApiResult<Status> {
         self.get_json("/status").await
+    }
+
+    /// Fails unless the gateway still retains every fill, and its order log is current.
+    pub async fn check_health(&self) -> ApiResult<Status> {
+        let status = self.get_status().await?;
+        check_first_fill(&status).and(check_log_current(&status)).map(|()| status)
     }
 
     /// Fails if the gateway has deleted fills, because its pages would then omit them silently.
@@ -156,7 +224,8 @@ impl GatewayClient {
         let connector = Some(Connector::Rustls(self.tls_config.clone()));
         let connect = connect_async_tls_with_config(url, None, true, connector);
         let (socket, _) = run_with_timeout(async { Ok(connect.await?) }).await?;
-        Ok(GatewayStream { socket, idle_deadline: Instant::now() + STREAM_IDLE_TIMEOUT })
+        let next_probe_at = Instant::now() + PROBE_INTERVAL;
+        Ok(GatewayStream { socket, next_probe_at, unanswered_probe_count: 0 })
     }
 }
 
@@ -164,25 +233,56 @@ impl GatewayStream {
     pub async fn subscribe_topic(&mut self, topic: &str, after: Option<u64>) -> ApiResult<()> {
         let after = after.map(|height| height.to_string());
         let call = json!({ "op": "subscribe", "topic": topic, "after": after });
-        let message = Message::text(call.to_string());
+        self.send_text(call.to_string()).await
+    }
+
+    async fn send_probe(&mut self) -> ApiResult<()> {
+        if self.unanswered_probe_count == MAX_UNANSWERED_PROBE_COUNT {
+            return Err(ApiError::for_gateway(format!(
+                "the stream was silent for {CALL_TIMEOUT:?}"
+            )));
+        }
+        self.unanswered_probe_count += 1;
+        self.next_probe_at = Instant::now() + PROBE_INTERVAL;
+        self.send_text(PROBE_CALL.into()).await
+    }
+
+    async fn send_text(&mut self, text: String) -> ApiResult<()> {
+        let message = Message::text(text);
         run_with_timeout(async { Ok(self.socket.send(message).await?) }).await
     }
 
     /// Returns a topic and its message. An `error` message is an `Err`. It is cancel-safe.
     pub async fn receive_message(&mut self) -> ApiResult<(String, MessageBody)> {
         loop {
-            let frame = timeout_at(self.idle_deadline, self.socket.next()).await;
-            let frame = frame.map_err(ApiError::for_gateway)?;
+            let Ok(frame) = timeout_at(self.next_probe_at, self.socket.next()).await else {
+                self.send_probe().await?;
+                continue;
+            };
             let frame = frame.ok_or_else(|| ApiError::for_gateway("the stream was closed"))?;
-            self.idle_deadline = Instant::now() + STREAM_IDLE_TIMEOUT;
+            (self.next_probe_at, self.unanswered_probe_count) =
+                (Instant::now() + PROBE_INTERVAL, 0);
             let Message::Text(text) = frame.map_err(ApiError::for_gateway)? else { continue };
             let ServerMessage { topic, body, .. } =
                 serde_json::from_str(&text).map_err(ApiError::for_gateway)?;
             return match body {
-                MessageBody::Error(error) => Err(ApiError::for_gateway(error.message)),
+                MessageBody::Error(error) => Err(error.into()),
+                MessageBody::Unsubscribed => continue,
                 body => Ok((topic.map(|topic| topic.to_string()).unwrap_or_default(), body)),
             };
         }
+    }
+}
+
+fn create_http_client(tls_config: &ClientConfig) -> HttpClient {
+    let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config.clone());
+    Client::builder(TokioExecutor::new()).build(connector.https_or_http().enable_http1().build())
+}
+
+fn check_log_current(status: &Status) -> ApiResult<()> {
+    match status.is_log_stale {
+        true => Err(bexley_api::ApiError::for_stale("the order log").into()),
+        false => Ok(()),
     }
 }
 
@@ -196,13 +296,12 @@ fn check_first_fill(status: &Status) -> ApiResult<()> {
 }
 
 async fn run_with_timeout<T>(call: impl Future<Output = Result<T, BoxedError>>) -> ApiResult<T> {
-    timeout(CALL_TIMEOUT, call).await.map_err(ApiError::for_gateway)?.map_err(|error| {
-        let causes = successors(error.source(), |cause| cause.source());
-        match causes.last() {
-            Some(cause) => ApiError::for_gateway(cause),
-            None => ApiError::for_gateway(error),
-        }
-    })
+    timeout(CALL_TIMEOUT, call).await.map_err(ApiError::for_gateway)?.map_err(describe_failure)
+}
+
+fn describe_failure(error: BoxedError) -> ApiError {
+    let causes = successors(error.source(), |cause| cause.source());
+    causes.last().map_or_else(|| ApiError::for_gateway(&error), ApiError::for_gateway)
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! binary search.
 
 use bexley_api::{Fill, FillId, FillPage, FillStatus};
+use bexley_types::{BookGeneration, MarketId};
 
 use crate::{
     error::{ApiError, ApiResult, Code},
@@ -13,11 +14,19 @@ use crate::{
 };
 
 const FILL_SEQUENCE_BITS: u32 = 40;
-const MAX_PAGE_COUNT: usize = 100;
+const MAX_GENERATION_COUNT: usize = 100;
 
 /// Unique and ascending in a market, across book generations.
 pub fn get_trade_id(fill: &Fill) -> u64 {
     u64::from(fill.id.0.book_generation.0) << FILL_SEQUENCE_BITS | fill.id.0.fill_sequence
+}
+
+fn get_fill_id(market: u16, trade_id: u64) -> FillId {
+    FillId(bexley_types::FillId {
+        book_generation: BookGeneration((trade_id >> FILL_SEQUENCE_BITS) as u32),
+        market: MarketId(market),
+        fill_sequence: trade_id % (1 << FILL_SEQUENCE_BITS),
+    })
 }
 
 pub fn is_settled(fill: &Fill) -> bool {
@@ -35,6 +44,8 @@ pub struct TradeQuery {
     pub start_time_us: Option<u64>,
     pub end_time_us: Option<u64>,
     pub limit: usize,
+    /// Whether `first_trade_id` is that of a final fill, which then needs no search.
+    pub is_first_known: bool,
 }
 
 impl TradeQuery {
@@ -51,33 +62,70 @@ impl TradeQuery {
             native_id: Some(record.native_id),
             first_trade_id: self.first_trade_id.max(Some(first_id)),
             last_trade_id: Some(last_id),
+            is_first_known: self.first_trade_id <= Some(first_id),
             ..self
         })
     }
 
     /// Returns settled fills in match order.
     pub async fn list_fills(&self, gateway: &GatewayClient) -> ApiResult<Vec<Fill>> {
+        let (mut fills, mut cursor) = (Vec::new(), None);
+        if let Some(trade_id) = self.first_trade_id.filter(|_| self.is_first_known) {
+            let search = MarketSearch { gateway, market: self.market };
+            let fill = search.get_fill(get_fill_id(self.market, trade_id)).await?;
+            cursor = Some(format!("&after={}", fill.id));
+            fills.extend(self.is_selected(&fill).then_some(fill));
+            if self.last_trade_id == Some(trade_id) {
+                return Ok(fills);
+            }
+        }
+        self.read_pages(gateway, cursor, &mut fills).await?;
+        // A gateway that has begun to delete fills omits them silently.
+        gateway.check_retention().await?;
+        fills.truncate(self.limit);
+        fills.sort_by_key(get_trade_id);
+        Ok(fills)
+    }
+
+    async fn read_pages(
+        &self,
+        gateway: &GatewayClient,
+        cursor: Option<String>,
+        fills: &mut Vec<Fill>,
+    ) -> ApiResult<()> {
+        let search = MarketSearch { gateway, market: self.market };
         let is_forward = self.first_trade_id.or(self.start_time_us).is_some();
-        let mut cursor = self.find_first_cursor(gateway, is_forward).await?;
-        let mut fills = Vec::new();
-        for _ in 0..MAX_PAGE_COUNT {
+        let mut cursor = match cursor {
+            Some(cursor) => cursor,
+            None => self.find_first_cursor(gateway, is_forward).await?,
+        };
+        let mut last_height = None;
+        loop {
             let path = format!("{}?limit={}{cursor}", self.format_path(), self.get_page_size());
             let mut page: FillPage = gateway.get_json(&path).await?;
-            let has_ended = is_forward && page.fills.last().is_some_and(|fill| self.is_after(fill));
+            let is_empty = page.fills.is_empty();
+            let is_last =
+                |fill: &Fill| self.is_after(fill) || Some(get_trade_id(fill)) == self.last_trade_id;
+            let has_ended = is_forward && page.fills.last().is_some_and(is_last);
             if !is_forward {
                 page.fills.reverse();
             }
             fills.extend(page.fills.into_iter().filter(|fill| self.is_selected(fill)));
             let Some(id) = page.next_cursor.filter(|_| !has_ended && fills.len() < self.limit)
             else {
-                fills.truncate(self.limit);
-                fills.sort_by_key(get_trade_id);
-                return Ok(fills);
+                return Ok(());
             };
+            // The page passed only fills of other markets, which only their heights put in order.
+            if is_forward && is_empty {
+                if last_height.is_none() {
+                    last_height = Some(search.find_last_height(|fill| !self.is_after(fill)).await?);
+                }
+                if search.get_fill(id).await?.height.map(|height| height.0) > last_height {
+                    return Ok(());
+                }
+            }
             cursor = format!("&{}={id}", if is_forward { "after" } else { "before" });
         }
-        let message = format!("The lookup exceeds {MAX_PAGE_COUNT} pages; narrow its range.");
-        Err(ApiError::new(Code::LookupTooLong, message))
     }
 
     fn format_path(&self) -> String {
@@ -137,6 +185,16 @@ struct MarketSearch<'a> {
 }
 
 impl MarketSearch<'_> {
+    async fn get_fill(&self, id: FillId) -> ApiResult<Fill> {
+        self.gateway.get_json(&format!("/fills/{id}")).await
+    }
+
+    /// Returns the settlement height of the fill that `find_last_id` finds, or 0.
+    async fn find_last_height(&self, is_in_prefix: impl Fn(&Fill) -> bool) -> ApiResult<u64> {
+        let Some(id) = self.find_last_id(is_in_prefix).await? else { return Ok(0) };
+        Ok(self.get_fill(id).await?.height.unwrap_or_default().0)
+    }
+
     async fn get_adjacent_fill(&self, cursor: &str) -> ApiResult<Option<Fill>> {
         let path = format!("/markets/{}/trades?limit=1{cursor}", self.market);
         Ok(self.gateway.get_json::<FillPage>(&path).await?.fills.pop())
@@ -149,7 +207,7 @@ impl MarketSearch<'_> {
     ) -> ApiResult<Option<FillId>> {
         let mut cursor = String::new();
         // Each iteration searches one book generation, newest first.
-        for _ in 0..MAX_PAGE_COUNT {
+        for _ in 0..MAX_GENERATION_COUNT {
             let Some(newest) = self.get_adjacent_fill(&cursor).await? else { return Ok(None) };
             if is_in_prefix(&newest) {
                 return Ok(Some(newest.id));
@@ -159,7 +217,7 @@ impl MarketSearch<'_> {
             let (mut inside, mut outside) = (0, newest.id.0.fill_sequence);
             while outside - inside > 1 {
                 let middle = inside.midpoint(outside);
-                let fill = self.gateway.get_json(&format!("/fills/{}", create_id(middle))).await?;
+                let fill = self.get_fill(create_id(middle)).await?;
                 *(if is_in_prefix(&fill) { &mut inside } else { &mut outside }) = middle;
             }
             if inside > 0 {

@@ -28,6 +28,7 @@ use crate::{
     streams,
 };
 
+const SELECTION_INTERVAL: Duration = Duration::from_millis(500);
 const CATALOG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct AccountKeys {
@@ -81,11 +82,13 @@ impl AdapterOptions {
         account: u32,
     ) -> Result<(GatewayClient, Account), StartError> {
         let gateway = GatewayClient::new(&self.gateway_urls)?;
-        gateway.select_gateway(chain_id).await?;
-        let view = (gateway.get_json(&format!("/accounts/{account}")).await).map_err(|error| {
-            StartError::Gateway { reason: format!("{}: {error}", gateway.get_url()) }
-        })?;
-        Ok((gateway, view))
+        loop {
+            match gateway.select_gateway(chain_id, account).await {
+                Err(error @ StartError::GatewayNotReady { .. }) => tracing::warn!("{error}"),
+                result => return result.map(|view| (gateway, view)),
+            }
+            tokio::time::sleep(SELECTION_INTERVAL).await;
+        }
     }
 }
 

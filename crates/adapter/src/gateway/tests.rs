@@ -1,23 +1,88 @@
-use axum::{Json, Router, routing::get};
-use serde_json::json;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use axum::{
+    Json, Router,
+    extract::{Path, Query, WebSocketUpgrade},
+    routing::get,
+};
+use bexley_api::ErrorCode;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use super::GatewayClient;
+use super::*;
+use crate::history::TradeQuery;
 
 async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
+    serve_routes(create_routes(first_fill_height, false)).await
+}
+
+async fn serve_routes(router: Router) -> GatewayClient {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    GatewayClient::new(&[url]).unwrap()
+}
+
+/// The gateway is in a settlement halt, so it is not ready.
+fn create_routes(first_fill_height: &str, is_log_stale: bool) -> Router {
     let status = json!({
-        "chain_id": "", "protocol_version": 1, "server_time_us": "0", "is_ready": true,
+        "chain_id": "", "protocol_version": 1, "server_time_us": "0", "is_ready": false,
         "matcher_epoch": "0", "book_generation": 0, "height": "9", "indexed_height": "9",
         "first_fill_height": first_fill_height, "log_height": "9", "log_settlement_height": "9",
         "fill_count": "0", "unresolved_receipt_count": "0", "fills_per_s": 0.0,
-        "is_log_stale": false, "is_settlement_stale": false, "log_time_us": "0",
+        "is_log_stale": is_log_stale, "is_settlement_stale": true, "log_time_us": "0",
         "settlement_time_us": "0", "ledger_clock_us": "0", "candles_closed_before_us": "0",
     });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let router = Router::new().route("/v1/status", get(move || async { Json(status) }));
-    tokio::spawn(axum::serve(listener, router).into_future());
-    GatewayClient::new(&[url]).unwrap()
+    let account = json!({
+        "account": 1, "height": "9", "log_height": "9", "log_time_us": "0", "owner_key": "",
+        "log_settlement_height": "9", "next_nonce": "0", "lock_deadline_ledger_us": "0",
+        "lock_deadline_us": "0", "trading_keys": [], "balances": [],
+    });
+    let syncing = bexley_api::ApiError::new(ErrorCode::Syncing, "the node is syncing");
+    Router::new()
+        .route("/v1/status", get(move || async { Json(status) }))
+        .route("/v1/accounts/1", get(move || async { Json(account) }))
+        .route("/v1/accounts/1/fills", get(async || Json(json!({}))))
+        .route("/v1/accounts/2/fills", get(move || async { syncing }))
+}
+
+fn create_fill(market: u16, sequence: u64, height: u64) -> Value {
+    json!({
+        "id": format!("0-{market}-{sequence}"), "market": market, "status": "settled",
+        "fill_sequence": sequence.to_string(), "time_us": "5", "price_ticks": "1",
+        "quantity_lots": "1", "taker_side": "sell", "maker_account": 1, "maker_fee_ppm": 0,
+        "maker_client_order_id": "7", "taker_account": 2, "taker_client_order_id": "9",
+        "taker_fee_ppm": 0, "epoch": "0", "receipt_sequence": "0", "height": height.to_string(),
+    })
+}
+
+/// Account 1 has one fill in market 0, and then 150 pages of fills in market 1. The counter is
+/// that of the page reads.
+async fn start_busy_gateway(first_fill_height: &str) -> (GatewayClient, Arc<AtomicUsize>) {
+    let page_count = Arc::new(AtomicUsize::new(0));
+    let counter = page_count.clone();
+    let get_page = move |Query(query): Query<Value>| async move {
+        let index = counter.fetch_add(1, SeqCst);
+        let is_first = query["after"] == "start" || query["after"].is_null() && index == 150;
+        let fills = Vec::from_iter(is_first.then(|| create_fill(0, 1, 1)));
+        let cursor = (index < 150).then(|| format!("0-1-{}", index + 1));
+        Json(json!({ "fills": fills, "next_cursor": cursor, "certified": [] }))
+    };
+    let get_trades = async |Query(query): Query<Value>| {
+        let fills = Vec::from_iter(query["before"].is_null().then(|| create_fill(0, 1, 1)));
+        Json(json!({ "fills": fills, "certified": [] }))
+    };
+    let get_fill = async |Path(id): Path<String>| {
+        Json(if id == "0-0-1" { create_fill(0, 1, 1) } else { create_fill(1, 1, 2) })
+    };
+    let router = create_routes(first_fill_height, false)
+        .route("/v1/accounts/1/markets/0/fills", get(get_page))
+        .route("/v1/markets/0/trades", get(get_trades))
+        .route("/v1/fills/{id}", get(get_fill));
+    (serve_routes(router).await, page_count)
 }
 
 #[tokio::test]
@@ -33,9 +98,84 @@ async fn selects_only_a_gateway_of_the_chain_with_every_fill() {
         .map(|gateway| gateway.get_url().to_owned());
     let gateways = GatewayClient::new(&urls).unwrap();
     for _ in 0..2 {
-        gateways.select_gateway("").await.unwrap();
+        gateways.select_gateway("", 1).await.unwrap();
         assert_eq!(gateways.get_url(), urls[1]);
     }
-    let error = gateways.select_gateway("other").await.unwrap_err();
+    let error = gateways.select_gateway("other", 1).await.unwrap_err();
     assert!(error.to_string().contains("expected other"), "{error}");
+}
+
+#[tokio::test]
+async fn skips_a_stale_gateway_and_reports_a_syncing_one_as_not_ready() {
+    let urls = [serve_routes(create_routes("1", true)).await, start_mock_gateway("1").await]
+        .map(|gateway| gateway.get_url().to_owned());
+    let gateways = GatewayClient::new(&urls).unwrap();
+    gateways.select_gateway("", 1).await.unwrap();
+    assert_eq!(gateways.get_url(), urls[1]);
+    let error = start_mock_gateway("1").await.select_gateway("", 2).await.unwrap_err();
+    assert!(matches!(error, StartError::GatewayNotReady { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn repeats_a_rate_limited_call() {
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let answer_call = move || async move {
+        match call_count.fetch_add(1, SeqCst) {
+            ..3 => Err(bexley_api::ApiError::new(ErrorCode::RateLimited, "")),
+            index => Ok(Json(index)),
+        }
+    };
+    let gateway = serve_routes(Router::new().route("/v1/count", get(answer_call))).await;
+    assert_eq!(gateway.get_json::<usize>("/count").await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn selection_opens_new_connections() {
+    use axum::serve::ListenerExt;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let gateway = GatewayClient::new(&[format!("http://{}", listener.local_addr().unwrap())]);
+    let (gateway, connection_count) = (gateway.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counter = connection_count.clone();
+    let listener = listener.tap_io(move |_| _ = counter.fetch_add(1, SeqCst));
+    tokio::spawn(axum::serve(listener, create_routes("1", false)).into_future());
+    for _ in 0..10 {
+        let previous_count = connection_count.load(SeqCst);
+        gateway.select_gateway("", 1).await.unwrap();
+        assert!(connection_count.load(SeqCst) > previous_count);
+    }
+}
+
+#[tokio::test]
+async fn silent_stream_fails_after_the_call_timeout() {
+    let accept_socket = async |upgrade: WebSocketUpgrade| {
+        upgrade.on_upgrade(async |_socket| std::future::pending().await)
+    };
+    let gateway = serve_routes(Router::new().route("/v1/stream", get(accept_socket))).await;
+    let mut stream = gateway.open_stream().await.unwrap();
+    tokio::time::pause();
+    let result = timeout(CALL_TIMEOUT + Duration::from_secs(1), stream.receive_message()).await;
+    assert!(result.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn trades_are_found_among_many_fills_of_other_markets() {
+    let create_query = || TradeQuery { account: Some(1), limit: 500, ..TradeQuery::default() };
+    let (first_trade_id, last_trade_id) = (Some(1), Some(1));
+    for (query, expected_page_count) in [
+        (create_query(), 151),
+        (TradeQuery { start_time_us: Some(5), end_time_us: Some(5), ..create_query() }, 2),
+        (TradeQuery { first_trade_id, last_trade_id, is_first_known: true, ..create_query() }, 0),
+    ] {
+        let (gateway, page_count) = start_busy_gateway("1").await;
+        assert_eq!(query.list_fills(&gateway).await.unwrap().len(), 1);
+        assert_eq!(page_count.load(SeqCst), expected_page_count);
+    }
+}
+
+#[tokio::test]
+async fn trades_are_refused_once_the_gateway_has_deleted_fills() {
+    let (gateway, _) = start_busy_gateway("3").await;
+    let query = TradeQuery { limit: 500, ..TradeQuery::default() };
+    assert!(query.list_fills(&gateway).await.unwrap_err().to_string().contains("below height 3"));
+    assert!(gateway.check_health().await.is_err());
 }

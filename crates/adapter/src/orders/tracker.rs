@@ -34,7 +34,7 @@ pub async fn follow_account(state: SharedState) {
         let gateway = state.gateway.get_url();
         tracing::warn!(%error, gateway, "cannot follow the account; selecting the next gateway");
         sleep_until(retry_at).await;
-        while let Err(error) = state.gateway.select_gateway(&chain_id).await {
+        while let Err(error) = state.gateway.select_gateway(&chain_id, state.account).await {
             tracing::warn!(%error, "no gateway is usable");
             sleep(RECONNECT_DELAY).await;
         }
@@ -139,7 +139,7 @@ pub async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
 /// The SDK adopts a new generation when it reads the ledger. Otherwise it would learn of one only
 /// from the ambiguous failure of the next order.
 async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
-    let status = state.gateway.get_status().await?;
+    let status = state.gateway.check_health().await?;
     state.log_time_us.fetch_max(status.log_time_us.0, Relaxed);
     if status.book_generation > state.client.get_book_generation().0 {
         state.refresh_catalog().await?;

@@ -27,7 +27,7 @@ use super::{
     limit_message_size,
     polled::{PolledKind, stream_polled_events},
     receive_call, send_json,
-    user::stream_listen_key,
+    user::{LISTEN_KEY_EXPIRY_EVENT, stream_listen_key},
 };
 use crate::{
     catalog::Listing,
@@ -141,11 +141,18 @@ impl Session {
                 _ = self.gateway_selection.changed() => return Err(ApiError::for_gateway("it was replaced")),
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
                 _ = is_synced.changed() => self.state.check_synced()?,
-                Some((name, event)) = self.events.next() => self.output.push(wrap_event(self.is_combined, &name, event?)),
+                Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
                 call = receive_call(socket) => self.handle_call(call?).await?,
                 message = self.upstream.receive_message() => self.handle_message(message?)?,
             }
         }
+    }
+
+    fn handle_event(&mut self, name: &str, event: Value) {
+        if event["e"] == LISTEN_KEY_EXPIRY_EVENT {
+            self.handles.remove(name);
+        }
+        self.output.push(wrap_event(self.is_combined, name, event));
     }
 
     async fn handle_call(&mut self, Call { id, method, parameters }: Call) -> ApiResult<()> {

@@ -19,6 +19,7 @@ use crate::{
     time::{TimeUnit, get_time_us},
 };
 
+pub const LISTEN_KEY_EXPIRY_EVENT: &str = "listenKeyExpired";
 const MIN_BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock or an unlock changes no order, so balances are also polled.
 const MAX_BALANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,7 +50,7 @@ async fn serve_socket(
                 let result = match method.as_str() {
                     "ping" => Ok(json!({})),
                     "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
-                    "userDataStream.subscribe.signature" => verify_call(state, parameters).map(|()| {
+                    "userDataStream.subscribe.signature" => verify_call(state, parameters).and(state.check_synced()).map(|()| {
                         events = stream_user_events(state.clone(), unit).boxed();
                         json!({ "subscriptionId": 0 })
                     }),
@@ -94,7 +95,17 @@ fn verify_call(state: &AdapterState, parameters: Value) -> ApiResult<()> {
 }
 
 fn stream_user_events(state: SharedState, unit: TimeUnit) -> impl Stream<Item = ApiResult<Value>> {
-    stream::select(stream_reports(state.clone(), unit), stream_balances(state, unit))
+    // Any change is, or follows, a loss of the gateway.
+    let mut is_synced = state.is_synced.subscribe();
+    let was_synced = *is_synced.borrow_and_update();
+    let failure = stream::once(async move {
+        if was_synced {
+            _ = is_synced.changed().await;
+        }
+        Err(ApiError::for_gateway("the adapter is not synchronized with it"))
+    });
+    let events = stream::select(stream_reports(state.clone(), unit), stream_balances(state, unit));
+    stream::select(failure, events)
 }
 
 /// Ends with `listenKeyExpired` once `key` has expired or is deleted.
@@ -103,7 +114,7 @@ pub fn stream_listen_key(
     key: String,
     unit: TimeUnit,
 ) -> impl Stream<Item = ApiResult<Value>> {
-    let expiry = json!({ "e": "listenKeyExpired", "listenKey": key });
+    let expiry = json!({ "e": LISTEN_KEY_EXPIRY_EVENT, "listenKey": key });
     let events = stream_user_events(state.clone(), unit).take_until(async move {
         while state.listen_key.check_key(&key).is_ok() {
             sleep(LISTEN_KEY_CHECK_INTERVAL).await;
