@@ -10,8 +10,8 @@ use std::{
 use bexley_storage::write_paced_file;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, prefix::PrefixStore,
+    ClientOptions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
+    RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
 };
 use serde::Deserialize;
 
@@ -100,21 +100,14 @@ impl Bucket {
     async fn read_range(&self, name: &ObjectName, offsets: Range<u64>) -> Result<Vec<u8>> {
         let (path, byte_count) = (name.to_string().into(), (offsets.end - offsets.start) as usize);
         let options = GetOptions::new().with_range(Some(offsets.clone()));
-        let mut parts = match self.store.get_opts(&path, options).await {
-            Ok(response) => response.into_stream(),
+        match self.store.get_opts(&path, options).await {
+            Ok(response) => read_body(response, byte_count).await,
             // A range that starts after the end of a truncated object has no error type.
             Err(_) if self.store.head(&path).await?.size < offsets.end => {
-                return Err(describe_damage(name));
+                Err(describe_damage(name))
             }
-            Err(error) => return Err(error.into()),
-        };
-        let mut bytes = Vec::with_capacity(byte_count);
-        while bytes.len() <= byte_count
-            && let Some(part) = parts.try_next().await?
-        {
-            bytes.extend_from_slice(&part);
+            Err(error) => Err(error.into()),
         }
-        Ok(bytes)
     }
 
     pub async fn read_index(&self, name: &ObjectName) -> Result<Vec<FrameLocation>> {
@@ -155,10 +148,53 @@ impl Bucket {
     }
 }
 
-/// An object path cannot have `..`, and `path` may not exist yet.
+/// Stops once it has more than `byte_count` bytes.
+async fn read_body(response: GetResult, byte_count: usize) -> Result<Vec<u8>> {
+    // The stream of a file that is truncated during the read yields empty parts without end.
+    let is_file = matches!(response.payload, GetResultPayload::File(..));
+    let (mut parts, mut bytes) = (response.into_stream(), Vec::with_capacity(byte_count));
+    while bytes.len() <= byte_count
+        && let Some(part) = parts.try_next().await?
+        && !(is_file && part.is_empty())
+    {
+        bytes.extend_from_slice(&part);
+    }
+    Ok(bytes)
+}
+
+/// An object path cannot have `..`, and `path` may not exist yet. Nothing after the last `..` is
+/// accessed, because the store may be a mount that does not answer.
 fn resolve_parent_components(path: &Path) -> PathBuf {
     let resolve_ancestor = |ancestor: &Path| {
         Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
     };
-    path.ancestors().find_map(resolve_ancestor).unwrap_or_else(|| path.to_owned())
+    let mut ancestors = path.ancestors().skip_while(|ancestor| !ancestor.ends_with(".."));
+    ancestors.find_map(resolve_ancestor).unwrap_or_else(|| path.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_ends_if_the_file_is_truncated_meanwhile() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = LocalFileSystem::new_with_prefix(&directory).unwrap();
+        fs::write(directory.path().join("object"), [1; 100]).unwrap();
+        let response = store.get(&"object".into()).await.unwrap();
+        fs::write(directory.path().join("object"), [1; 10]).unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(60), read_body(response, 100));
+        assert_eq!(read.await.unwrap().unwrap(), [1; 10]);
+    }
+
+    /// A resolved link would show that the store's path was accessed.
+    #[test]
+    fn opening_a_directory_does_not_access_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("mount");
+        std::os::unix::fs::symlink(&directory, &path).unwrap();
+        let settings = HistorySettings { directory: Some(path.clone()), s3: None };
+        let bucket = Bucket::open(&settings, directory.path(), "prefix").unwrap();
+        assert_eq!(bucket.directory, Some(path.join("prefix")));
+    }
 }

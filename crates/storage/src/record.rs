@@ -172,15 +172,14 @@ pub(crate) fn scan_records(content: &[u8], salt: u64) -> impl Iterator<Item = Sc
     })
 }
 
-/// Returns the salt of the outermost record that ends exactly at the end of `content`. A record that
-/// a peer forges inside a payload starts after the one that contains it.
+/// Returns the salt of the outermost record that reaches the end of `content`, unless it is torn. A
+/// record that a peer forges inside a payload starts after the one that contains it.
 pub(crate) fn find_last_salt(content: &[u8]) -> Option<u64> {
-    (0..content.len()).step_by(HEADER_BYTES).find_map(|offset| {
-        let bytes = &content[offset..];
-        let header = RecordHeader::decode_header(bytes, offset as u64)
-            .filter(|header| header.get_record_bytes() == bytes.len() as u64)?;
-        decode_record(bytes, offset as u64, header.salt).map(|_| header.salt)
-    })
+    let (offset, header) = (0..content.len()).step_by(HEADER_BYTES).find_map(|offset| {
+        let header = RecordHeader::decode_header(&content[offset..], offset as u64)?;
+        (offset + header.get_record_bytes() as usize >= content.len()).then_some((offset, header))
+    })?;
+    decode_record(&content[offset..], offset as u64, header.salt).map(|_| header.salt)
 }
 
 fn decode_record(bytes: &[u8], offset: u64, salt: u64) -> Option<ScannedRecord<'_>> {
@@ -212,4 +211,21 @@ pub(crate) fn write_value_file(path: &Path, value: &impl BorshSerialize) -> Resu
 
 pub(crate) fn read_value_file<T: BorshDeserialize>(path: &Path) -> Result<T> {
     Ok(read_value(&DiskFile::open_for_reading(path)?, 0, RecordKind::Value)?.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn takes_no_salt_from_the_payload_of_a_torn_record() {
+        let (mut payload, mut content) = (Vec::new(), Vec::new());
+        let mut inner = RecordEncoder { salt: 1, offset: HEADER_BYTES as u64 };
+        inner.append_record(&mut payload, RecordKind::Entry, 0, &[7; 32]);
+        payload.extend([0; 32]);
+        let mut outer = RecordEncoder { salt: 2, offset: 0 };
+        outer.append_record(&mut content, RecordKind::Entry, 0, &payload);
+        assert_eq!(find_last_salt(&content), Some(2));
+        assert_eq!(find_last_salt(&content[..inner.offset as usize]), None);
+    }
 }

@@ -44,7 +44,7 @@ impl<A: Application> Chain<A> {
     pub fn finish_startup(&mut self, context: &mut Context<'_>, application: &mut A) {
         let Some(Startup { snapshot_height, records }) = self.startup.take() else { return };
         self.replay_stored_blocks(context, application);
-        self.history.record_stored_end(context, &self.state.config);
+        self.history.record_stored_end(context);
         let height = self.get_height();
         tracing::info!(tier = ?A::TIER, %snapshot_height, %height, "replayed the stored blocks");
         records.into_iter().for_each(|record| self.restore_record(record));

@@ -47,6 +47,18 @@ impl Simulation {
         Ok(())
     }
 
+    /// An append discards the blocks above it, and every stored block is final.
+    pub fn check_append(&self, node: NodeId, tier: Tier, height: BlockHeight) -> CheckResult {
+        let last_height =
+            self.nodes[node].disk.lock_contents().find_last_durable_height(tier, height);
+        require!(
+            last_height.is_none(),
+            History,
+            "node {node} appends {tier:?} block {height}, which discards blocks up to {last_height:?}"
+        );
+        Ok(())
+    }
+
     /// A matcher supports a seal only if its disk can rebuild the sealed state.
     pub fn check_seal_durability(&mut self, node: NodeId, message: &PeerMessage) -> CheckResult {
         use MatcherMessage::{ReadyForSeal, SealShare};

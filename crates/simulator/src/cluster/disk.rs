@@ -43,6 +43,8 @@ pub(crate) struct DiskContents {
     pub new_snapshots: Vec<(SnapshotId, Vec<Digest>)>,
     /// The same for the inserted blocks.
     pub new_insertions: Vec<(Tier, BlockHeight, Bytes)>,
+    /// Reads of the blocks below this height fail, as during an outage of a history store.
+    pub unavailable_end: BlockHeight,
     /// Numbers the appends to all three logs.
     write_count: u64,
     /// The records and the blocks with a lower `write_index` are durable.
@@ -132,6 +134,12 @@ impl DiskContents {
         block.is_some_and(|block| block.write_index < self.synced_block_end)
     }
 
+    /// Considers only the blocks above `height`.
+    pub fn find_last_durable_height(&self, tier: Tier, height: BlockHeight) -> Option<BlockHeight> {
+        let mut blocks = self.blocks[tier as usize].range(height.next()..);
+        blocks.rfind(|(_, block)| block.write_index < self.synced_block_end).map(|(it, _)| *it)
+    }
+
     /// Returns whether a durable block or a snapshot is at or above `height`.
     pub fn has_durable_state(&self, tier: Tier, height: BlockHeight) -> bool {
         let mut blocks = self.blocks[tier as usize].range(height..);
@@ -205,7 +213,11 @@ impl Disk {
 
 impl Store for Disk {
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
-        let blocks = &mut self.lock_contents().blocks[tier as usize];
+        let mut contents = self.lock_contents();
+        if height < contents.unavailable_end {
+            return None;
+        }
+        let blocks = &mut contents.blocks[tier as usize];
         let bytes = blocks.get(&height)?.bytes.as_deref().map(<[u8]>::to_vec);
         bytes.or_else(|| blocks.remove(&height).and(None))
     }

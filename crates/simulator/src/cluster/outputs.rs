@@ -135,6 +135,7 @@ impl Simulation {
                 "node {node} commits {tier:?} {height}: epoch={epoch} view={view} ends_epoch={ends_epoch}"
             ));
         }
+        self.check_append(node, tier, height)?;
         self.nodes[node].disk.lock_contents().append_block(tier, height, bytes);
         Ok(())
     }

@@ -175,3 +175,37 @@ fn archives_that_replay_up_to_different_gaps_discard_no_block() {
         }
     });
 }
+
+#[test]
+fn a_matcher_without_snapshots_discards_no_block_above_a_gap() {
+    run_script(false, |simulation| {
+        let (node, tier) = (FIRST_SET[0], Tier::OrderLog);
+        simulation.wait_for_pruning();
+        simulation.retire_node(node);
+        // It finds no snapshot on a peer either, and so commits block 1 again.
+        for holder in FIRST_SET.into_iter().chain([ARCHIVE]) {
+            let disk = &simulation.nodes[holder].disk;
+            for height in disk.list_snapshots(tier) {
+                disk.delete_snapshot(SnapshotId { tier, height });
+            }
+        }
+        simulation.deploy_node(node);
+    });
+}
+
+#[test]
+fn archives_that_start_during_an_outage_of_their_stores_list_the_blocks_afterwards() {
+    run_script(false, |simulation| {
+        let (archives, tier) = ([0, 1, 2, 3], Tier::Settlement);
+        simulation.archives.insert(tier, archives.to_vec());
+        simulation.wait_for_pruning();
+        let disks = archives.map(|node| simulation.nodes[node].disk.clone());
+        simulation.wait_until(|_| disks.iter().all(|disk| !disk.list_snapshots(tier).is_empty()));
+        disks.iter().for_each(|disk| disk.lock_contents().unavailable_end = BlockHeight(2));
+        simulation.restart_nodes(&archives);
+        simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") == 4);
+        disks.iter().for_each(|disk| disk.lock_contents().unavailable_end = BlockHeight(0));
+        disks[3].lock_contents().prune_blocks(tier, BlockHeight(1)..BlockHeight(2));
+        simulation.wait_until(|it| it.has_block(3, tier, BlockHeight(1)));
+    });
+}

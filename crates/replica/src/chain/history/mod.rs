@@ -23,13 +23,13 @@ use self::{
 };
 pub(super) use self::{repair::BlocksInserted, scrub::BlocksRead};
 use super::{Application, checkpoints::Checkpoints, state::ChainState};
-use crate::{ChainConfig, Output, ProvenBlock, context::Context};
+use crate::{Output, ProvenBlock, context::Context};
 
 pub(super) struct History<A> {
     pruner: Pruner,
     repairer: Repairer,
     scrubber: Scrubber,
-    /// The end of an archive's blocks at the start. A gap can stop the replay before it.
+    /// The end of the stored blocks at the start. A gap can stop the replay before it.
     stored_end: BlockHeight,
     application: PhantomData<A>,
 }
@@ -46,10 +46,8 @@ impl<A: Application> History<A> {
     }
 
     /// Follows the replay at the start, which can find damaged blocks.
-    pub fn record_stored_end(&mut self, context: &Context<'_>, config: &ChainConfig) {
-        if config.is_archive {
-            self.stored_end = context.environment.store.get_durable_end(A::TIER);
-        }
+    pub fn record_stored_end(&mut self, context: &Context<'_>) {
+        self.stored_end = context.environment.store.get_durable_end(A::TIER);
     }
 
     pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
@@ -89,9 +87,9 @@ impl<A: Application> History<A> {
         decode_value(&context.environment.store.read_block(A::TIER, height)?).ok()
     }
 
-    /// An append discards the blocks above it, of which an archive may hold the only copies. An
-    /// archive thus leaves a gap to the repairer, and appends there only in place of a different
-    /// block. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
+    /// An append discards the blocks above it, of which this node may hold the only copies. Below
+    /// `stored_end`, it thus appends only in place of a different block, and leaves a gap to the
+    /// repairer. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
     pub fn append_block(
         &mut self,
         context: &mut Context<'_>,

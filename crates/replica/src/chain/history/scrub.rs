@@ -3,11 +3,12 @@
 //! Invariants:
 //! - An archive confirms a block only if it is durable, and this process has written or read it.
 //! - A pass over all local blocks starts every `scrub_interval_us`, and is limited to 16 MiB/s.
-//! - An unreadable block counts as missing, so `repair` fetches it.
+//! - An unreadable block counts as missing, so `repair` fetches it. It is also read again, because
+//!   its history store may return.
 
 use std::ops::Range;
 
-use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, Store, Tier};
+use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, SECOND_US, Store, Tier};
 use rangemap::RangeSet;
 
 use crate::{
@@ -21,12 +22,16 @@ const BYTES_PER_JOB: usize = 4 << 20;
 /// A smaller block is charged as this size, which bounds the reads of one job.
 const MIN_BLOCK_COST_BYTES: usize = 4 << 10;
 const JOB_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+const RETRY_INTERVAL_US: u64 = 5 * SECOND_US;
 
 pub(super) struct Scrubber {
     tier: Tier,
     /// Stored by an earlier process, and not read since.
     unchecked: RangeSet<BlockHeight>,
     unreadable: RangeSet<BlockHeight>,
+    /// The part of `unreadable` that the current retry has yet to read.
+    retried: RangeSet<BlockHeight>,
+    next_retry_at: MonotonicTime,
     /// A peer waits for these to be read. They go first, and without delay.
     requested: Option<Range<BlockHeight>>,
     /// The rest of the current pass.
@@ -65,6 +70,8 @@ impl Scrubber {
             tier,
             unchecked: store.list_block_ranges(tier).into_iter().collect(),
             unreadable: RangeSet::new(),
+            retried: RangeSet::new(),
+            next_retry_at: MonotonicTime(0),
             requested: None,
             remaining: Range::default(),
             next_pass_at: MonotonicTime(0),
@@ -76,6 +83,7 @@ impl Scrubber {
     /// `heights` is not empty.
     pub fn mark_readable(&mut self, heights: Range<BlockHeight>) {
         self.unchecked.remove(heights.clone());
+        self.retried.remove(heights.clone());
         self.unreadable.remove(heights);
     }
 
@@ -119,7 +127,13 @@ impl Scrubber {
         }
         let moved_end = context.environment.store.get_moved_end(A::TIER);
         self.remaining.start = self.remaining.start.max(moved_end);
-        let heights = self.requested.clone().or_else(|| {
+        if self.retried.is_empty()
+            && !self.unreadable.is_empty()
+            && context.take_interval(&mut self.next_retry_at, RETRY_INTERVAL_US)
+        {
+            self.retried = self.unreadable.clone();
+        }
+        let heights = self.requested.as_ref().or(self.retried.first()).cloned().or_else(|| {
             let is_due = !self.remaining.is_empty()
                 && context.take_interval(&mut self.next_job_at, JOB_INTERVAL_US);
             is_due.then(|| self.remaining.clone())
@@ -131,7 +145,7 @@ impl Scrubber {
         });
     }
 
-    /// Returns whether a block was unreadable.
+    /// Returns whether a block has become unreadable.
     pub fn handle_read_blocks(&mut self, context: &mut Context<'_>, read: BlocksRead) -> bool {
         let BlocksRead { heights, unreadable_heights } = read;
         self.is_reading = false;
@@ -141,13 +155,15 @@ impl Scrubber {
             }
         }
         self.requested.take_if(|requested| requested.is_empty());
+        let mut new_heights = unreadable_heights.clone();
+        new_heights.retain(|height| !self.unreadable.contains(height));
         self.mark_readable(heights);
-        context.increment_counter("damaged_blocks_total", unreadable_heights.len() as u64);
-        if let Some(first_height) = unreadable_heights.first() {
-            let block_count = unreadable_heights.len();
+        context.increment_counter("damaged_blocks_total", new_heights.len() as u64);
+        if let Some(first_height) = new_heights.first() {
+            let block_count = new_heights.len();
             tracing::warn!(tier = ?self.tier, %first_height, block_count, "archived blocks are unreadable");
         }
         self.unreadable.extend(unreadable_heights.iter().map(|it| *it..it.next()));
-        !unreadable_heights.is_empty()
+        !new_heights.is_empty()
     }
 }
