@@ -250,3 +250,38 @@ def test_lagging_gateway_does_not_lower_the_deposit_sequence(client, trader, mon
     assets[0]["next_deposit_sequence"] = 0
     monkeypatch.setattr(client, "get_json", lambda _: assets)
     assert client.list_assets()[0].next_deposit_sequence == expected > 0
+
+
+def test_lock_that_is_repeated_by_nonce_ignores_its_deadline(cluster, client, trader):
+    deadline = client.get_ledger_time() + bexley.DAY_US
+    first = trader.execute_operation(bexley.Lock(0, 100, deadline))
+    restarted = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
+    assert restarted.execute_operation(bexley.Lock(0, 100, deadline + 1), nonce=0) == first
+
+
+def test_new_client_takes_no_earlier_proof_for_a_new_payment(cluster, client, trader, monkeypatch):
+    account = client.get_account(trader.account)
+    trader.execute_operation(WITHDRAWAL)
+    deceived = Client(cluster.gateway_url, cluster.genesis)
+    monkeypatch.setattr(deceived, "get_account", lambda _: account)
+    monkeypatch.setattr(deceived, "get_rules_version", lambda: 1)
+    with pytest.raises(GatewayError, match="used nonce 0"):
+        Trader(deceived, trader.account, trader._key).execute_operation(WITHDRAWAL)
+
+
+def test_equal_deposits_of_one_sequence_do_not_merge(cluster, client, trader):
+    issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+    sequence = client.list_assets()[0].next_deposit_sequence
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
+    first, second = (client.sign_deposit(issuer_key, deposit) for _ in range(2))
+    assert client.submit_transaction(first) == client.submit_transaction(first)
+    with pytest.raises(TransactionOutcomeUnknownError) as failure:
+        client.submit_transaction(second)
+    assert failure.value.reason == "sequence_used"
+    assert get_available(client, trader) == 1005
+
+
+def test_repetition_accepts_the_epoch_of_its_first_submission(client, trader, monkeypatch):
+    digest = execute_without_answer(client, trader, is_relayed=True)
+    monkeypatch.setattr(client._verifier, "get_validator_epoch", lambda: 1)
+    assert trader.execute_operation(WITHDRAWAL).digest == digest

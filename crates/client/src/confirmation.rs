@@ -4,7 +4,7 @@
 use std::pin::pin;
 
 use bexley_types::{
-    AccountId, AssetId, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, Tier,
+    AccountId, AssetId, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, RulesVersion, Tier,
     client_protocol::{AccountSelector, AccountView, CallError, Query, Response},
     compute_fault_limit,
 };
@@ -67,6 +67,22 @@ impl Client {
                 issuer_key: view.asset.issuer_key,
                 next_deposit_sequence: view.next_deposit_sequence,
             }))
+        })
+        .await
+    }
+
+    /// A node that understates the version would obtain transactions without an expiry, so `false`
+    /// needs f + 1 validators.
+    pub(crate) async fn has_rules_version(
+        &self,
+        version: RulesVersion,
+    ) -> Result<bool, ClientError> {
+        if self.directory.get_cached_ledger().rules_version >= version {
+            return Ok(true);
+        }
+        let min_height = self.directory.settlement_height.get();
+        self.read_from_validators(Query::GetLedger { min_height }, |response| {
+            match_response!(response, Response::Ledger(ledger) => ledger.rules_version >= version)
         })
         .await
     }

@@ -33,7 +33,9 @@ pub use options::*;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
-pub use transactions::{FinalTransaction, TransactionRecord, has_consumed_sequence};
+pub use transactions::{
+    FinalTransaction, TransactionRecord, has_consumed_sequence, has_same_sequence,
+};
 pub use verification::*;
 
 /// Compiles the manual's examples.

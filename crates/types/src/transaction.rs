@@ -134,6 +134,17 @@ impl Transaction {
         Some(hash_value(HashDomain::Transaction, &intent))
     }
 
+    /// Identifies a lock whatever its `expires_at` and `lock_deadline`, which a repetition computes anew.
+    pub fn compute_lock_digest(&self) -> Option<Digest> {
+        let mut lock = self.clone();
+        let Self::Owner { command, .. } = &mut lock else { return None };
+        let OwnerOperation::Lock { lock_deadline, .. } = &mut command.operation else {
+            return None;
+        };
+        *lock_deadline = LedgerTime(0);
+        lock.compute_intent_digest()
+    }
+
     /// A command without an expiry has also executed if one has that differs only in its expiry, so
     /// a payment can be repeated by its nonce. Returns the digest by which to find either.
     pub fn compute_lookup_digest(&self) -> Digest {

@@ -1,6 +1,7 @@
 """A blocking client of one or more gateways. It verifies fills and transaction outcomes."""
 
 import json
+import secrets
 import threading
 import time
 import urllib.parse
@@ -27,13 +28,17 @@ from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
 from .times import LedgerTime, UnixTime
 from .transactions import (
+    FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
+    DepositOperation,
+    IssuerCommand,
     SignedDeposit,
+    SignedIssuerCommand,
     SignedOwnerCommand,
     Transaction,
     check_operation,
-    compute_lookup_digest,
     compute_transaction_digest,
+    list_lookup_digests,
 )
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
@@ -60,6 +65,8 @@ class Client:
         self._next_sequences: dict[int, int] = {}
         self._next_nonces: dict[int, int] = {}
         self._rules_version = 1
+        # The validator epoch at each transaction's first submission. An older one cannot hold it.
+        self._first_epochs: dict[bytes, int] = {}
         self._counter_lock = threading.Lock()
         # The transactions of this client's traders whose outcome no call has returned.
         self.pending_digests: set[bytes] = set()
@@ -125,7 +132,11 @@ class Client:
             command = transaction.command
             counters, key, sequence = self._next_nonces, command.account, command.nonce
         else:
-            deposit = transaction.deposit
+            deposit = (
+                transaction.deposit
+                if isinstance(transaction, SignedDeposit)
+                else transaction.command
+            )
             counters, key, sequence = self._next_sequences, deposit.asset, deposit.deposit_sequence
         with self._counter_lock:
             counters[key] = max(counters.get(key, 0), sequence + 1)
@@ -211,22 +222,25 @@ class Client:
         """Returns once a verified block holds the transaction, which executes at most once."""
         if isinstance(transaction, SignedOwnerCommand):
             check_operation(transaction.command.operation, self._genesis)
-        known_epoch = self._verifier.get_validator_epoch()
         digest, refusal = compute_transaction_digest(transaction), None
+        known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
         try:
             self._call_with_retries("/transactions", borsh=encode_borsh(transaction, Transaction))
         except GatewayError as error:
             refusal = error
         timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s
         try:
-            lookup_digest = compute_lookup_digest(transaction)
-            verified = self._get_verified_transaction(lookup_digest, ["not_found"], timeout_s)
+            digests = list_lookup_digests(transaction)
+            verified = self._retry_call(
+                lambda: self._fetch_outcome(digests), ["not_found"], timeout_s
+            )
         except BexleyError as error:
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
             message = f"the proof is of validator epoch {verified.validator_epoch}, which had ended"
             raise TransactionOutcomeUnknownError(digest, ProofError(message))
         self.record_final_transaction(transaction)
+        self._first_epochs.pop(digest, None)
         if reason := verified.failure_reason:
             detail = f" ({refusal})" if refusal else ""
             message = f"{reason} in block {verified.height}{detail}"
@@ -236,7 +250,7 @@ class Client:
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """`None` is the gateway's claim, and the transaction can still execute after it."""
         try:
-            verified = self._get_verified_transaction(digest, [], self._timeout_s)
+            verified = self._retry_call(lambda: self._fetch_outcome([digest]))
         except GatewayError as error:
             if error.code == "not_found":
                 return None
@@ -245,16 +259,36 @@ class Client:
         return verified
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
-        signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
-        return self.submit_transaction(SignedDeposit(deposit, issuer_key.public_key, signature))
+        """`deposit_sequence` identifies the payment, so every equal call is a repetition."""
+        return self.submit_transaction(self.sign_deposit(issuer_key, deposit, reference=""))
+
+    def sign_deposit(
+        self, issuer_key: SigningKey, deposit: Deposit, reference: str | None = None
+    ) -> Transaction:
+        """`reference` is the payment's public ID, and defaults to a random one. So an equal deposit
+        of another process that has read the same `deposit_sequence` is another transaction."""
+        if reference is None and self.get_rules_version() >= FIRST_RULES_VERSION_WITH_REFERENCE:
+            reference = f"auto-{secrets.token_hex(16)}"
+        if not reference:
+            signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)
+            return SignedDeposit(deposit, issuer_key.public_key, signature)
+        operation = DepositOperation(deposit.owner_key, deposit.amount)
+        command = IssuerCommand(deposit.asset, deposit.deposit_sequence, operation, reference)
+        signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)
+        return SignedIssuerCommand(command, issuer_key.public_key, signature)
 
     def _record_ack(self, ack: views.RequestAck) -> None:
         self._min_log_height = max(self._min_log_height, ack.log_height)
 
-    def _get_verified_transaction(
-        self, digest: bytes, extra_codes: Collection[str], timeout_s: float
-    ) -> VerifiedTransaction:
-        body = self._call_with_retries(f"/transactions/{digest.hex()}", extra_codes, timeout_s)
+    def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
+        """Returns the verified outcome for the first of `digests` that the gateway has indexed."""
+        digest, *other_digests = digests
+        try:
+            body = self._call(f"/transactions/{digest.hex()}")
+        except GatewayError as error:
+            if error.code == "not_found" and other_digests:
+                return self._fetch_outcome(other_digests)
+            raise
         proof = decode_json(views.TransactionLookup, body).proof
         verified = self._run_verifier(
             lambda: self._verifier.verify_transaction_proof(digest, proof)

@@ -5,12 +5,12 @@ Transactions have no length prefix, so finding one in a block needs the layout o
 
 import re
 from dataclasses import dataclass, make_dataclass
-from typing import Any, ClassVar, Union
+from typing import Any, ClassVar, Union, get_args
 
 from .certificates import AggregateCertificate
 from .codec import U8, U16, U32, U64, Bytes32, Bytes64
 from .genesis import MatcherSet
-from .transactions import SignedDeposit, SignedOwnerCommand
+from .transactions import SignedDeposit, SignedIssuerCommand, SignedOwnerCommand, Transaction
 from .validators import HandoverProof, ValidatorChange
 
 
@@ -74,12 +74,6 @@ _SEAL_FIELDS = [U64, Bytes32, U64, Bytes32, list[Bytes32], U64, Bytes32, Aggrega
 _SEAL = _define_struct("Seal", *_SEAL_FIELDS, VARIANT_INDEX=3)
 _READINESS = _define_struct("Readiness", Bytes32, U64, U64, Bytes64, VARIANT_INDEX=4)
 _HANDOVER = _define_struct("Handover", HandoverProof, VARIANT_INDEX=5)
-_ISSUER_OPERATIONS = _define_variants(
-    Deposit=[Bytes32, U64], MarkPaid=[U64], Refund=[U64, U32, U64]
-)
-_ISSUER = _define_struct(
-    "Issuer", U16, U64, _define_union(_ISSUER_OPERATIONS), str, Bytes32, Bytes64, VARIANT_INDEX=6
-)
 _EFFECTS = _define_variants(
     Applied=[], Deposited=[U32], AssetListed=[U16], MarketListed=[U16], Withdrawn=[U64]
 )
@@ -100,7 +94,7 @@ _ERRORS = _define_variants(
 )
 
 AnyTransaction: Any = _define_union(
-    [SignedDeposit, SignedOwnerCommand, _GOVERNANCE, _SEAL, _READINESS, _HANDOVER, _ISSUER]
+    [*get_args(Transaction), _GOVERNANCE, _SEAL, _READINESS, _HANDOVER]
 )
 _Effect: Any = _define_union(_EFFECTS)
 _Error: Any = _define_union(_ERRORS)
@@ -137,7 +131,7 @@ class ExecutedTransaction:
         if reason == "rejected":
             return bool(self.outcome.error.field_0 != _TRANSACTION_EXPIRED_CODE)
         if reason == "unknown_asset":
-            return not isinstance(transaction, (SignedDeposit, _ISSUER))
+            return not isinstance(transaction, (SignedDeposit, SignedIssuerCommand))
         return reason not in ("unauthorized", "sequence_used", "sequence_ahead")
 
     def get_credited_account(self) -> int | None:

@@ -20,6 +20,7 @@ class SigningDomain(IntEnum):
     BATCH = 4
     VOTE = 6
     PROOF_OF_POSSESSION = 9
+    ISSUER_COMMAND = 12
 
 
 def create_message(domain: SigningDomain, chain_id: bytes, payload: bytes) -> bytes:

@@ -3,7 +3,7 @@
 import contextlib
 import secrets
 import threading
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from . import views
 from .actions import (
@@ -21,20 +21,19 @@ from .client import Client
 from .errors import ActionError, BexleyError, GatewayError
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
-from .times import LedgerTime
 from .transactions import (
+    FIRST_RULES_VERSION_WITH_EXPIRY,
     ExpiringOperation,
-    Lock,
     OwnerCommand,
     OwnerOperation,
     SignedOwnerCommand,
     compute_transaction_digest,
+    remove_deadline,
 )
 from .verifier import VerifiedTransaction
 
 _REQUEST_LIFETIME_US = 10_000_000
 _COMMAND_LIFETIME_US = 3_600_000_000
-_FIRST_RULES_VERSION_WITH_EXPIRY = 2
 
 
 @dataclass(frozen=True)
@@ -135,16 +134,14 @@ class Trader:
     def _execute_locked_operation(
         self, operation: OwnerOperation, nonce: int | None
     ) -> VerifiedTransaction:
-        # A caller computes a new lock deadline for each attempt.
-        key = operation
-        if isinstance(key, Lock):
-            key = replace(key, lock_deadline=LedgerTime(0))
+        key = remove_deadline(operation)
         attempts = self._pending_commands.get(key, [])
         if not self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts)):
             # Another call has returned the outcome.
             self._client.record_final_transaction(attempts[0])
             self._remove_attempts(key)
             attempts = []
+        is_new_payment = not attempts and nonce is None
         if not attempts or nonce not in (None, attempts[0].command.nonce):
             has_expiry = attempts and isinstance(attempts[0].command.operation, ExpiringOperation)
             if has_expiry and nonce is not None:
@@ -166,6 +163,10 @@ class Trader:
                 self._remove_attempts(key)
             raise
         self._remove_attempts(key)
+        if is_new_payment and verified.digest not in map(compute_transaction_digest, attempts):
+            # A gateway that understates the nonce and the rules version has an earlier proof.
+            message = f"transaction {verified.digest.hex()} used nonce {command.command.nonce}"
+            raise GatewayError("transaction_failed", message, "sequence_used")
         return verified
 
     def _remove_attempts(self, key: OwnerOperation) -> None:
@@ -202,7 +203,7 @@ class Trader:
         return self._sign_command(nonce, self._add_expiry(operation))
 
     def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
-        if self._client.get_rules_version() < _FIRST_RULES_VERSION_WITH_EXPIRY:
+        if self._client.get_rules_version() < FIRST_RULES_VERSION_WITH_EXPIRY:
             return operation
         self._read_status()
         return ExpiringOperation(self._client.get_log_time() + _COMMAND_LIFETIME_US, operation)

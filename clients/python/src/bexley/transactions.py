@@ -18,8 +18,9 @@ from .codec import (
 from .errors import GatewayError
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes
-from .times import DAY_US, NANOSECOND_TIMES, UnixTime
+from .times import DAY_US, NANOSECOND_TIMES, LedgerTime, UnixTime
 
+FIRST_RULES_VERSION_WITH_EXPIRY = FIRST_RULES_VERSION_WITH_REFERENCE = 2
 _KEY_LIFETIME_US = 90 * DAY_US
 _MAX_LOCK_DURATION_US = 20 * 365 * DAY_US
 _MAX_DESTINATION_BYTES = 128
@@ -141,26 +142,76 @@ class SignedOwnerCommand:
     signature: Bytes64
 
 
-Transaction = SignedDeposit | SignedOwnerCommand
+@dataclass(frozen=True)
+class DepositOperation:
+    VARIANT_INDEX: ClassVar[int] = 0
+    owner_key: Bytes32
+    amount: U64
+
+
+@dataclass(frozen=True)
+class MarkPaidOperation:
+    VARIANT_INDEX: ClassVar[int] = 1
+    payout_sequence: U64
+
+
+@dataclass(frozen=True)
+class RefundOperation:
+    VARIANT_INDEX: ClassVar[int] = 2
+    payout_sequence: U64
+    account: U32
+    amount: U64
+
+
+@dataclass(frozen=True)
+class IssuerCommand:
+    """It needs rules version 2."""
+
+    asset: U16
+    deposit_sequence: U64
+    operation: DepositOperation | MarkPaidOperation | RefundOperation
+    reference: str
+
+
+@dataclass(frozen=True)
+class SignedIssuerCommand:
+    VARIANT_INDEX: ClassVar[int] = 6
+    command: IssuerCommand
+    issuer_key: Bytes32
+    signature: Bytes64
+
+
+Transaction = SignedDeposit | SignedOwnerCommand | SignedIssuerCommand
 
 
 def compute_transaction_digest(transaction: Transaction) -> bytes:
     return hash_bytes(HashDomain.TRANSACTION, encode_borsh(transaction, Transaction))
 
 
-def compute_intent_digest(command: OwnerCommand) -> bytes:
-    """Identifies a command whatever its expiry."""
-    if isinstance(command.operation, ExpiringOperation):
-        command = replace(command, operation=command.operation.operation)
-    return hash_bytes(HashDomain.TRANSACTION, b"\xff" + encode_borsh(command))
+def remove_deadline(operation: OwnerOperation) -> OwnerOperation:
+    """A caller computes a new `lock_deadline` for each attempt."""
+    if isinstance(operation, Lock):
+        return replace(operation, lock_deadline=LedgerTime(0))
+    return operation
 
 
-def compute_lookup_digest(transaction: Transaction) -> bytes:
-    """A command without an expiry has also executed if one has that differs only in its expiry."""
+def list_intent_digests(command: OwnerCommand) -> list[bytes]:
+    """Returns the digests that identify a command whatever its expiry and `lock_deadline`."""
+    operation = command.operation
+    if isinstance(operation, ExpiringOperation):
+        operation = operation.operation
+    return [
+        hash_bytes(HashDomain.TRANSACTION, b"\xff" + encode_borsh(replace(command, operation=key)))
+        for key in dict.fromkeys([remove_deadline(operation), operation])
+    ]
+
+
+def list_lookup_digests(transaction: Transaction) -> list[bytes]:
+    """A command without an expiry has also executed if one has that differs only in its times."""
     match transaction:
         case SignedOwnerCommand(command) if not isinstance(command.operation, ExpiringOperation):
-            return compute_intent_digest(command)
-    return compute_transaction_digest(transaction)
+            return list_intent_digests(command)
+    return [compute_transaction_digest(transaction)]
 
 
 def check_operation(operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader) -> None:

@@ -27,7 +27,7 @@ from .receipts import (
     Settled,
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
-from .transactions import SignedOwnerCommand, compute_intent_digest
+from .transactions import SignedOwnerCommand, list_intent_digests
 from .validators import ValidatorHandover, ValidatorHistory
 
 
@@ -155,7 +155,7 @@ class Verifier:
             executed_digest = hash_bytes(HashDomain.TRANSACTION, encoded)
             is_match = executed_digest == digest or (
                 isinstance(executed.transaction, SignedOwnerCommand)
-                and compute_intent_digest(executed.transaction.command) == digest
+                and digest in list_intent_digests(executed.transaction.command)
             )
             if is_match and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None

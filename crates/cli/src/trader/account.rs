@@ -189,8 +189,9 @@ impl OwnerAction {
             | Self::Transfer { payment, .. }
             | Self::Lock { payment, .. } => {
                 let payer = json!(trader.get_account_id());
-                let journal =
+                let mut journal =
                     payment.repeat.open_journal(client.get_chain_id(), payer, json!(self), None)?;
+                journal.has_fixed_sequence = payment.nonce.is_some();
                 let sign =
                     async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
                 submit_once(client, journal, sign).await?

@@ -9,14 +9,15 @@ use bexley_crypto::Ed25519Signer;
 use bexley_terminal::output::Output;
 use bexley_types::{
     Amount, AssetId, BlockHeight, Deposit, Digest, Ed25519PublicKey, ExecutedTransaction,
-    IssuerCommand, IssuerOperation, RulesVersion, Transaction, Withdrawal,
+    IssuerCommand, IssuerOperation, Transaction, Withdrawal,
 };
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use super::{
     account::Funds,
-    journal::{JournalAlias, RepeatOptions},
+    journal::{Journal, JournalAlias, RepeatOptions},
+    old_journals::IssuerPayment,
     transaction::{TransactionReport, submit_once},
 };
 use crate::chain::{AccountOptions, ChainOptions};
@@ -79,6 +80,16 @@ impl IssuerOptions {
         let path = self.issuer_key.clone().or(chain.get_generated_issuer_key_path());
         load_signer(&path.context("set --issuer-key")?)
     }
+
+    async fn open_journal(&self, client: &Client, payment: IssuerPayment) -> Result<Journal> {
+        let mut arguments = payment.command.clone();
+        if let Some(account) = payment.account {
+            arguments["deposit"]["owner"] = json!({ "account": account });
+        }
+        let alias = JournalAlias { payer: json!({ "asset": payment.asset }), arguments };
+        let (payer, command) = payment.find_journal_identity(client, &self.repeat).await?;
+        self.repeat.open_journal(client.get_chain_id(), payer, command, Some(alias))
+    }
 }
 
 impl DepositOptions {
@@ -99,32 +110,22 @@ impl DepositOptions {
         if let Some(reference) = &issuer.reference {
             command["reference"] = json!(reference);
         }
-        let (chain_id, payer) = (client.get_chain_id(), json!(signer.get_public_key()));
-        let mut arguments = command.clone();
-        if let (None, Some(account)) = (owner, options.account) {
-            arguments["deposit"]["owner"] = json!({ "account": account });
-        }
-        let alias = JournalAlias { payer: json!({ "asset": funds.asset }), arguments };
-        let journal = issuer.repeat.open_journal(chain_id, payer, command, Some(alias))?;
+        let (issuer_key, account) =
+            (signer.get_public_key(), options.account.filter(|_| owner.is_none()));
+        let payment = IssuerPayment { asset: funds.asset, issuer_key, command, account };
+        let mut journal = issuer.open_journal(client, payment).await?;
+        journal.has_fixed_sequence = deposit_sequence.is_some();
         let sign = async || {
-            let funds = (funds.asset, funds.amount);
+            let (chain_id, funds) = (client.get_chain_id(), (funds.asset, funds.amount));
             let deposit =
                 create_deposit(client, &*signer, owner_key, funds, deposit_sequence).await?;
-            let mut reference = issuer.reference.clone();
-            // Two equal deposits that read the same `deposit_sequence` must differ in their bytes.
-            if reference.is_none()
-                && deposit_sequence.is_none()
-                && client.get_ledger().await?.rules_version >= RulesVersion::V2
-            {
-                reference = Some(format!("auto-{:032x}", rand::random::<u128>()));
-            }
-            Ok(match reference {
+            Ok(match issuer.reference.clone() {
                 Some(reference) => {
                     let command = IssuerCommand { reference, ..deposit.into() };
                     sign_issuer_command(&*signer, chain_id, command)
                 }
-                // Rules version 1 has only this form.
-                None => sign_deposit(&*signer, chain_id, deposit),
+                None if deposit_sequence.is_some() => sign_deposit(&*signer, chain_id, deposit),
+                None => client.sign_unique_deposit(&*signer, deposit).await?,
             })
         };
         submit_once(client, journal, sign).await
@@ -153,9 +154,9 @@ impl WithdrawalCommand {
         };
         let reference = issuer.reference.clone().unwrap_or_default();
         let command = json!({ "asset": asset, "operation": operation, "reference": reference });
-        let (chain_id, payer) = (client.get_chain_id(), json!(signer.get_public_key()));
-        let alias = JournalAlias { payer: json!({ "asset": asset }), arguments: command.clone() };
-        let journal = issuer.repeat.open_journal(chain_id, payer, command, Some(alias))?;
+        let (chain_id, issuer_key) = (client.get_chain_id(), signer.get_public_key());
+        let payment = IssuerPayment { asset, issuer_key, command, account: None };
+        let journal = issuer.open_journal(client, payment).await?;
         let sign = async || {
             let deposit_sequence = get_next_sequence(client, &*signer, asset).await?;
             let command =

@@ -27,7 +27,7 @@ pub struct RepeatOptions {
     /// Names this payment: a command with a used name only prints the first result. Set a new one
     /// to repeat a payment on purpose [default: an identical command is refused for 12 hours]
     #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
-    idempotency_key: Option<String>,
+    pub idempotency_key: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,13 +44,30 @@ pub enum Stage<Signed, Outcome> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record<S> {
-    command: Value,
+pub struct Record<S> {
+    pub command: Value,
     /// See [`JournalAlias`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    arguments: Option<Value>,
+    pub arguments: Option<Value>,
     recorded_at: Timestamp,
-    stage: S,
+    pub stage: S,
+}
+
+impl<S: DeserializeOwned> Record<S> {
+    /// A crash can truncate a line, but nothing is sent before its line is durable.
+    pub fn parse_last(bytes: &[u8]) -> serde_json::Result<Option<Self>> {
+        let mut lines = bytes.rsplit(|byte| *byte == b'\n');
+        let line = lines.find_map(|line| serde_json::from_slice::<Value>(line).ok());
+        line.map(serde_json::from_value).transpose()
+    }
+
+    fn get_age_s(&self) -> u64 {
+        get_wall_time().get_us_since(self.recorded_at) / SECOND_US
+    }
+
+    pub fn is_in_repetition_window(&self) -> bool {
+        self.get_age_s() < REPETITION_WINDOW_HOURS * 3_600
+    }
 }
 
 /// One command's file of JSON lines, of which the last counts. It is locked while it is open.
@@ -60,6 +77,8 @@ pub struct Journal {
     command: Value,
     arguments: Option<Value>,
     has_key: bool,
+    /// The command names its nonce or `deposit_sequence`, so it cannot execute again at any age.
+    pub has_fixed_sequence: bool,
 }
 
 /// A second identity of a command whose `payer` or `command` holds a replaceable public key. It
@@ -79,7 +98,22 @@ fn ensure_link(path: &Path, target: &Path) -> Result<PathBuf> {
     .with_context(|| format!("cannot create {}", path.display()))
 }
 
+pub fn create_journal_directory(chain_id: &ChainId) -> Result<PathBuf> {
+    let directory = dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?;
+    let directory = directory.join("bexley/payments").join(chain_id.to_string());
+    create_directory(&directory).context("set XDG_DATA_HOME to a writable directory")?;
+    Ok(directory)
+}
+
 impl RepeatOptions {
+    pub fn compute_file_name(&self, payer: &Value, command: &Value) -> PathBuf {
+        let identity = match &self.idempotency_key {
+            Some(key) => json!([payer, key]),
+            None => json!([payer, command]),
+        };
+        format!("{}.jsonl", blake3::hash(identity.to_string().as_bytes())).into()
+    }
+
     /// `payer` scopes the key, and `command` holds every argument that affects the payment.
     pub fn open_journal(
         &self,
@@ -88,20 +122,11 @@ impl RepeatOptions {
         command: Value,
         alias: Option<JournalAlias>,
     ) -> Result<Journal> {
-        let directory = dirs::data_local_dir().context("set HOME or XDG_DATA_HOME")?;
-        let directory = directory.join("bexley/payments").join(chain_id.to_string());
-        let hash_identity = |payer: &Value, command: &Value| {
-            let identity = match &self.idempotency_key {
-                Some(key) => json!([payer, key]),
-                None => json!([payer, command]),
-            };
-            blake3::hash(identity.to_string().as_bytes())
-        };
-        create_directory(&directory).context("set XDG_DATA_HOME to a writable directory")?;
-        let mut file_name = PathBuf::from(format!("{}.jsonl", hash_identity(&payer, &command)));
+        let directory = create_journal_directory(chain_id)?;
+        let mut file_name = self.compute_file_name(&payer, &command);
         if let Some(JournalAlias { payer, arguments }) = &alias {
-            let link_path = directory.join(format!("{}.alias", hash_identity(payer, arguments)));
-            file_name = ensure_link(&link_path, &file_name)?;
+            let link_name = self.compute_file_name(payer, arguments).with_extension("alias");
+            file_name = ensure_link(&directory.join(link_name), &file_name)?;
         }
         let path = directory.join(file_name);
         let open_file = || {
@@ -113,7 +138,8 @@ impl RepeatOptions {
         };
         let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
         let arguments = alias.map(|alias| alias.arguments);
-        Ok(Journal { path, file, command, arguments, has_key: self.idempotency_key.is_some() })
+        let has_key = self.idempotency_key.is_some();
+        Ok(Journal { path, file, command, arguments, has_key, has_fixed_sequence: false })
     }
 }
 
@@ -123,29 +149,27 @@ impl Journal {
         let mut bytes = Vec::new();
         let describe_error = || format!("cannot read {}", self.path.display());
         self.file.read_to_end(&mut bytes).with_context(describe_error)?;
-        // A crash can truncate a line, but nothing is sent before its line is durable.
-        let mut lines = bytes.rsplit(|byte| *byte == b'\n');
-        let Some(line) = lines.find_map(|line| serde_json::from_slice::<Value>(line).ok()) else {
+        let Some(record) = Record::parse_last(&bytes).with_context(describe_error)? else {
             return Ok(Stage::Unsigned);
         };
-        let Record { command, arguments, recorded_at, stage } =
-            serde_json::from_value(line).with_context(describe_error)?;
+        let (age_s, is_recent) = (record.get_age_s(), record.is_in_repetition_window());
+        let Record { command, arguments, stage, .. } = record;
         ensure!(
             command == self.command
                 || (arguments.is_some() && arguments == self.arguments)
                 || matches!(stage, Stage::Unsigned),
             "--idempotency-key already names another command: {command}"
         );
-        let age_s = get_wall_time().get_us_since(recorded_at) / SECOND_US;
         match stage {
             Stage::Unsigned => {}
             Stage::Pending(_) => eprintln!("Resuming the same command from {age_s} s ago"),
             Stage::Executed { .. } if self.has_key => {
                 eprintln!("The command with this --idempotency-key has already executed");
             }
-            Stage::Executed { .. } if age_s >= REPETITION_WINDOW_HOURS * 3_600 => {
-                return Ok(Stage::Unsigned);
+            Stage::Executed { .. } if !is_recent && self.has_fixed_sequence => {
+                eprintln!("The command with this nonce or deposit_sequence has already executed");
             }
+            Stage::Executed { .. } if !is_recent => return Ok(Stage::Unsigned),
             Stage::Executed { height, .. } => bail!(
                 "these arguments were already used: the same command executed at height {height}, \
                  {age_s} s ago, so nothing was sent; set a new --idempotency-key to execute it again"

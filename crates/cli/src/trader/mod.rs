@@ -4,6 +4,7 @@ mod account;
 mod issuer;
 mod journal;
 mod market;
+mod old_journals;
 mod order;
 mod proof;
 mod text;

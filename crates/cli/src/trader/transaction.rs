@@ -1,7 +1,7 @@
 //! Submits a ledger transaction through the journal, and `bexley transaction`, which finds one.
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, ClientError, FinalTransaction, TransactionRecord};
+use bexley_client::{Client, ClientError, FinalTransaction, TransactionRecord, has_same_sequence};
 use bexley_terminal::output::Output;
 use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect, TransactionError};
 use clap::{Args, Subcommand};
@@ -35,10 +35,35 @@ enum TransactionAction {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PendingTransaction {
-    transaction: Transaction,
-    from_height: BlockHeight,
+pub struct PendingTransaction {
+    pub transaction: Transaction,
+    pub from_height: BlockHeight,
     claim_token: u64,
+    /// Earlier attempts with the same `deposit_sequence`, which name a key that has been replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced: Vec<Transaction>,
+}
+
+impl PendingTransaction {
+    /// A replaced issuer key can execute nothing, and a deposit to a replaced owner key would open
+    /// another account. Returns whether it signed the command again, which needs an equal sequence.
+    async fn update_keys(&mut self, sign: &impl AsyncFn() -> Result<Transaction>) -> bool {
+        let get_keys = |transaction: &Transaction| {
+            Some((
+                transaction.get_issuer_authorization()?,
+                transaction.to_issuer_command()?.operation,
+            ))
+        };
+        if get_keys(&self.transaction).is_some()
+            && let Ok(current) = sign().await
+            && has_same_sequence(&current, &self.transaction)
+            && get_keys(&current) != get_keys(&self.transaction)
+        {
+            self.replaced.push(std::mem::replace(&mut self.transaction, current));
+            return true;
+        }
+        false
+    }
 }
 
 /// A successful transaction, as a command prints it.
@@ -62,7 +87,7 @@ impl From<TransactionReport> for Value {
     }
 }
 
-type TransactionStage = Stage<PendingTransaction, (TransactionEffect, Digest)>;
+pub type TransactionStage = Stage<PendingTransaction, (TransactionEffect, Digest)>;
 
 impl TransactionCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
@@ -92,7 +117,7 @@ impl TransactionCommand {
     }
 }
 
-/// Calls `sign_transaction` only if `journal` holds no transaction that may execute or has.
+/// Sends a new nonce or `deposit_sequence` only if `journal` holds no transaction that may execute or has.
 pub async fn submit_once(
     client: &Client,
     mut journal: Journal,
@@ -105,20 +130,27 @@ pub async fn submit_once(
                 let transaction = FinalTransaction { height, effect };
                 return Ok(TransactionReport { transaction, digest });
             }
-            Stage::Pending(pending) => pending,
+            Stage::Pending(mut pending) => {
+                if pending.update_keys(&sign_transaction).await {
+                    journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
+                }
+                pending
+            }
             Stage::Unsigned => {
                 let (from_height, claim_token) = (client.get_next_height(), rand::random());
-                let transaction = sign_transaction().await?;
-                let pending = PendingTransaction { transaction, from_height, claim_token };
+                let (transaction, replaced) = (sign_transaction().await?, Vec::new());
+                let pending =
+                    PendingTransaction { transaction, from_height, claim_token, replaced };
                 journal.write_stage(Stage::<_, ()>::Pending(&pending))?;
                 pending
             }
         };
-        let PendingTransaction { transaction, from_height, claim_token } = pending;
+        let PendingTransaction { transaction, from_height, claim_token, replaced } = pending;
         let (mut digest, lookup_digest) =
             (transaction.compute_digest(), transaction.compute_lookup_digest());
         let mut is_own = journal.claim_digest(digest, claim_token)?;
-        let outcome = match client.resubmit_transaction(transaction.clone(), from_height).await {
+        let mut outcome = match client.resubmit_transaction(transaction.clone(), from_height).await
+        {
             outcome @ (Ok(_) | Err(ClientError::TransactionFailed { .. })) => outcome,
             Err(error) => {
                 return Err(error).context(format!(
@@ -127,16 +159,22 @@ pub async fn submit_once(
                 ));
             }
         };
-        // The block may hold a command that differs from this one in its expiry or lock deadline.
-        if let Ok(FinalTransaction { height, .. }) = outcome
-            && lookup_digest != digest
+        // The block may hold a replaced attempt, or a command with another expiry or lock deadline.
+        if let Ok(FinalTransaction { height, .. })
+        | Err(ClientError::TransactionFailed { height: Some(height), .. }) = outcome
+            && (!replaced.is_empty() || (outcome.is_ok() && lookup_digest != digest))
         {
-            let record = client.find_equivalent_transaction(&transaction, height).await;
-            let record =
-                record.context("the payment is final; repeat the same command to read it")?;
-            digest =
-                record.context("a verified block holds the payment")?.transaction.compute_digest();
-            is_own = journal.claim_digest(digest, claim_token)?;
+            let record = (client.find_sequence_consumer(&transaction, height).await)
+                .context("the outcome is final; repeat the same command to read it")?
+                .with_context(|| format!("block {height} does not hold the payment's sequence"))?;
+            if outcome.is_ok() || replaced.contains(&record.transaction) {
+                digest = record.transaction.compute_digest();
+                is_own = journal.claim_digest(digest, claim_token)?;
+                outcome =
+                    (record.outcome.map(|effect| FinalTransaction { height, effect })).map_err(
+                        |error| ClientError::TransactionFailed { height: Some(height), error },
+                    );
+            }
         }
         match outcome {
             Ok(transaction @ FinalTransaction { height, effect }) if is_own => {

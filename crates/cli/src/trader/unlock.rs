@@ -143,7 +143,11 @@ impl PendingUnlock {
                         None => !journal.is_claimed(self.compute_claim_digest(receipt.sequence)),
                     }
             };
-            let mut receipts = block.iter_receipts().filter(|entry| entry.2 != NOT_CONSUMED);
+            // Without an ack, a receipt that failed may be another request's.
+            let mut receipts = block.iter_receipts().filter(|entry| match self.receipt_sequence {
+                Some(_) => entry.2 != NOT_CONSUMED,
+                None => entry.2 == ReceiptOutcome::Settled,
+            });
             if let Some((_, _, outcome)) = receipts.find(|entry| is_own(&entry.1)) {
                 return outcome;
             }

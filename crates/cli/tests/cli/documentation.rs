@@ -23,7 +23,9 @@ A `deposit`, `withdraw`, `transfer`, `lock` or `unlock` is safe to repeat. It re
 | Succeeded | Fails and sends nothing, for 12 hours. With the same `--idempotency-key`, it always prints the first result. |
 | Failed | Signs a new attempt |
 
-To make the same payment twice, give each its own `--idempotency-key`.
+To make the same payment twice, give each its own `--idempotency-key`. A record stays valid after the issuer key or
+the account's owner key is replaced. An unlock that got no ack cannot be told from another client's equal one, so if
+such an unlock settles, the command reports that its outcome is unknown.
 ";
 
 fn render_command(command: &Command, path: &str, text: &mut String) {

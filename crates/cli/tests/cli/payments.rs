@@ -27,7 +27,7 @@ fn list_journals(test: &TestCluster) -> Vec<std::path::PathBuf> {
     let chain_id = test.cluster.genesis.compute_chain_id();
     let directory = test.get_path(&format!(".local/share/bexley/payments/{chain_id}"));
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.filter(|path| !path.is_symlink()).collect()
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "jsonl")).collect()
 }
 
 const PAYMENTS: [&str; 5] = [
@@ -180,4 +180,90 @@ fn reports_no_success_for_an_unlock_without_an_ack() {
     fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
     fs::write(&path, record.to_string()).unwrap();
     test.assert_call_failure(unlock, "may be another client's");
+}
+
+/// Applies `edit` to the records of each journal file.
+fn edit_journals(test: &TestCluster, edit: impl Fn(&mut Vec<Value>)) {
+    for path in list_journals(test) {
+        let text = fs::read_to_string(&path).unwrap();
+        let mut records = text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+        edit(&mut records);
+        fs::write(path, records.iter().map(|record| format!("\n{record}")).collect::<String>())
+            .unwrap();
+    }
+}
+
+fn replace_keys(test: &TestCluster) {
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    fs::rename(test.get_path("new.key"), test.get_path("alice.key")).unwrap();
+    let issuer_key = test.create_key("issuer.key");
+    test.call(&format!(
+        "governance propose set-issuer --asset 0 --issuer-key {issuer_key} --output proposal.json"
+    ));
+    for index in 0..2 {
+        test.call(&format!(
+            "governance sign proposal.json --key net/keys/governance-{index}.key --output {index}.json"
+        ));
+    }
+    test.call("governance submit proposal.json --approvals 0.json 1.json");
+    fs::rename(test.get_path("issuer.key"), test.get_path("net/keys/issuer.key")).unwrap();
+}
+
+#[test]
+fn finds_an_earlier_releases_journal_after_both_keys_were_replaced() {
+    let test = start_with_account();
+    let deposit = format!("account deposit --account {} --asset 0", get_account(&test)["account"]);
+    let commands = ["5 --idempotency-key wire", "7 --idempotency-key pending", "7", "9"]
+        .map(|arguments| format!("{deposit} --amount {arguments}"));
+    let results = commands.each_ref().map(|command| test.call(command));
+    replace_keys(&test);
+    edit_journals(&test, |records| {
+        records
+            .iter_mut()
+            .for_each(|record| drop(record.as_object_mut().unwrap().remove("arguments")));
+        if records[0]["command"]["deposit"]["funds"]["amount"] == "7" {
+            records.truncate(1);
+        }
+    });
+    for entry in fs::read_dir(list_journals(&test)[0].parent().unwrap()).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "alias" || extension == "json") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for (command, result) in commands.iter().zip(&results).take(3) {
+        assert_eq!(test.call(command), *result, "{command}");
+    }
+    test.assert_call_failure(&commands[3], "the same command executed at height");
+    let other_deposit = "account deposit --account 0 --asset 0 --amount 9";
+    test.assert_call_failure(&format!("{other_deposit} --idempotency-key wire"), "another command");
+    test.call(other_deposit);
+    wait_for_balance(&test, 1000 + 5 + 7 + 7 + 9, 0);
+}
+
+#[test]
+fn signs_an_unsent_deposit_again_with_the_current_keys() {
+    let test = start_with_account();
+    let account = get_account(&test)["account"].clone();
+    let deposit = format!("account deposit --account {account} --asset 0 --amount 5");
+    test.call(&deposit);
+    // The journal becomes that of a deposit that no validator has received.
+    edit_journals(&test, |records| {
+        records.truncate(1);
+        let transaction = &mut records[0]["stage"]["pending"]["transaction"];
+        transaction["issuer"]["command"]["deposit_sequence"] = json!(2);
+    });
+    replace_keys(&test);
+    assert_eq!(test.call(&deposit)["effect"]["deposited"]["account"], account);
+    wait_for_balance(&test, 1010, 0);
+}
+
+#[test]
+fn prints_the_first_result_for_a_chosen_nonce_after_the_repetition_window() {
+    let test = start_with_account();
+    let transfer = "account transfer --asset 0 --amount 10 --recipient 0 --key alice.key --nonce 0";
+    let first = test.call(transfer);
+    edit_journals(&test, |records| records.last_mut().unwrap()["recorded_at"] = json!(0));
+    assert_eq!(test.call(transfer), first);
 }

@@ -9,7 +9,7 @@ use bexley_types::{
 };
 use tokio::time::timeout;
 
-use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence};
+use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence, has_same_sequence};
 use crate::{Client, ClientError, get_wall_time};
 
 /// The backward search doubles its window from this many blocks.
@@ -65,24 +65,16 @@ impl Client {
         Ok(record)
     }
 
-    /// Returns the command of block `height` that used the nonce of the owner's `transaction`. After a
-    /// successful submission, the two differ at most in their expiry and lock deadline.
-    pub async fn find_equivalent_transaction(
+    /// Returns the transaction of block `height` that consumed the nonce or `deposit_sequence` of
+    /// `transaction`.
+    pub async fn find_sequence_consumer(
         &self,
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Result<Option<TransactionRecord>, ClientError> {
-        let Transaction::Owner { command, .. } = transaction else { return Ok(None) };
-        let has_same_nonce = |other: &Transaction| match other {
-            Transaction::Owner { command: other, .. } => {
-                (other.account, other.nonce) == (command.account, command.nonce)
-            }
-            _ => false,
-        };
-        self.search_forward(height.0..height.0.saturating_add(1), &|block| {
-            find_record(block, has_same_nonce)
-        })
-        .await
+        let find =
+            |block: &Block| find_record(block, |other| has_same_sequence(transaction, other));
+        self.search_forward(height.0..height.0.saturating_add(1), &find).await
     }
 
     /// Searches outward from `height` for the block that consumed the sequence of `transaction`.

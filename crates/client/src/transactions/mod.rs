@@ -13,21 +13,22 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use bexley_crypto::{CryptoProvider, Ed25519Check, NativeCrypto};
+use bexley_crypto::{CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
 use bexley_types::{
-    Block, BlockHeight, FinalHeader, NodeKey, Transaction, TransactionEffect, TransactionError,
+    Block, BlockHeight, Deposit, FinalHeader, IssuerCommand, NodeKey, RulesVersion, Transaction,
+    TransactionEffect, TransactionError,
     client_protocol::{CallError, MAX_CLIENT_FRAME_BYTES, Query, Response, Subscription},
     compute_fault_limit, encode_value,
 };
 pub use lookup::TransactionRecord;
-pub use outcome::has_consumed_sequence;
 use outcome::{FinalOutcome, find_outcome};
+pub use outcome::{has_consumed_sequence, has_same_sequence};
 pub(crate) use owner::PendingCommands;
 use parking_lot::Mutex;
 
 use crate::{
     Client, ClientError, NodeConnection, Verifier, directory::NodeGroup, error::match_response,
-    evidence::SAMPLE_SIZE,
+    evidence::SAMPLE_SIZE, sign_deposit, sign_issuer_command,
 };
 
 /// Concurrent transactions of one block share its download and verification.
@@ -49,6 +50,21 @@ struct Submission {
 }
 
 impl Client {
+    /// Signs `deposit` with a random `reference`, so that an equal deposit of another process that has
+    /// read the same `deposit_sequence` is another transaction. Rules version 1 has no references.
+    pub async fn sign_unique_deposit(
+        &self,
+        issuer: &dyn Ed25519Signer,
+        deposit: Deposit,
+    ) -> Result<Transaction, ClientError> {
+        if !self.has_rules_version(RulesVersion::V2).await? {
+            return Ok(sign_deposit(issuer, self.get_chain_id(), deposit));
+        }
+        let reference = format!("auto-{:032x}", rand::random::<u128>());
+        let command = IssuerCommand { reference, ..deposit.into() };
+        Ok(sign_issuer_command(issuer, self.get_chain_id(), command))
+    }
+
     /// Returns once `transaction` is final. If it has executed before, it returns that outcome.
     pub async fn submit_transaction(
         &self,

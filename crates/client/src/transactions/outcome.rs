@@ -41,20 +41,31 @@ pub fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
     operation
 }
 
+/// Returns whether the two need the same nonce or `deposit_sequence`, so that at most one executes.
+pub fn has_same_sequence(transaction: &Transaction, other: &Transaction) -> bool {
+    use Transaction::{Governance, Owner};
+    match (transaction, other) {
+        (Owner { command, .. }, Owner { command: other, .. }) => {
+            (command.account, command.nonce) == (other.account, other.nonce)
+        }
+        (Governance { proposal, .. }, Governance { proposal: other, .. }) => {
+            proposal.nonce == other.nonce
+        }
+        _ => (transaction.get_issuer_authorization().zip(other.get_issuer_authorization()))
+            .is_some_and(|(a, b)| (a.asset, a.deposit_sequence) == (b.asset, b.deposit_sequence)),
+    }
+}
+
 /// Signatures do not count: anyone can resubmit a proposal with a subset of its approvals.
 fn infer_outcome(
     transaction: &Transaction,
     executed: &ExecutedTransaction,
 ) -> Option<TransactionOutcome> {
     use Transaction::{Deposit, Governance, Issuer, Owner, Seal};
-    let (is_equal, is_same_sequence, sequence) = match (transaction, &executed.transaction) {
+    let (is_equal, sequence) = match (transaction, &executed.transaction) {
         (Deposit { .. } | Issuer { .. }, other) => {
             let (command, other) = (transaction.to_issuer_command()?, other.to_issuer_command()?);
-            (
-                command == other,
-                (command.asset, command.deposit_sequence) == (other.asset, other.deposit_sequence),
-                command.deposit_sequence,
-            )
+            (command == other, command.deposit_sequence)
         }
         (Owner { command, .. }, Owner { command: other, .. }) => (
             // See `Transaction::compute_lookup_digest`.
@@ -65,18 +76,17 @@ fn infer_outcome(
                         == (other.account, other.nonce, remove_times(&other.operation))
                 }
             },
-            (command.account, command.nonce) == (other.account, other.nonce),
             command.nonce,
         ),
         (Governance { proposal, .. }, Governance { proposal: other, .. }) => {
-            (proposal == other, proposal.nonce == other.nonce, proposal.nonce)
+            (proposal == other, proposal.nonce)
         }
-        (Seal { seal, .. }, Seal { seal: other, .. }) => (seal == other, false, 0),
+        (Seal { seal, .. }, Seal { seal: other, .. }) => (seal == other, 0),
         _ => return None,
     };
     if is_equal {
         return Some(executed.outcome.clone());
     }
-    let expected = sequence.saturating_add(1);
-    is_same_sequence.then_some(Err(TransactionError::SequenceUsed { expected }))
+    let error = TransactionError::SequenceUsed { expected: sequence.saturating_add(1) };
+    has_same_sequence(transaction, &executed.transaction).then_some(Err(error))
 }

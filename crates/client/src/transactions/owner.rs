@@ -30,17 +30,17 @@ impl Trader {
         operation: OwnerOperation,
         nonce: Option<u64>,
     ) -> Result<Transaction, ClientError> {
-        let expires_at = self.compute_expiry().filter(|_| nonce.is_none());
+        let expires_at = if nonce.is_none() { self.compute_expiry().await? } else { None };
         self.sign_command(operation, nonce, expires_at).await
     }
 
     /// Its random part keeps two payments apart that have an equal operation and nonce.
-    fn compute_expiry(&self) -> Option<Timestamp> {
+    async fn compute_expiry(&self) -> Result<Option<Timestamp>, ClientError> {
         let ledger = self.client.directory.get_cached_ledger();
         let lifetime_us = COMMAND_LIFETIME_US + rand::random_range(0..SECOND_US);
         // A chain whose time is ahead must not block withdrawals.
         let expires_at = get_wall_time().max(ledger.timestamp).add_us(lifetime_us);
-        (ledger.rules_version >= RulesVersion::V2).then_some(expires_at)
+        Ok(self.client.has_rules_version(RulesVersion::V2).await?.then_some(expires_at))
     }
 
     async fn sign_command(
@@ -80,7 +80,7 @@ impl Trader {
             create_owner_key_message(client.get_chain_id(), account, credentials.next_nonce);
         let (owner_key, signature) = (new_owner.get_public_key(), new_owner.sign_message(&message));
         let operation = OwnerOperation::SetOwnerKey { owner_key, signature };
-        let (nonce, expires_at) = (Some(credentials.next_nonce), self.compute_expiry());
+        let (nonce, expires_at) = (Some(credentials.next_nonce), self.compute_expiry().await?);
         client.submit_transaction(self.sign_command(operation, nonce, expires_at).await?).await
     }
 

@@ -172,11 +172,13 @@ async fn refuses_a_balance_proof_older_than_a_known_block() {
 #[tokio::test]
 async fn adds_a_trading_key_that_expires() {
     let cluster = MockCluster::start().await;
-    let trader = create_trader(&cluster, cluster.connect().await);
+    let client = cluster.connect().await;
+    let trader = create_trader(&cluster, client.clone());
     let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(2)));
     trader.add_trading_key(signer.get_public_key()).await.unwrap();
     let account = cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
-    let lifetime_us = account.trading_keys[0].expires_at.unwrap().get_us_since(get_wall_time());
+    let lifetime_us =
+        account.trading_keys[0].expires_at.unwrap().get_us_since(client.get_log_time());
     assert_eq!(lifetime_us.div_ceil(86_400 * bexley_types::SECOND_US), 90);
 }
 
@@ -263,4 +265,21 @@ async fn reports_no_absence_before_reading_from_height() {
     let client = cluster.connect_with(create_short_timeout_options()).await;
     let result = client.find_transaction(Digest::ZERO, Some(BlockHeight(1))).await;
     assert!(matches!(result, Err(ClientError::WaitTimeout { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn signs_unique_transactions_although_a_node_understated_the_rules_version() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault(ALL_NODES, Fault::ForgesViews);
+    let client = cluster.connect().await;
+    cluster.set_fault(ALL_NODES, Fault::None);
+    let trader = create_trader(&cluster, client.clone());
+    let signed = trader.sign_operation(create_withdrawal("bank"), None).await.unwrap();
+    assert!(matches!(signed, Transaction::Owner { command, .. } if command.expires_at.is_some()));
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    let (asset, owner_key) = (AssetId(0), signer.get_public_key());
+    let deposit =
+        bexley_types::Deposit { asset, deposit_sequence: 0, owner_key, amount: Amount(1) };
+    let sign = async || client.sign_unique_deposit(&*signer, deposit).await.unwrap();
+    assert_ne!(sign().await, sign().await);
 }

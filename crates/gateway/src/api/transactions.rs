@@ -99,7 +99,15 @@ async fn find_known_outcome(
 ) -> Option<Result<FinalTransaction, ClientError>> {
     let (ledger_height, error) = find_permanent_error(state, transaction).await.ok()??;
     let is_indexed = state.index.get_staged_height() >= ledger_height;
-    match find_execution(state, transaction.compute_lookup_digest()).await.ok()? {
+    let lookup_digest = transaction.compute_lookup_digest();
+    let mut execution = find_execution(state, lookup_digest).await.ok()?;
+    if execution.is_none()
+        && Some(lookup_digest) == transaction.compute_intent_digest()
+        && let Some(lock_digest) = transaction.compute_lock_digest()
+    {
+        execution = find_execution(state, lock_digest).await.ok()?;
+    }
+    match execution {
         Some((block, outcome)) => {
             let height = block.block.get_header().height;
             let describe_failure =

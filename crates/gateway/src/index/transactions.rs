@@ -28,11 +28,12 @@ pub struct TransactionRecord {
     pub(super) location: TransactionLocation,
     pub(super) funds: FundsEntries,
     intent_digest: Option<Digest>,
+    lock_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
     fn iter_digests(&self) -> impl Iterator<Item = Digest> {
-        std::iter::once(self.digest).chain(self.intent_digest)
+        std::iter::once(self.digest).chain(self.intent_digest).chain(self.lock_digest)
     }
 }
 
@@ -48,6 +49,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 location: TransactionLocation { has_failed, height, index },
                 funds: FundsEntries::new(executed, timestamp),
                 intent_digest: executed.transaction.compute_intent_digest(),
+                lock_digest: executed.transaction.compute_lock_digest(),
             }
         })
         .collect()

@@ -1,7 +1,7 @@
 //! The false answers of Byzantine mock nodes.
 
 use bexley_types::{
-    Ed25519PublicKey, ErrorCode, LedgerTime, Timestamp, TransactionError,
+    Ed25519PublicKey, ErrorCode, LedgerTime, RulesVersion, Timestamp, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -62,6 +62,7 @@ fn forge_view(response: &mut Response) {
         }
         Response::Ledger(view) => {
             (view.ledger_clock, view.assets[0].next_deposit_sequence) = (LedgerTime::MAX, 9);
+            view.rules_version = RulesVersion::V1;
         }
         Response::Order { position, .. } => position.log_time = Timestamp::MAX,
         _ => {}

@@ -71,7 +71,7 @@ pub enum Fault {
     InventsFailure,
     /// Refuses every transaction as expired.
     ClaimsExpiry,
-    /// Reports a false owner key, nonce, ledger clock, deposit sequence and log time.
+    /// Reports a false owner key, nonce, ledger clock, deposit sequence, rules version and log time.
     ForgesViews,
     HidesAccounts,
     /// Also sends the certified batches that have settled, and omits every receipt from blocks.
