@@ -1,8 +1,9 @@
 # A gateway refused a request that had executed
 
-- **Found by** an independent model tester of the connectors.
-- **Symptom:** `request_refused` told a client to sign a new order after the first had settled.
+- **Found by** an independent model tester of the connectors, and one of client histories.
+- **Symptom:** `request_refused` told a client to sign a new order after the first had settled. Reposted bytes also got `unavailable` and `request_rejected`.
 - **Cause:** the refusal of one copy says nothing about the copies of other calls.
-- **Fix:** a refusal by the matchers is `outcome_unknown`, and a full queue is `rate_limited`.
-- **Cost and limits:** a refused order needs a lookup.
-- **Test:** `a_refusal_of_one_copy_is_not_a_definite_outcome`.
+- **Fix:** before any failure, the gateway asks its follower for the request's retained ack, with the new query `GetRequestAck`. It returns that ack, or `outcome_unknown` if the log cannot tell. `request_refused` needs a log that has passed `expires_at`.
+- **Failed attempt:** mapping every refusal to `outcome_unknown` hid a settlement backlog from clients, and missed the other codes.
+- **Cost and limits:** one read of the engine for each failed request, paced for each address. A refusal before the expiry is now `rate_limited` or `unavailable`. A follower can be 5 s behind before it is stale, and gives those two codes meanwhile; both advise sending the same bytes.
+- **Tests:** `crates/gateway/tests/gateway/reposts.rs`.

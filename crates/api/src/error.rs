@@ -8,7 +8,7 @@ use axum::{
     response::{AppendHeaders, IntoResponse, Response},
 };
 use bexley_client::{ClientError, RefusalReason, SubmitError};
-use bexley_types::{RequestError, TransactionError, client_protocol::CallError};
+use bexley_types::{RequestError, SECOND_US, TransactionError, client_protocol::CallError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -30,7 +30,6 @@ pub enum ErrorCode {
     Internal,
     Syncing,
     Unavailable,
-    // Only a gateway of an earlier release sends it.
     RequestRefused,
     OutcomeUnknown,
 }
@@ -66,7 +65,7 @@ pub struct ApiError {
     /// The fields of the error that `reason` names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub details: BTreeMap<String, String>,
-    /// With the reason `allowance_exceeded`, the time until the account can be admitted again.
+    /// With the reason `allowance_exceeded` or `overloaded`, the time to wait before a retry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
 }
@@ -103,6 +102,19 @@ impl ApiError {
             reason: Some(get_variant_name(error)),
             details: list_variant_fields(error),
             ..Self::new(code, error.to_string())
+        }
+    }
+
+    fn for_refusal(reason: &RefusalReason) -> Self {
+        match reason {
+            RefusalReason::QueueFull | RefusalReason::AccountQueueFull => {
+                Self::new(ErrorCode::RateLimited, reason)
+            }
+            RefusalReason::Request(error @ RequestError::Overloaded) => {
+                Self::for_allowance(error, SECOND_US)
+            }
+            RefusalReason::Request(error) => Self::with_reason(ErrorCode::Unavailable, error),
+            _ => Self::new(ErrorCode::Unavailable, reason),
         }
     }
 
@@ -179,16 +191,8 @@ impl From<ClientError> for ApiError {
                 ErrorCode::OutcomeUnknown,
                 format!("transaction {digest} may have executed"),
             ),
-            ClientError::Submit(SubmitError::Refused(
-                reason @ (RefusalReason::QueueFull | RefusalReason::AccountQueueFull),
-            )) => Self::new(ErrorCode::RateLimited, reason),
-            // The same bytes may have executed through an earlier call or another gateway.
-            ClientError::Submit(SubmitError::Refused(reason)) => Self::new(
-                ErrorCode::OutcomeUnknown,
-                format!(
-                    "another copy of the request may have executed; this one was refused: {reason}"
-                ),
-            ),
+            // It describes one copy of the request, so it must not advise signing a new one.
+            ClientError::Submit(SubmitError::Refused(reason)) => Self::for_refusal(&reason),
             ClientError::Submit(_) | ClientError::TransactionOutcomeUnknown { .. } => {
                 Self::new(ErrorCode::OutcomeUnknown, error)
             }
@@ -205,10 +209,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_refusal_of_one_copy_is_not_a_definite_outcome() {
+    fn a_refusal_of_one_copy_advises_a_retry() {
         for (reason, expected_code) in [
-            (RefusalReason::NoMatcherAvailable, ErrorCode::OutcomeUnknown),
-            (RefusalReason::Request(RequestError::NoQuorum), ErrorCode::OutcomeUnknown),
+            (RefusalReason::NoMatcherAvailable, ErrorCode::Unavailable),
+            (RefusalReason::Request(RequestError::NoQuorum), ErrorCode::Unavailable),
+            (RefusalReason::Request(RequestError::Overloaded), ErrorCode::RateLimited),
             (RefusalReason::AccountQueueFull, ErrorCode::RateLimited),
         ] {
             let error = ClientError::Submit(SubmitError::Refused(reason));

@@ -91,7 +91,7 @@ json_types! {
     /// A protocol structure in both of its encodings.
     pub struct Encoded {
         /// The format of the command line's files, in which integers other than amounts are
-        /// JSON numbers.
+        /// JSON numbers. In a proof, one above 2^53 - 1 is `{"uint64": "DIGITS"}`.
         #[schema(value_type = Object)]
         pub json: serde_json::Value,
         /// Hexadecimal.
@@ -123,5 +123,12 @@ impl Encoded {
     pub fn new(value: &(impl Serialize + BorshSerialize)) -> Self {
         let json = serde_json::to_value(value).expect("protocol structures have a JSON form");
         Self { json, borsh: hex::encode(encode_value(value)) }
+    }
+
+    /// Like `new`, but `json` survives a tool that rounds numbers to doubles.
+    pub fn from_proof(proof: &(impl Serialize + BorshSerialize)) -> Self {
+        let mut encoded = Self::new(proof);
+        crate::wide_integers::wrap_wide_integers(&mut encoded.json);
+        encoded
     }
 }

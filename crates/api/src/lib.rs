@@ -11,6 +11,7 @@ mod markets;
 mod scalars;
 mod stream;
 mod units;
+mod wide_integers;
 
 pub use accounts::*;
 pub use chain::*;
@@ -21,6 +22,7 @@ pub use markets::*;
 pub use scalars::*;
 pub use stream::*;
 pub use units::UnitSize;
+pub use wide_integers::unwrap_wide_integers;
 
 /// Derives JSON conversions and an OpenAPI schema for each enclosed item.
 macro_rules! json_types {

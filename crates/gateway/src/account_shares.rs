@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use bexley_types::{AccountId, Request};
+use bexley_types::{AccountId, Ed25519PublicKey, Request};
 use parking_lot::Mutex;
 
 /// In `Request::estimate_refusal_cost`. With 200 minimum shares it is still below the SDK's window,
@@ -17,8 +17,9 @@ const TOTAL_COST: usize = 8_192;
 /// An account that holds less is always admitted.
 const MIN_SHARE_COST: usize = 16;
 
-/// An account, and whether the request only cancels: its orders never take its cancels' room.
-type ShareKey = (AccountId, bool);
+/// An account, the signing key, and whether the request only cancels. Anyone can name an account, so
+/// one key never takes another's share, and orders never take the share of cancels.
+type ShareKey = (AccountId, Ed25519PublicKey, bool);
 
 #[derive(Clone, Default)]
 pub struct AccountShares(Arc<Mutex<PendingCosts>>);
@@ -40,7 +41,7 @@ impl AccountShares {
     /// The signature of `request` must be valid.
     pub fn acquire_permit(&self, request: &Request) -> Option<SharePermit> {
         self.acquire_cost(
-            (request.account, request.is_cancel_only()),
+            (request.account, request.public_key, request.is_cancel_only()),
             request.estimate_refusal_cost(),
         )
     }
@@ -76,8 +77,23 @@ mod tests {
     use super::*;
 
     fn fill_share(shares: &AccountShares, account: u32, is_cancel_only: bool) -> Vec<SharePermit> {
-        std::iter::from_fn(|| shares.acquire_cost((AccountId(account), is_cancel_only), 1))
-            .collect()
+        let key = (AccountId(account), Ed25519PublicKey::ZERO, is_cancel_only);
+        std::iter::from_fn(|| shares.acquire_cost(key, 1)).collect()
+    }
+
+    #[test]
+    fn another_key_does_not_take_the_share_of_the_owners_cancels() {
+        let shares = AccountShares::default();
+        let _permits = fill_share(&shares, 0, true);
+        let request = Request {
+            book_generation: Default::default(),
+            account: AccountId(0),
+            public_key: Ed25519PublicKey([1; 32]),
+            request_id: 0,
+            expires_at: Default::default(),
+            actions: vec![bexley_types::Action::CancelAll { market: None }],
+        };
+        assert!(shares.acquire_permit(&request).is_some());
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod feeds;
 pub mod index;
 mod limits;
 mod listener;
+mod request_outcome;
 mod server;
 mod signatures;
 mod state;

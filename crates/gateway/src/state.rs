@@ -172,6 +172,11 @@ impl GatewayState {
         }))
     }
 
+    /// Unlike staleness, it is false for a follower that is catching up or has just started.
+    pub fn is_log_halted(&self) -> bool {
+        self.feeds.is_log_stalled.load(Relaxed) && self.backend.get_staleness().is_log_stale
+    }
+
     /// Books and orders are current only while the order log advances.
     pub fn check_log_current(&self) -> ApiResult<()> {
         match self.backend.get_staleness().is_log_stale {

@@ -1,8 +1,13 @@
 //! `bexley proof`: fetches a proof into a file, and verifies one offline.
 
-use std::{fmt, path::PathBuf, sync::Arc};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
+use bexley_api::unwrap_wide_integers;
 use bexley_client::{VerifiedBalance, VerifiedFill, VerifiedWithdrawal, Verifier};
 use bexley_terminal::{
     files::{create_json_file, read_json},
@@ -88,6 +93,12 @@ pub enum VerifiedProof {
 }
 
 impl ProofDocument {
+    fn read_file(path: &Path) -> Result<Self> {
+        let mut value = read_json(path)?;
+        unwrap_wide_integers(&mut value);
+        serde_json::from_value(value).with_context(|| format!("{} is malformed", path.display()))
+    }
+
     /// `handovers` start at genesis.
     pub fn new(proof: ProofFile, handovers: &[Arc<ValidatorHandover>]) -> Self {
         let required = handovers.iter().take(proof.get_validator_epoch().0 as usize);
@@ -104,7 +115,7 @@ impl ProofCommand {
         let chain = &self.options.chain;
         let (client, proof, path) = match self.action {
             ProofAction::Verify { file } => {
-                let (anchor, file) = (chain.open_anchor()?, read_json::<ProofDocument>(&file)?);
+                let (anchor, file) = (chain.open_anchor()?, ProofDocument::read_file(&file)?);
                 let verifier = anchor.create_verifier()?;
                 verifier
                     .add_handovers(&file.validator_handovers)

@@ -4,10 +4,12 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{Account, ApiResult, DemoKey, Encoded, OrderList, OrderLookup, Uint64};
+use bexley_api::{Account, ApiResult, DemoKey, Encoded, ErrorCode, OrderList, OrderLookup, Uint64};
 use bexley_types::{
     AccountId, BlockHeight, ClientOrderId, Ed25519PublicKey,
-    client_protocol::{AccountSelector, AccountView, OrderStatus, Query as NodeQuery, Response},
+    client_protocol::{
+        AccountSelector, AccountView, LogPosition, OrderStatus, Query as NodeQuery, Response,
+    },
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -84,7 +86,14 @@ async fn read_account(
     state.wait_for_matchers(min_height).await?;
     let (mut height, mut view) = read_ledger_account(state, selector, min_height).await?;
     let min_log_height = to_height(parameters.min_log_height);
-    let (position, trading) = state.get_trading_account(view.account, min_log_height).await?;
+    let (position, trading) = match state.get_trading_account(view.account, min_log_height).await {
+        // A follower that starts without a matcher quorum cannot read its order log, and a
+        // withdrawal needs only the ledger's fields.
+        Err(error) if error.code == ErrorCode::Syncing && state.is_log_halted() => {
+            (LogPosition::default(), None)
+        }
+        result => result?,
+    };
     if position.settlement_height > height {
         // Blocks became final during the wait for `min_log_height`.
         (height, view) =
@@ -192,7 +201,9 @@ pub async fn get_balance_proof(
     Path(account): Path<u32>,
 ) -> JsonResult<Encoded> {
     let query = NodeQuery::GetBalanceProof { account: AccountId(account) };
-    Ok(Json(query_follower!(state, query, Response::BalanceProof(proof) => Encoded::new(&*proof))))
+    Ok(Json(
+        query_follower!(state, query, Response::BalanceProof(proof) => Encoded::from_proof(&*proof)),
+    ))
 }
 
 /// The key of the public demo account, or null unless `demo_key_file` is configured

@@ -99,7 +99,7 @@ pub async fn list_validator_handovers(
     if page.is_empty() {
         state.check_settlement_current()?;
     }
-    Ok(Json(page.iter().map(Encoded::new).collect()))
+    Ok(Json(page.iter().map(Encoded::from_proof).collect()))
 }
 
 /// Every matcher epoch that has been active, then the scheduled one

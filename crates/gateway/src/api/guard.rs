@@ -15,7 +15,7 @@ use tokio::{task::AbortHandle, time::timeout};
 
 use super::{MAX_BODY_BYTES, rejections::convert_rejection};
 use crate::{
-    limits::ByteReservation,
+    limits::{ByteReservation, MAX_UNCOUNTED_BYTES},
     listener::{ClientConnection, WRITE_TIMEOUT},
 };
 
@@ -29,6 +29,10 @@ const SUBMITTED_BYTES_PER_WEIGHT: usize = 4 << 10;
 /// A response's weight for work that its size does not show.
 #[derive(Clone, Copy)]
 pub struct ExtraWeight(pub u32);
+
+/// Makes the handler look a request up instead of relaying it.
+#[derive(Clone)]
+pub struct LimitRefusal(pub ApiError);
 
 fn get_read_weight(route: &str) -> u32 {
     let reads_storage = route.ends_with("/proof")
@@ -63,11 +67,27 @@ async fn run_submission(
 ) -> ApiResult<Response> {
     let declared_bytes = request.body().size_hint().exact().map(|count| count as usize);
     let byte_count = declared_bytes.unwrap_or(usize::MAX).min(MAX_BODY_BYTES);
-    client.limits.submissions.take_weight(get_submission_weight(byte_count))?;
-    let _reservation = client.limits.reserve_bytes(byte_count)?;
-    timeout(CALL_TIMEOUT, next.run(request)).await.map_err(|_| {
+    let (limits, weight) = (&client.limits, get_submission_weight(byte_count));
+    let submit = async {
+        match limits.submissions.take_weight(weight).and_then(|()| limits.reserve_bytes(byte_count))
+        {
+            Ok(_reservation) => Ok(next.run(request).await),
+            Err(refusal) if request.uri().path() == "/v1/requests" => {
+                limits.wait_for_lookup(weight).await;
+                let (mut head, body) = request.into_parts();
+                // The largest valid request fits.
+                let Ok(content) = to_bytes(body, MAX_UNCOUNTED_BYTES).await else {
+                    return Err(refusal);
+                };
+                head.extensions.insert(LimitRefusal(refusal));
+                Ok(next.run(Request::from_parts(head, content.into())).await)
+            }
+            Err(refusal) => Err(refusal),
+        }
+    };
+    timeout(CALL_TIMEOUT, submit).await.map_err(|_| {
         ApiError::new(ErrorCode::OutcomeUnknown, format!("the call exceeded {CALL_TIMEOUT:?}"))
-    })
+    })?
 }
 
 async fn run_read(

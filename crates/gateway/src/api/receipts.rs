@@ -156,7 +156,7 @@ pub async fn get_fill_proof(
     let entry = find_receipt(&block, id.0.market, sequence)?;
     let epoch = entry.run.epoch;
     let view = ledger.epochs.iter().find(|view| view.matcher_set.epoch == epoch);
-    Ok(Json(Encoded::new(&FillProof {
+    Ok(Json(Encoded::from_proof(&FillProof {
         protocol_version: PROOF_FORMAT_VERSION,
         fill_id: id.0,
         block: extract_receipt(&block, &entry),

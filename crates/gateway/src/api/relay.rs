@@ -1,14 +1,17 @@
 //! Relays signed requests to the matchers.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use bexley_api::{ApiError, ApiResult, RequestAck};
-use bexley_types::decode_value;
+use bexley_types::{SignedRequest, decode_value};
 use borsh::BorshDeserialize;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::JsonResult;
-use crate::state::SharedState;
+use super::{JsonResult, guard::LimitRefusal};
+use crate::{
+    request_outcome::{relay_request, resolve_failure},
+    state::SharedState,
+};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -33,9 +36,16 @@ impl SignedBytes {
 )]
 pub async fn submit_request(
     State(state): State<SharedState>,
+    refusal: Option<Extension<LimitRefusal>>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
-    let request = body.decode_value()?;
-    state.backend.wait_for_connection().await?;
-    Ok(Json(state.backend.submit_request(request).await?.into()))
+    let (backend, signed) = (&*state.backend, body.decode_value::<SignedRequest>()?);
+    let admission = match refusal {
+        Some(Extension(LimitRefusal(error))) => Err(error),
+        None => backend.wait_for_connection().await.map_err(ApiError::from),
+    };
+    match admission {
+        Ok(()) => relay_request(backend, signed).await.map(Json),
+        Err(error) => resolve_failure(backend, signed.request, error).await.map(Json),
+    }
 }

@@ -117,5 +117,5 @@ pub async fn get_withdrawal_proof(
 ) -> JsonResult<Encoded> {
     let record = find_withdrawal(&state, sequence).await?.record;
     let block = state.read_block(record.height).await?;
-    Ok(Json(Encoded::new(&WithdrawalProof::new(&block, record.transaction_index))))
+    Ok(Json(Encoded::from_proof(&WithdrawalProof::new(&block, record.transaction_index))))
 }

@@ -107,7 +107,7 @@ impl Connection<'_> {
         match message {
             Message::Text(_) | Message::Binary(_) => {}
             // Each ping queues a pong, even if the client does not read.
-            Message::Ping(_) if self.limits.reads.take_weight(1).is_err() => {
+            Message::Ping(_) if self.limits.pings.take_weight(1).is_err() => {
                 return Err(Closure::Refused { reason: "rate_limited" });
             }
             _ => return Ok(()),

@@ -41,5 +41,7 @@ pub struct Feeds {
     pub fills: fills::FillFeed,
     /// The index lacks a block that the follower has had for five seconds.
     pub is_index_stalled: AtomicBool,
+    /// The follower's order log has not advanced for five seconds of this process.
+    pub is_log_stalled: AtomicBool,
     pub throughput: Mutex<throughput::Throughput>,
 }

@@ -1,6 +1,7 @@
 //! The requests that one WebSocket has submitted, and their answers.
 
 use bexley_api::{ApiError, ApiResult, ErrorCode, MessageBody, RequestAck, ServerMessage};
+use bexley_types::SignedRequest;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio_tungstenite::tungstenite::Message;
 
@@ -8,6 +9,7 @@ use crate::{
     Backend,
     api::{SignedBytes, get_submission_weight},
     limits::AddressLimits,
+    request_outcome::{relay_request, resolve_failure},
 };
 
 const MAX_PENDING_COUNT: usize = 4_096;
@@ -23,25 +25,34 @@ impl<'a> Submissions<'a> {
         Self { backend, limits, answers: FuturesUnordered::new() }
     }
 
-    /// Returns the answer if the gateway refuses the request.
+    /// Returns the answer if `bytes` is malformed.
     pub async fn submit_request(&mut self, id: u32, bytes: SignedBytes) -> Option<Message> {
-        self.relay_request(id, bytes).await.err().map(|error| encode_answer(id, Err(error)))
+        let admission = self.admit_request(get_submission_weight(bytes.borsh.len())).await;
+        let signed: SignedRequest = match bytes.decode_value() {
+            Ok(signed) => signed,
+            Err(error) => return Some(encode_answer(id, Err(error))),
+        };
+        let outcome = match admission {
+            Ok(()) => relay_request(self.backend, signed),
+            Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
+        };
+        self.answers.push(outcome.map(move |result| encode_answer(id, result)).boxed());
+        None
     }
 
-    async fn relay_request(&mut self, id: u32, bytes: SignedBytes) -> ApiResult<()> {
-        if self.answers.len() == MAX_PENDING_COUNT {
+    async fn admit_request(&mut self, weight: u32) -> ApiResult<()> {
+        let admission = if self.answers.len() < MAX_PENDING_COUNT {
+            self.limits.submissions.take_weight(weight)
+        } else {
             let message =
                 format!("a connection has at most {MAX_PENDING_COUNT} unanswered requests");
-            return Err(ApiError::new(ErrorCode::RateLimited, message));
+            Err(ApiError::new(ErrorCode::RateLimited, message))
+        };
+        if admission.is_err() {
+            self.limits.wait_for_lookup(weight).await;
+            return admission;
         }
-        self.limits.submissions.take_weight(get_submission_weight(bytes.borsh.len()))?;
-        let request = bytes.decode_value()?;
-        self.backend.wait_for_connection().await?;
-        let outcome = self.backend.submit_request(request);
-        let answer =
-            outcome.map(move |ack| encode_answer(id, ack.map(Into::into).map_err(Into::into)));
-        self.answers.push(answer.boxed());
-        Ok(())
+        Ok(self.backend.wait_for_connection().await?)
     }
 
     /// Returns every answer that is ready, or `None` if no request is pending. It is cancel-safe.

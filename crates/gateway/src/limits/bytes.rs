@@ -8,7 +8,7 @@ use super::AddressLimits;
 pub const MAX_TOTAL_BYTES: usize = 512 << 20;
 pub const MAX_ADDRESS_BYTES: usize = 64 << 20;
 /// Always allowed, so that a flood cannot stop ordinary requests and their acks.
-const MAX_UNCOUNTED_BYTES: usize = 32 << 10;
+pub const MAX_UNCOUNTED_BYTES: usize = 32 << 10;
 
 /// Dropping it returns the bytes.
 pub struct ByteReservation {

@@ -6,7 +6,7 @@ mod rate;
 use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc};
 
 use bexley_api::{ApiError, ApiResult, ErrorCode};
-pub use bytes::ByteReservation;
+pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -16,12 +16,17 @@ const WEIGHT_PER_CONCURRENT_READ: u32 = 125;
 const MAX_CONCURRENT_READS: usize = 512;
 /// About 100 microseconds of encoding.
 const READ_BYTES_PER_WEIGHT: usize = 32 << 10;
+const MIN_LOOKUP_WEIGHT_PER_SECOND: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 /// The limits of one IPv4 address or IPv6 /64.
 pub struct AddressLimits {
     pub reads: RateLimit,
     /// Apart from `reads`, so that no read causes the refusal of an order.
     pub submissions: RateLimit,
+    /// Apart from both, so that neither causes a keep-alive ping to close a WebSocket.
+    pub pings: RateLimit,
+    /// Paces the lookups of the requests that a limit refuses.
+    lookups: RateLimit,
     read_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
     shared: Arc<SharedLimits>,
@@ -55,6 +60,8 @@ impl Limits {
         let create_limits = || AddressLimits {
             reads: RateLimit::new(max_weight),
             submissions: RateLimit::new(max_weight),
+            pings: RateLimit::new(max_weight),
+            lookups: RateLimit::new(max_weight.max(MIN_LOOKUP_WEIGHT_PER_SECOND)),
             read_permits: Arc::new(Semaphore::new(read_count as usize)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_ADDRESS_BYTES)),
             shared: self.shared.clone(),
@@ -65,8 +72,8 @@ impl Limits {
     /// Removes each address that has no connection and has regained its full weight.
     pub fn remove_idle_addresses(&self) {
         self.addresses.lock().retain(|_, limits| {
-            Arc::strong_count(limits) > 1
-                || !(limits.reads.is_idle() && limits.submissions.is_idle())
+            let rates = [&limits.reads, &limits.submissions, &limits.pings, &limits.lookups];
+            Arc::strong_count(limits) > 1 || !rates.into_iter().all(RateLimit::is_idle)
         });
     }
 }
@@ -88,6 +95,15 @@ impl AddressLimits {
             read.await
         });
         task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+    }
+
+    /// A refused request needs a lookup for its answer, so a flood is delayed instead of refused.
+    pub async fn wait_for_lookup(&self, weight: u32) {
+        let delay = self.lookups.get_delay();
+        self.lookups.add_weight(weight);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
     }
 
     /// Adds the weight of an answer, whose size is known only after the work.

@@ -33,6 +33,10 @@ pub struct ClusterState {
     pub is_ready: bool,
     /// If set, a relayed transaction succeeds in this block, which the follower lacks.
     pub remote_execution_height: Option<BlockHeight>,
+    /// If set, the matchers execute no relayed request.
+    pub submit_error: Option<SubmitError>,
+    /// While it is false, the follower answers reads of the order log with `Syncing`.
+    pub is_log_readable: bool,
     pub staleness: Staleness,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
@@ -57,6 +61,8 @@ impl MockCluster {
             member_status: None,
             is_ready: true,
             remote_execution_height: None,
+            submit_error: None,
+            is_log_readable: true,
             staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
             archive_end_height: BlockHeight(u64::MAX),
@@ -162,6 +168,12 @@ impl ClusterState {
     fn answer_query(&self, query: Query) -> Response {
         let (engine, position) = (&self.engine, self.engine.get_position());
         match query {
+            Query::GetTradingAccount { .. } | Query::GetRequestAck(_) if !self.is_log_readable => {
+                Response::Error(CallError::Syncing)
+            }
+            Query::GetRequestAck(request) => {
+                Response::RequestAck { position, ack: engine.find_retained_ack(&request) }
+            }
             Query::GetOrderBook { min_log_height, .. }
             | Query::GetTradingAccount { min_log_height, .. }
                 if min_log_height > position.log_height =>
@@ -250,6 +262,9 @@ impl Backend for MockCluster {
         &self,
         request: SignedRequest,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
+        if let Some(error) = self.lock().submit_error.clone() {
+            return ready(Err(error.into())).boxed();
+        }
         let result = self.lock().execute_request(request);
         ready(result.map_err(|error| SubmitError::Rejected(error).into())).boxed()
     }

@@ -139,3 +139,36 @@ fn an_account_lists_an_asset_that_only_the_matchers_view_has() {
     let balance = &merged.balances[0];
     assert_eq!((balance.asset, balance.locked.0), (expected.asset.0, expected.locked.0));
 }
+
+#[test]
+fn an_account_is_served_from_the_ledger_while_a_halted_order_log_is_unreadable() {
+    let gateway = TestGateway::start();
+    let mut expected = gateway.get_json("/v1/accounts/1");
+    gateway.cluster.lock().is_log_readable = false;
+    assert_eq!(gateway.call("/v1/accounts/1", None, 503)["code"], "syncing");
+    gateway.cluster.lock().staleness.is_log_stale = true;
+    wait_until("it is served", || gateway.send_call("/v1/accounts/1", None).0 == 200);
+    for name in ["log_height", "log_time_us", "log_settlement_height"] {
+        expected[name] = "0".into();
+    }
+    assert_eq!(gateway.get_json("/v1/accounts/1?min_log_height=1"), expected);
+}
+
+#[test]
+fn a_proof_has_no_number_that_a_double_rounds() {
+    let gateway = TestGateway::start();
+    let (asset, amount) = (AssetId(0), Amount(1));
+    let withdrawal = OwnerOperation::Withdraw { asset, amount, destination: "bank".into() };
+    let deadline = OwnerOperation::SetLockDeadline { lock_deadline: LedgerTime(u64::MAX) };
+    let mut cluster = gateway.cluster.lock();
+    let transactions = [(SELLER, withdrawal), (BUYER, deadline)]
+        .map(|(account, operation)| cluster.chain.create_command(AccountId(account), operation));
+    cluster.commit_block(0, &transactions);
+    drop(cluster);
+    gateway.settle_fills();
+    let mut encoded = gateway.get_json("/v1/withdrawals/1/proof");
+    assert!(encoded["json"].to_string().contains(r#"{"uint64":"18446744073709551615"}"#));
+    bexley_api::unwrap_wide_integers(&mut encoded["json"]);
+    let proof: WithdrawalProof = serde_json::from_value(encoded["json"].take()).unwrap();
+    assert_eq!(encoded["borsh"], hex::encode(encode_value(&proof)));
+}

@@ -193,6 +193,15 @@ impl TestGateway {
         tungstenite::client(url, stream).ok().map(|(socket, _)| TestSocket(socket))
     }
 
+    pub fn wait_for_socket(&self) -> TestSocket {
+        let mut socket = None;
+        wait_until("the upgrade is admitted", || {
+            socket = self.try_connect();
+            socket.is_some()
+        });
+        socket.unwrap()
+    }
+
     /// Returns after the confirmation.
     pub fn subscribe(&self, topic: &str, after: Option<&str>) -> TestSocket {
         let mut socket = self.try_connect().unwrap();

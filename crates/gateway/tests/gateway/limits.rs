@@ -99,18 +99,24 @@ fn pings_beyond_the_rate_limit_close_the_socket() {
     let gateway = TestGateway::start_with(|_, settings| {
         settings.max_weight_per_second = NonZeroU32::new(100).unwrap()
     });
-    let mut socket = None;
-    wait_until("the upgrade is admitted", || {
-        socket = gateway.try_connect();
-        socket.is_some()
-    });
-    let mut socket = socket.unwrap().0;
+    let mut socket = gateway.wait_for_socket().0;
     let closure = std::iter::repeat_with(|| {
         socket.send(Message::Ping(Default::default())).unwrap();
         socket.read().unwrap()
     })
     .find(|message| !message.is_pong());
     assert_eq!(closure.unwrap().to_text().unwrap(), "rate_limited");
+}
+
+#[test]
+fn reads_beyond_the_rate_limit_do_not_close_a_socket_at_its_ping() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(1).unwrap()
+    });
+    let mut socket = gateway.wait_for_socket().0;
+    wait_until("a read overdraws by 20 s", || gateway.send_call("/v1/genesis", None).0 == 200);
+    socket.send(Message::Ping(Default::default())).unwrap();
+    assert!(std::iter::repeat_with(|| socket.read().unwrap()).any(|message| message.is_pong()));
 }
 
 #[test]

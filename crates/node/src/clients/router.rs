@@ -208,6 +208,7 @@ fn estimate_cost(query: &Query) -> usize {
             1 + signed.request.actions.len() / 16 + predecessor_ids.len() / 64
         }
         Query::GetStatus | Query::GetOrder { .. } => 1,
+        Query::GetRequestAck(request) => 1 + request.actions.len() / 16,
         Query::GetFinalHeader { .. } => 2,
         Query::SubmitTransaction(transaction) => 1 + count_kibibytes(transaction),
         Query::SubmitBatch(batch) => 16 + count_kibibytes(batch),

@@ -42,6 +42,12 @@ pub(super) fn answer_matcher_query(
                 Response::Order { position: engine.get_position(), order }
             })
         }
+        Query::GetRequestAck(request) => {
+            read_engine(context, chains, caller, BlockHeight(0), move |engine| {
+                let ack = engine.find_retained_ack(&request);
+                Response::RequestAck { position: engine.get_position(), ack }
+            })
+        }
         Query::GetOrderBook { market, max_level_count, min_log_height } => {
             let level_count = max_level_count as usize;
             read_engine(context, chains, caller, min_log_height, move |engine| {

@@ -9,9 +9,9 @@ pub use views::*;
 
 use crate::{
     AccountId, BalanceProof, BlockExtract, BlockHeight, CertifiedBatch, CertifiedExtract,
-    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, RequestResult,
-    SettlementBlock, SignedAddressRecord, SignedRequest, Tier, Transaction, TransactionOutcome,
-    ValidatorHandover, wire_types,
+    ClientOrderId, Ed25519PublicKey, Epoch, FinalHeader, MarketId, OrderLogBlock, Request,
+    RequestAck, RequestResult, SettlementBlock, SignedAddressRecord, SignedRequest, Tier,
+    Transaction, TransactionOutcome, ValidatorHandover, wire_types,
 };
 
 /// The limit on `predecessor_ids` in `Query::SubmitRequestAfter`.
@@ -100,6 +100,8 @@ pub enum Query {
     },
     /// The newest address record of each node that has moved. Answered even while the node is syncing.
     GetAddresses,
+    /// Order log nodes only. The retained ack of a request, which this call does not submit.
+    GetRequestAck(Request),
 }
 
 impl Query {
@@ -164,6 +166,11 @@ pub enum Response {
     FinalHeader(Box<FinalHeader>),
     Handovers(Vec<Arc<ValidatorHandover>>),
     Addresses(Vec<SignedAddressRecord>),
+    /// `None` is definite in the same period as for `Order`.
+    RequestAck {
+        position: LogPosition,
+        ack: Option<RequestAck>,
+    },
 }
 
 wire_types! {

@@ -39,7 +39,7 @@ wire_types! {
     }
 
     /// The last order log block that the matching state includes.
-    #[derive(Copy)]
+    #[derive(Copy, Default)]
     pub struct LogPosition {
         pub log_height: BlockHeight,
         pub log_time: Timestamp,

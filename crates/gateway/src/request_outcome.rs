@@ -1,0 +1,89 @@
+//! Checks the failure of a relayed request against the follower's order log.
+//!
+//! A failure describes one copy of the request. The same bytes may have executed through an earlier
+//! call or another gateway.
+
+use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
+use bexley_client::{ClientError, SubmitError};
+use bexley_types::{
+    Request, RequestError, SignedRequest,
+    client_protocol::{Query, Response},
+};
+use futures_util::{FutureExt, future::BoxFuture};
+use tokio::time::timeout;
+
+use crate::{Backend, state::CATCH_UP_TIMEOUT};
+
+/// What the follower's order log shows about a request.
+enum LogEvidence {
+    Executed(RequestAck),
+    /// It has not executed, and has not expired.
+    Absent,
+    /// It expired without executing.
+    Expired,
+    /// The log is stale or unreadable, or no longer retains the request's result.
+    Inconclusive,
+}
+
+async fn find_evidence(backend: &dyn Backend, request: Request) -> LogEvidence {
+    let (expires_at, book_generation) = (request.expires_at, request.book_generation);
+    let response = timeout(CATCH_UP_TIMEOUT, backend.query(Query::GetRequestAck(request))).await;
+    let Ok(Response::RequestAck { position, ack }) = response else {
+        return LogEvidence::Inconclusive;
+    };
+    let retention_end = expires_at.add_us(backend.get_genesis().parameters.result_retention_us);
+    if let Some(ack) = ack {
+        LogEvidence::Executed(ack.into())
+    } else if position.book_generation > book_generation || position.log_time >= retention_end {
+        LogEvidence::Inconclusive
+    } else if position.book_generation == book_generation && position.log_time > expires_at {
+        LogEvidence::Expired
+    } else if backend.get_staleness().is_log_stale {
+        LogEvidence::Inconclusive
+    } else {
+        LogEvidence::Absent
+    }
+}
+
+/// Returns the first ack if `request` has executed, and a definite error only if it has not.
+pub async fn resolve_failure(
+    backend: &dyn Backend,
+    request: Request,
+    error: ApiError,
+) -> ApiResult<RequestAck> {
+    use ErrorCode::{OutcomeUnknown, RequestRefused, RequestRejected};
+    let (code, conclusion) = match find_evidence(backend, request).await {
+        LogEvidence::Executed(ack) => return Ok(ack),
+        LogEvidence::Expired if error.code != RequestRejected => {
+            (RequestRefused, "the request expired without executing")
+        }
+        LogEvidence::Inconclusive if error.code != OutcomeUnknown => {
+            (OutcomeUnknown, "another copy of the request may have executed")
+        }
+        _ => return Err(error),
+    };
+    let cause = if error.code == OutcomeUnknown { "no matcher answered" } else { &error.message };
+    Err(ApiError { code, message: format!("{conclusion}; this call failed: {cause}"), ..error })
+}
+
+/// The call itself queues `signed`, so requests are relayed in the order of the calls.
+pub fn relay_request(
+    backend: &dyn Backend,
+    signed: SignedRequest,
+) -> BoxFuture<'_, ApiResult<RequestAck>> {
+    let request = signed.request.clone();
+    let outcome = backend.submit_request(signed);
+    let resolve_outcome = async move {
+        match outcome.await {
+            Ok(ack) => Ok(ack.into()),
+            // No copy of these bytes can execute.
+            Err(
+                error @ ClientError::Submit(SubmitError::Rejected(
+                    RequestError::InvalidSignature | RequestError::InvalidActionCount { .. },
+                )),
+            ) => Err(error.into()),
+            Err(error) => resolve_failure(backend, request, error.into()).await,
+        }
+    };
+    resolve_outcome.boxed()
+}

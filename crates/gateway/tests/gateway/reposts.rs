@@ -1,0 +1,91 @@
+//! A request that has executed gets its first ack or `outcome_unknown`, whatever refuses a copy.
+
+use std::num::NonZeroU32;
+
+use bexley_client::{RefusalReason, SubmitError};
+use bexley_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn create_request(gateway: &TestGateway) -> SignedRequest {
+    let actions = vec![Action::Place(gateway.create_order(Side::Buy, 100, 1))];
+    gateway.cluster.lock().create_request(BUYER, actions)
+}
+
+/// Returns the answer over HTTP, after checking that the WebSocket gives the same one.
+fn post_request(gateway: &TestGateway, signed: &SignedRequest) -> Value {
+    let borsh = hex::encode(encode_value(signed));
+    let answer = gateway.send_call("/v1/requests", Some(&json!({ "borsh": borsh }).to_string())).1;
+    let mut socket = gateway.try_connect().unwrap();
+    socket.send_message(&json!({ "op": "submit", "id": 1, "borsh": borsh }));
+    let socket_answer = socket.read_unchecked()["data"].take();
+    for name in ["code", "reason", "log_height", "results"] {
+        assert_eq!(socket_answer[name], answer[name]);
+    }
+    answer
+}
+
+#[test]
+fn a_failed_copy_of_an_executed_request_gets_the_first_ack() {
+    let gateway = TestGateway::start();
+    let executed = create_request(&gateway);
+    let ack = post_request(&gateway, &executed);
+    let (new, account) = (create_request(&gateway), AccountId(BUYER));
+    for (error, expected_code) in [
+        (SubmitError::Refused(RefusalReason::NoMatcherAvailable), "unavailable"),
+        (SubmitError::Refused(RefusalReason::AccountQueueFull), "rate_limited"),
+        (SubmitError::Rejected(RequestError::UnauthorizedKey { account }), "request_rejected"),
+        (SubmitError::Timeout, "outcome_unknown"),
+    ] {
+        gateway.cluster.lock().submit_error = Some(error);
+        assert_eq!(post_request(&gateway, &executed), ack);
+        assert_eq!(post_request(&gateway, &new)["code"], expected_code);
+        gateway.cluster.lock().staleness.is_log_stale = true;
+        assert_eq!(post_request(&gateway, &new)["code"], "outcome_unknown");
+        gateway.cluster.lock().staleness.is_log_stale = false;
+        gateway.cluster.lock().is_log_readable = false;
+        assert_eq!(post_request(&gateway, &executed)["code"], "outcome_unknown");
+        gateway.cluster.lock().is_log_readable = true;
+    }
+}
+
+#[test]
+fn a_request_is_refused_only_while_the_log_proves_that_it_never_executes() {
+    let gateway = TestGateway::start();
+    let signed = create_request(&gateway);
+    let refusal = RefusalReason::Request(RequestError::SettlementBacklog);
+    gateway.cluster.lock().submit_error = Some(SubmitError::Refused(refusal));
+    gateway.settle_fills_after(11 * SECOND_US);
+    let error = post_request(&gateway, &signed);
+    assert_eq!([&error["code"], &error["reason"]], ["request_refused", "settlement_backlog"]);
+    gateway.cluster.lock().force_rotation();
+    assert_eq!(post_request(&gateway, &signed)["code"], "outcome_unknown");
+}
+
+#[test]
+fn an_executed_request_is_not_rejected_after_its_retention() {
+    let gateway = TestGateway::start();
+    let signed = create_request(&gateway);
+    post_request(&gateway, &signed);
+    gateway.settle_fills_after(600 * SECOND_US);
+    let error = post_request(&gateway, &signed);
+    assert_eq!([&error["code"], &error["reason"]], ["outcome_unknown", "expired"]);
+}
+
+#[test]
+fn the_rate_limit_refuses_no_executed_request() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(1).unwrap();
+    });
+    let executed = create_request(&gateway);
+    let ack = gateway.relay_value("/v1/requests", &executed, 200);
+    // It overdraws the budget of submissions by 150 s.
+    gateway.call("/v1/requests", Some(&" ".repeat(600 << 10)), 400);
+    assert_eq!(gateway.relay_value("/v1/requests", &executed, 200), ack);
+    gateway.relay_value("/v1/requests", &create_request(&gateway), 429);
+    let mut socket = gateway.wait_for_socket();
+    let borsh = hex::encode(encode_value(&executed));
+    socket.send_message(&json!({ "op": "submit", "id": 1, "borsh": borsh }));
+    assert_eq!(socket.read_typed("ack")["data"], ack);
+}

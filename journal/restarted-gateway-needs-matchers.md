@@ -1,0 +1,8 @@
+# A gateway that restarted without a matcher quorum served no account
+
+- **Found by** two independent model testers (also restarted-gateway-no-ledger-without-matchers).
+- **Symptom:** accounts, transactions and the withdrawal feed answered `syncing` for the whole outage, so Python could not withdraw.
+- **Cause:** the index waited for both chains, and an account read failed with the follower's order log.
+- **Fix:** the index needs only the settlement chain. Once the log is stale and has not advanced for 5 s, an account is served from the ledger.
+- **Cost and limits:** that answer has `log_height` 0, and 0 for `reserved` and `pending`.
+- **Test:** `an_account_is_served_from_the_ledger_while_a_halted_order_log_is_unreadable`.
