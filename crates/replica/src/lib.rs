@@ -22,6 +22,7 @@ mod settlement;
 #[cfg(test)]
 mod tests;
 mod validator;
+mod vote_log_proof;
 
 pub use addresses::OwnAddress;
 pub use config::*;

@@ -17,6 +17,7 @@ use crate::{
     record::decode_record,
     settlement::{SettlementApplication, SettlementChain},
     validator::Validator,
+    vote_log_proof::LogProof,
 };
 
 /// Bounds the vote log to a few seconds of payloads.
@@ -110,13 +111,16 @@ pub fn create_replica(
     outputs: &mut Vec<Output>,
 ) -> Result<Box<dyn Replica>, StartError> {
     let (mut settlement_records, mut order_log_records) = (Vec::new(), Vec::new());
-    let (mut certificates, mut proven_epoch) = (Vec::new(), None);
+    let (mut certificates, mut proof) = (Vec::new(), None);
     let mut nonces = std::collections::BTreeMap::new();
     let mut address_records = Vec::new();
     for bytes in std::mem::take(&mut setup.vote_records) {
         match decode_record(&bytes)? {
             Record::Settlement(record) => settlement_records.push(record),
-            Record::LogPrecedesEnd(epoch) => proven_epoch = Some(epoch),
+            Record::LogPrecedesEnd(epoch) => proof = Some(LogProof { epoch, timestamp: None }),
+            Record::LogPrecedesBlock { epoch, timestamp } => {
+                proof = Some(LogProof { epoch, timestamp: Some(timestamp) });
+            }
             Record::VoteLogNonce { epoch, nonce } => _ = nonces.insert(nonce, epoch),
             Record::Address(signed) => address_records.push(signed),
             Record::OrderLog(record) => order_log_records.push(record),
@@ -135,9 +139,11 @@ pub fn create_replica(
     }
     let next_compaction_at = context.now.add_us(context.add_jitter(COMPACTION_INTERVAL_US));
     let role: Box<dyn RoleLogic> = match context.environment.config.role {
-        Role::Validator => Box::new(Validator::load(context, settlement_records, nonces)?),
+        Role::Validator => Box::new(Validator::load(context, settlement_records, nonces, proof)?),
         Role::Matcher => {
-            Box::new(Matcher::load(context, order_log_records, certificates, proven_epoch)?)
+            // A validator's proof counts other epochs.
+            let proof = proof.filter(|proof| proof.timestamp.is_none());
+            Box::new(Matcher::load(context, order_log_records, certificates, proof)?)
         }
     };
     let ReplicaConfig { followers, settlement, order_log, .. } = context.environment.config.clone();

@@ -16,9 +16,13 @@ use super::{
     certifier::{EpochCommittee, EpochCommittees},
     chains::Chains,
     handover::{Handover, HandoverInputs},
-    vote_log_proof::VoteLogProof,
 };
-use crate::{MatcherMessage, context::Context, role::create_status};
+use crate::{
+    MatcherMessage,
+    context::Context,
+    role::create_status,
+    vote_log_proof::{LogProof, VoteLogProof},
+};
 
 /// The operator may create an epoch's key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
@@ -45,8 +49,7 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    /// The vote log is older than every epoch after `proven_epoch`.
-    pub fn new(now: MonotonicTime, proven_epoch: Option<Epoch>) -> Self {
+    pub fn new(now: MonotonicTime, proof: Option<LogProof>) -> Self {
         Self {
             epochs: EpochCommittees::new(),
             schedule: None,
@@ -54,7 +57,7 @@ impl Membership {
             matchers: BTreeSet::new(),
             last_set_keys: Vec::new(),
             voting_started_at: now,
-            vote_log_proof: VoteLogProof::new(proven_epoch),
+            vote_log_proof: VoteLogProof::new(proof),
             handover: Handover::default(),
         }
     }

@@ -21,10 +21,9 @@ mod queries;
 mod request_pool;
 #[cfg(test)]
 mod tests;
-mod vote_log_proof;
 
 use bexley_types::{
-    AggregateCertificate, BlockHeight, Digest, Epoch, LogPayload, NodeKey, SignedRequest,
+    AggregateCertificate, BlockHeight, Digest, LogPayload, NodeKey, SignedRequest,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -47,6 +46,7 @@ use crate::{
     context::Context,
     role::{RoleLogic, create_status},
     settlement::{SettlementApplication, SettlementEvent},
+    vote_log_proof::LogProof,
 };
 
 /// This many certificates cost a peer one request: 8,192 a second, where a member needs 640.
@@ -66,7 +66,7 @@ impl Matcher {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<LogPayload>>,
         certificates: Vec<(Digest, AggregateCertificate)>,
-        proven_epoch: Option<Epoch>,
+        proof: Option<LogProof>,
     ) -> Result<Self, StartError> {
         let chains = Chains::load(context, records)?;
         let mut matcher = Self {
@@ -74,7 +74,7 @@ impl Matcher {
             ingress: Ingress::new(),
             certifier: Certifier::new(certificates),
             disseminator: Disseminator::new(chains.ledger.get_validators()),
-            membership: Membership::new(context.now, proven_epoch),
+            membership: Membership::new(context.now, proof),
             chains,
         };
         matcher.poll_startup(context);

@@ -6,7 +6,7 @@ mod tests;
 use bexley_consensus::VoteRecord;
 use bexley_types::{
     AggregateCertificate, Block, DecodeError, Digest, Epoch, LogPayload, ReceiptBatch,
-    SignedAddressRecord, View, decode_value,
+    SignedAddressRecord, Timestamp, View, decode_value,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,7 +21,7 @@ pub enum Record {
         header_digest: Digest,
         certificate: AggregateCertificate,
     },
-    /// This vote log was created before any later epoch was activated.
+    /// This vote log was created before any later matcher epoch was activated.
     LogPrecedesEnd(Epoch),
     /// Precedes a `ReadinessReport` with this `vote_log_nonce`, for validator `epoch`.
     VoteLogNonce {
@@ -30,6 +30,11 @@ pub enum Record {
     },
     /// With these, a network whose members have all moved still connects after a power loss.
     Address(SignedAddressRecord),
+    /// This vote log was created before a block of validator `epoch`, with `timestamp`, was final.
+    LogPrecedesBlock {
+        epoch: Epoch,
+        timestamp: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -14,6 +14,7 @@ use crate::{
     completion::ValidatorCompletion,
     context::Context,
     settlement::{SettlementApplication, SettlementChain},
+    vote_log_proof::{LogProof, VoteLogProof},
 };
 
 /// The operator may create a key after governance has scheduled the set.
@@ -48,6 +49,7 @@ pub(super) struct Membership {
     process_nonce: Option<ProcessNonce>,
     candidacy: Option<Candidacy>,
     next_key_retry_at: MonotonicTime,
+    pub vote_log_proof: VoteLogProof,
 }
 
 /// A validator keeps its key until governance replaces it, so the key may be of any earlier epoch.
@@ -65,6 +67,7 @@ impl Membership {
         context: &Context<'_>,
         validators: &Committee,
         logged_nonces: BTreeMap<u64, Epoch>,
+        proof: Option<LogProof>,
     ) -> Result<Self, StartError> {
         let has_key = |epoch| context.environment.keys.load_epoch_key(Epoch(epoch)).is_some();
         // A node that has lost its disk may hold only the key of an epoch that it has not reached,
@@ -77,7 +80,8 @@ impl Membership {
             return Err(StartError::ValidatorKey);
         }
         let (row, process_nonce, candidacy, next_key_retry_at) = Default::default();
-        Ok(Self { row, logged_nonces, process_nonce, candidacy, next_key_retry_at })
+        let vote_log_proof = VoteLogProof::new(proof);
+        Ok(Self { row, logged_nonces, process_nonce, candidacy, next_key_retry_at, vote_log_proof })
     }
 
     pub fn get_row(&self) -> &[NodeKey] {
@@ -85,6 +89,7 @@ impl Membership {
     }
 
     pub fn reappend_records(&mut self, context: &mut Context<'_>, committed_epoch: Epoch) {
+        self.vote_log_proof.append_record(context);
         self.logged_nonces.retain(|_, epoch| *epoch >= committed_epoch);
         for (&nonce, &epoch) in &self.logged_nonces {
             context.append_record(&Record::VoteLogNonce { epoch, nonce });
@@ -113,9 +118,11 @@ impl Membership {
             return;
         }
         let Some(mut key) = self.retry_loading_key(context, committee) else { return };
+        let is_log_older = self.vote_log_proof.verify_newest_epoch(ledger);
+        self.vote_log_proof.start_query(context, &key);
         let reported = view.finalized.get_validators().find_vote_log_nonce(epoch, &node_key);
         key.has_complete_vote_log |=
-            reported.is_some_and(|it| self.logged_nonces.contains_key(&it));
+            is_log_older || reported.is_some_and(|it| self.logged_nonces.contains_key(&it));
         let is_first_start = self.process_nonce.take_if(|it| Some(it.nonce) == reported).is_some();
         let grid = Grid::new(committee);
         self.row = grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)).collect();
@@ -163,7 +170,8 @@ impl Membership {
         let governance_nonce = schedule.governance_nonce;
         committee.find_member(&node_key)?;
         if self.candidacy.as_ref().is_none_or(|it| it.governance_nonce != governance_nonce) {
-            chain.is_ready().then(|| self.retry_loading_key(context, committee))??;
+            let key = chain.is_ready().then(|| self.retry_loading_key(context, committee))??;
+            self.vote_log_proof.start_query(context, &key);
             self.start_candidacy(context, ledger.get_validators(), schedule, committee);
         }
         let (candidacy, own) = self.candidacy.as_mut().zip(self.process_nonce.as_ref())?;

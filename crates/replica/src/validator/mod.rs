@@ -20,7 +20,7 @@ use self::{
     submissions::{INVALID_SUBMISSIONS_PER_SECOND, TOTAL_INVALID_SUBMISSIONS_PER_SECOND},
 };
 use crate::{
-    BatchDelivery, Caller, ChainRecord, JobPriority, PeerMessage, StartError,
+    BatchDelivery, Caller, ChainMessage, ChainRecord, JobPriority, PeerMessage, StartError,
     budget::Budget,
     chain::Application,
     completion::{Completion, ValidatorCompletion},
@@ -30,6 +30,7 @@ use crate::{
         BatchPuller, BatchSource, SettlementApplication, SettlementChain, SettlementEvent,
         Submission, Submitter, answer_ledger_query, create_settlement_chain, load_ledger,
     },
+    vote_log_proof::LogProof,
 };
 
 /// Five times the fills of 240,000 actions/s.
@@ -59,12 +60,14 @@ impl Validator {
         context: &mut Context<'_>,
         records: Vec<ChainRecord<ReceiptBatch>>,
         vote_log_nonces: BTreeMap<u64, Epoch>,
+        proof: Option<LogProof>,
     ) -> Result<Self, StartError> {
         let loaded = load_ledger(context.environment, None)?;
         let (mut chain, mut ledger) = create_settlement_chain(context, loaded, false, records)?;
         chain.finish_startup(context, &mut ledger);
         ledger.get_tracker_mut().poll(context, &mut chain);
-        let membership = Membership::load(context, ledger.get_validators(), vote_log_nonces)?;
+        let membership =
+            Membership::load(context, ledger.get_validators(), vote_log_nonces, proof)?;
         let mut validator = Self {
             chain,
             ledger,
@@ -198,6 +201,10 @@ impl RoleLogic for Validator {
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
         self.ledger.get_tracker_mut().handle_message(context, &mut self.chain, sender, &message);
         match message {
+            PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
+                let proof = &mut self.membership.vote_log_proof;
+                proof.handle_view(&self.ledger, sender, nonce, (epoch, view));
+            }
             PeerMessage::Settlement(message) => {
                 self.chain.handle_message(context, &self.ledger, sender, message)
             }
@@ -311,6 +318,7 @@ impl RoleLogic for Validator {
         self.ledger.get_executor_mut().set_priority(priority);
         self.chain.poll(context, &mut self.ledger);
         self.handle_ledger_events(context);
+        self.membership.vote_log_proof.poll(context, &self.ledger);
         if let Some(report) = self.membership.poll_report(context, &mut self.chain, &self.ledger) {
             self.send_report(context, report);
         }

@@ -38,8 +38,8 @@ impl LostLogChecker {
     }
 
     /// A node that has lost votes of `epoch` needs a floor above them. A validator that has not cannot
-    /// know that, so it needs some floor too, unless its readiness report or its key is newer than the
-    /// erasure.
+    /// know that, so it needs some floor too, unless its readiness report, its key or its proof is newer
+    /// than the erasure.
     pub fn check_vote(
         &mut self,
         sender: &VoteSender<'_>,
@@ -61,7 +61,11 @@ impl LostLogChecker {
         });
         let is_log_older_than_epoch = tier == Tier::OrderLog
             || !contents.complete_epochs.is_empty()
-            || contents.iter_durable_records().any(|it| *it == RecordSummary::VoteLogNonce(epoch));
+            || contents.iter_durable_records().any(|record| match *record {
+                RecordSummary::VoteLogNonce(reported) => reported == epoch,
+                RecordSummary::LogPrecedesEnd(proven) => proven < epoch,
+                _ => false,
+            });
         require!(
             has_floor || (lost_view.is_none() && is_log_older_than_epoch),
             DurableVotes,

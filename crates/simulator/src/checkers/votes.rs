@@ -38,7 +38,9 @@ impl RecordSummary {
             Record::Settlement(record) => Self::from_record(record),
             Record::OrderLog(record) => Self::from_record(record),
             Record::VoteLogNonce { epoch, .. } => Self::VoteLogNonce(epoch),
-            Record::LogPrecedesEnd(epoch) => Self::LogPrecedesEnd(epoch),
+            Record::LogPrecedesEnd(epoch) | Record::LogPrecedesBlock { epoch, .. } => {
+                Self::LogPrecedesEnd(epoch)
+            }
             _ => Self::Other,
         }
     }
