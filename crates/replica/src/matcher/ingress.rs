@@ -278,6 +278,7 @@ impl Ingress {
                 self.finish_work(context, waiting.pipeline_work);
                 refuse_request(context, waiting.caller, error);
             } else {
+                self.admission.confirm_claims(context.now, &waiting);
                 work.add_work(waiting.pipeline_work);
                 callers.push(waiting.caller);
                 requests.push(waiting.signed);

@@ -1,52 +1,86 @@
-//! Finds out which cancels can remove a resting order.
+//! Finds out which cancels get priority.
 //!
 //! An order rests until its first cancel executes, so that cancel claims it, and copies that arrive
-//! in the meantime get no priority.
+//! in the meantime get no priority. Until its signature is verified, a claim binds only its own
+//! connection, so a forged cancel takes nothing from the account.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bexley_types::{
-    AccountId, Action, ClientOrderId, MILLISECOND_US, MarketId, MonotonicTime, Request,
-};
+use bexley_types::{AccountId, Action, ClientOrderId, MILLISECOND_US, MarketId, MonotonicTime};
+
+use super::WaitingRequest;
 
 /// Longer than a cancel's time in a healthy pipeline.
 const CLAIM_LIFETIME_US: u64 = 100 * MILLISECOND_US;
 
-/// The orders that one cancel names.
-type Claim = (AccountId, Option<MarketId>, Option<ClientOrderId>);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claim {
+    Order(ClientOrderId),
+    AllOrders(Option<MarketId>),
+    /// The account's one request in which fewer than half of the cancels remove an order.
+    SparseRemoval,
+    /// The account's one request that only schedules a cancel.
+    Schedule,
+}
+
+/// With the connection that it binds, or `None` for all.
+type ClaimKey = (AccountId, Claim, Option<u64>);
 
 #[derive(Default)]
 pub(super) struct CancelClaims {
-    claims: BTreeSet<Claim>,
+    claims: BTreeSet<ClaimKey>,
     /// Oldest first.
-    claim_times: VecDeque<(MonotonicTime, Claim)>,
+    claim_times: VecDeque<(MonotonicTime, ClaimKey)>,
 }
 
 impl CancelClaims {
-    /// Returns how many of the request's cancels remove an order and are the first to claim it.
-    pub fn claim_orders(
-        &mut self,
-        now: MonotonicTime,
-        request: &Request,
-        removals: &[bool],
-    ) -> usize {
-        while let Some((_, claim)) =
+    /// Returns whether an inspected request of only cancels gets priority, and if so stores its
+    /// claims in its inspection.
+    pub fn claim_priority(&mut self, now: MonotonicTime, waiting: &mut WaitingRequest) -> bool {
+        while let Some((_, key)) =
             self.claim_times.pop_front_if(|(at, _)| now.get_us_since(*at) > CLAIM_LIFETIME_US)
         {
-            self.claims.remove(&claim);
+            self.claims.remove(&key);
         }
-        let previous_count = self.claims.len();
-        for (action, _) in
-            request.actions.iter().zip(removals).filter(|(_, is_removal)| **is_removal)
-        {
-            let claim = match *action {
-                Action::CancelAll { market } => (request.account, market, None),
-                _ => (request.account, None, action.get_order_key().map(|(id, _)| id)),
+        let (request, connection_id) = (&waiting.signed.request, waiting.caller.connection_id);
+        let Some(inspection) = &mut waiting.inspection else { return false };
+        let is_unclaimed = |claim: &Claim| {
+            [None, Some(connection_id)]
+                .iter()
+                .all(|scope| !self.claims.contains(&(request.account, *claim, *scope)))
+        };
+        let removals = request.actions.iter().zip(&inspection.removals);
+        let mut claims: BTreeSet<_> = (removals.filter(|(_, is_removal)| **is_removal))
+            .filter_map(|(action, _)| match *action {
+                Action::CancelAll { market } => Some(Claim::AllOrders(market)),
+                _ => action.get_order_key().map(|(id, _)| Claim::Order(id)),
+            })
+            .filter(is_unclaimed)
+            .collect();
+        if 2 * claims.len() < request.actions.len() {
+            let claim = match request.actions[..] {
+                [Action::ScheduleCancelAll { .. }] => Some(Claim::Schedule),
+                _ => (!claims.is_empty()).then_some(Claim::SparseRemoval),
             };
-            if self.claims.insert(claim) {
-                self.claim_times.push_back((now, claim));
+            let Some(claim) = claim.filter(is_unclaimed) else { return false };
+            claims.insert(claim);
+        }
+        inspection.claims = claims.into_iter().collect();
+        self.insert_claims(now, waiting, Some(connection_id));
+        true
+    }
+
+    /// Extends the claims of a request with a valid signature to every connection.
+    pub fn confirm_claims(&mut self, now: MonotonicTime, waiting: &WaitingRequest) {
+        self.insert_claims(now, waiting, None);
+    }
+
+    fn insert_claims(&mut self, now: MonotonicTime, waiting: &WaitingRequest, scope: Option<u64>) {
+        for claim in waiting.inspection.iter().flat_map(|inspection| &inspection.claims) {
+            let key = (waiting.signed.request.account, *claim, scope);
+            if self.claims.insert(key) {
+                self.claim_times.push_back((now, key));
             }
         }
-        self.claims.len() - previous_count
     }
 }

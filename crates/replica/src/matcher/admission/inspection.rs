@@ -3,6 +3,8 @@
 use bexley_matching::MatchingEngine;
 use bexley_types::{MILLISECOND_US, Request, RequestAck, RequestError, Timestamp};
 
+use super::cancels::Claim;
+
 /// A request with less time left may expire on its way to the log.
 const MIN_SAFE_LIFETIME_US: u64 = 250 * MILLISECOND_US;
 
@@ -12,6 +14,8 @@ pub(crate) struct Inspection {
     pub(super) may_expire: bool,
     /// Whether each action would remove an order.
     pub(super) removals: Vec<bool>,
+    /// Empty unless the request has priority.
+    pub(super) claims: Vec<Claim>,
 }
 
 impl Inspection {
@@ -25,6 +29,7 @@ impl Inspection {
             may_expire: request.expires_at
                 < engine.get_position().log_time.add_us(MIN_SAFE_LIFETIME_US),
             removals: actions.iter().map(is_removal).collect(),
+            claims: Vec::new(),
         }
     }
 }

@@ -92,15 +92,20 @@ impl UsageMeter {
         }
         self.default_work_ns = compute_work_ns(multipliers.get_default_multiplier());
         let previous = previous.unwrap_or_default();
-        for (account, _) in previous.iter_grants() {
-            self.accounts[account.0 as usize].work_ns = 0;
+        let grants = previous.iter_grants().chain(multipliers.iter_grants());
+        let mut accounts: Vec<_> = grants.map(|(account, _)| account).collect();
+        if previous.get_default_multiplier() != multipliers.get_default_multiplier() {
+            accounts = (0..self.accounts.len() as u32).map(AccountId).collect();
         }
-        for (account, multiplier) in multipliers.iter_grants() {
+        for account in accounts {
             let usage = &mut self.accounts[account.0 as usize];
-            usage.work_ns = compute_work_ns(multiplier);
-            if multiplier != previous.get_multiplier(account) {
+            usage.work_ns = 0;
+            if multipliers.get_multiplier(account) != previous.get_multiplier(account) {
                 usage.drained_at_ns = 0;
             }
+        }
+        for (account, multiplier) in multipliers.iter_grants() {
+            self.accounts[account.0 as usize].work_ns = compute_work_ns(multiplier);
         }
     }
 

@@ -195,7 +195,7 @@ impl Admission {
     pub fn add_request(
         &mut self,
         now: MonotonicTime,
-        waiting: WaitingRequest,
+        mut waiting: WaitingRequest,
     ) -> Option<WaitingRequest> {
         let Some(inspection) = &waiting.inspection else {
             if self.needs_inspection(now, &waiting) {
@@ -204,22 +204,39 @@ impl Admission {
             self.schedule_request(now, waiting, false);
             return None;
         };
-        let request = &waiting.signed.request;
         if let Some(result) = inspection.verdict.clone().transpose() {
             self.answered.push((waiting.caller, result));
         } else if inspection.may_expire && self.is_log_flooded(now) {
             self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
         } else {
-            let is_effective_cancel = request.is_cancel_only()
+            let is_effective_cancel = waiting.signed.request.is_cancel_only()
                 && self.pipeline.normal < MAX_PIPELINE_WORK
-                && 2 * self.claims.claim_orders(now, request, &inspection.removals)
-                    >= request.actions.len();
+                && self.claims.claim_priority(now, &mut waiting);
             self.schedule_request(now, waiting, is_effective_cancel);
         }
         None
     }
 
-    /// With `is_effective_cancel`, at least half of the actions remove an order.
+    /// `waiting` is released, and its signature is valid.
+    pub fn confirm_claims(&mut self, now: MonotonicTime, waiting: &WaitingRequest) {
+        self.claims.confirm_claims(now, waiting);
+    }
+
+    /// Returns the error for a request whose account is above its allowance by `retry_after_us`.
+    fn find_allowance_error(
+        waiting: &WaitingRequest,
+        retry_after_us: Option<u64>,
+    ) -> Option<RequestError> {
+        let retry_after_us = retry_after_us.filter(|_| !waiting.only_removes_orders())?;
+        Some(RequestError::AllowanceExceeded { retry_after_us })
+    }
+
+    fn check_debt(&self, waiting: &WaitingRequest) -> Result<(), RequestError> {
+        let standing = self.meter.get_standing(waiting.signed.request.account);
+        Self::find_allowance_error(waiting, standing.find_refusal_us()).map_or(Ok(()), Err)
+    }
+
+    /// With `is_effective_cancel`, `CancelClaims` has given the request priority.
     fn schedule_request(
         &mut self,
         now: MonotonicTime,
@@ -231,10 +248,7 @@ impl Admission {
             || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(lane))
         {
             self.add_cancel(now, waiting, lane);
-        } else if let Some(retry_after_us) = self.meter.get_standing(key.account).find_refusal_us()
-            && !waiting.only_removes_orders()
-        {
-            let error = RequestError::AllowanceExceeded { retry_after_us };
+        } else if let Err(error) = self.check_debt(&waiting) {
             self.answered.push((waiting.caller, Err(error)));
         } else if self.queue.get_flow_work(key) == 0
             && self.queue.get_lane_work(lane) == 0
@@ -283,12 +297,9 @@ impl Admission {
     }
 
     fn refuse_queued(&mut self, waiting: &WaitingRequest, lane: Lane) {
-        let error = match lane {
-            Lane::Normal => RequestError::Overloaded,
-            Lane::Excess => {
-                RequestError::AllowanceExceeded { retry_after_us: EXCESS_RETRY_DELAY_US }
-            }
-        };
+        let retry_after_us = (lane == Lane::Excess).then_some(EXCESS_RETRY_DELAY_US);
+        let error =
+            Self::find_allowance_error(waiting, retry_after_us).unwrap_or(RequestError::Overloaded);
         self.answered.push((waiting.caller, Err(error)));
     }
 
@@ -337,12 +348,9 @@ impl Admission {
             && self.has_capacity(now, lane)
             && let Some(waiting) = self.queue.pop_oldest(&self.meter, key, u64::MAX)
         {
-            match self.meter.get_standing(key.account).find_refusal_us() {
-                Some(retry_after_us) if !waiting.only_removes_orders() => {
-                    let error = RequestError::AllowanceExceeded { retry_after_us };
-                    self.answered.push((waiting.caller, Err(error)));
-                }
-                _ => self.release_request(now, waiting, lane),
+            match self.check_debt(&waiting) {
+                Err(error) => self.answered.push((waiting.caller, Err(error))),
+                Ok(()) => self.release_request(now, waiting, lane),
             }
         }
         let is_backlogged = self.queue.get_lane_work(Lane::Normal) > 0;

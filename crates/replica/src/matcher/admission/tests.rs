@@ -236,23 +236,23 @@ fn refuses_an_account_until_time_or_fees_pay_its_debt() {
 #[test]
 fn an_account_without_allowance_can_only_cancel_resting_orders() {
     let mut matcher = TestMatcher::new();
-    matcher.rest_orders(FLOODER, 3);
+    matcher.rest_orders(FLOODER, 4);
     matcher.record_usage(FLOODER, 100_000, 0);
     matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
-    let diluted = [1, 7, 8].map(create_cancel).to_vec();
-    let [first, _copy, missing, _diluted, mixed, cancel_all] = [
+    let [first, _copy, missing, diluted, _second_diluted, mixed, cancel_all] = [
         vec![create_cancel(0)],
         vec![create_cancel(0)],
         vec![create_cancel(7)],
-        diluted,
+        [1, 7, 8].map(create_cancel).to_vec(),
+        [3, 7, 8].map(create_cancel).to_vec(),
         vec![create_cancel(2), create_bid(7)],
         vec![CANCEL_ALL],
     ]
     .map(|actions| matcher.send_actions(FLOODER, actions));
-    // The copy and the diluted request get spare capacity, which is the excess lane's.
+    // The copy and the second diluted request get spare capacity, which is the excess lane's.
     let released = matcher.admission.released.iter();
     let prioritized = released.filter(|waiting| waiting.pipeline_work.excess == 0);
-    assert!(prioritized.map(|waiting| waiting.caller.call_id).eq([first, cancel_all]));
+    assert!(prioritized.map(|waiting| waiting.caller.call_id).eq([first, diluted, cancel_all]));
     assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([missing, mixed]));
 }
 
@@ -358,4 +358,68 @@ fn an_overload_stays_sustained_while_its_refusals_empty_the_queue() {
         assert_eq!(matcher.take_refusals(), [(id, RequestError::Overloaded)]);
     }
     assert!(!matcher.admission.is_overload_sustained(matcher.now.add_us(OVERLOAD_MEMORY_US)));
+}
+
+#[test]
+fn a_cancel_that_removes_an_order_is_never_refused_for_the_allowance() {
+    let mut matcher = TestMatcher::new();
+    matcher.rest_orders(FLOODER, 2);
+    matcher.record_usage(FLOODER, 100_000, 0);
+    matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+    matcher.send_actions(TRADER, vec![create_amend(0)]);
+    let [first, second] =
+        [0, 1].map(|id| matcher.send_actions(FLOODER, [id, 7, 8].map(create_cancel).to_vec()));
+    assert_eq!(matcher.take_released_ids(), [first]);
+    matcher.now = START.add_us(MAX_WAIT_US + 1);
+    matcher.admission.expire_requests(matcher.now);
+    assert!(matcher.take_refusals().contains(&(second, RequestError::Overloaded)));
+    let retry = matcher.send_actions(FLOODER, [1, 7, 8].map(create_cancel).to_vec());
+    assert_eq!(matcher.take_released_ids(), [retry]);
+}
+
+#[test]
+fn an_account_without_allowance_renews_its_scheduled_cancel_at_a_limited_rate() {
+    let mut matcher = TestMatcher::new();
+    matcher.record_usage(FLOODER, 100_000, 0);
+    let renewal = Action::ScheduleCancelAll { trigger_at: Some(Timestamp(u64::MAX / 2)) };
+    for _ in 0..3 {
+        let [first, second] = [(); 2].map(|()| matcher.send_actions(FLOODER, vec![renewal]));
+        assert_eq!(matcher.take_released_ids(), [first]);
+        assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([second]));
+        matcher.now = matcher.now.add_us(SECOND_US / 4);
+    }
+}
+
+#[test]
+fn a_changed_default_multiplier_clears_the_debts_that_it_covers() {
+    let mut matcher = TestMatcher::new();
+    matcher.record_usage(FLOODER, 100_000, 0);
+    matcher.record_usage(MAKER, 100_000_000, 0);
+    let mut multipliers = AllowanceMultipliers::default();
+    multipliers.set_multiplier(Some(AccountId(MAKER)), 1_000).unwrap();
+    multipliers.set_multiplier(None, 2).unwrap();
+    matcher.admission.refresh_accounts(32, &Arc::new(multipliers));
+    let [cleared, granted] =
+        [FLOODER, MAKER].map(|account| matcher.send_actions(account, vec![create_amend(0)]));
+    assert_eq!(matcher.take_released_ids(), [cleared]);
+    assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([granted]));
+}
+
+#[test]
+fn a_cancel_takes_priority_from_other_connections_only_once_its_signature_is_valid() {
+    let mut matcher = TestMatcher::new();
+    matcher.rest_orders(TRADER, 1);
+    matcher.fill_pipeline(create_cancel(0), 2 * OVERLOAD_WORK);
+    for (connection_id, is_valid, is_released) in
+        [(1, false, true), (2, true, true), (3, true, false)]
+    {
+        let mut waiting = matcher.create_waiting(TRADER, vec![create_cancel(0)]);
+        waiting.caller.connection_id = connection_id;
+        assert!(matcher.offer_request(waiting).is_none());
+        let released = matcher.admission.released.pop_front();
+        assert_eq!(released.is_some(), is_released, "connection {connection_id}");
+        if let Some(released) = released.filter(|_| is_valid) {
+            matcher.admission.confirm_claims(matcher.now, &released);
+        }
+    }
 }
