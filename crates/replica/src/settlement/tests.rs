@@ -1,11 +1,11 @@
 use bexley_ledger::{
     Ledger, SignatureVerifier,
-    fixtures::{TestChain, assemble_batch, create_unlock_receipt},
+    fixtures::{TestChain, TestConfig, assemble_batch, create_unlock_receipt},
 };
 use bexley_types::{
-    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, GovernanceKeys, GovernanceOperation,
-    GovernanceProposal, LedgerTime, OwnerCommand, OwnerOperation, Payload, ReceiptBatch, SECOND_US,
-    Transaction, TransactionError,
+    AccountId, AssetId, BatchHeader, Digest, Ed25519PublicKey, ErrorCode, GovernanceKeys,
+    GovernanceOperation, GovernanceProposal, LedgerTime, Market, OwnerCommand, OwnerOperation,
+    Payload, ReceiptBatch, RulesVersion, SECOND_US, Transaction, TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -257,6 +257,34 @@ fn busy_accounts_do_not_exclude_another_from_the_block() {
     assert_eq!((selected.len(), selected.last()), (1_024, Some(&pools.sign_command(31, 0))));
     let block = chain.commit_block(1, &selected, &[]).unwrap().block;
     assert!(block.get_transactions().iter().all(|executed| executed.outcome.is_ok()));
+}
+
+#[test]
+fn checks_a_queued_proposal_again_after_its_predecessor() {
+    let mut pools = Pools::new();
+    let config = TestConfig { rules_version: RulesVersion::V1, ..TestConfig::default() };
+    let mut chain = TestChain::new(pools.fixture.genesis.crypto.clone(), config);
+    let mut verifier = SignatureVerifier::new(chain.genesis.crypto.clone(), chain.genesis.chain_id);
+    let market = chain.ledger.get_markets()[0];
+    let (base_asset, quote_asset) = (market.quote_asset, market.base_asset);
+    let listing = GovernanceOperation::ListMarket(Market { base_asset, quote_asset, ..market });
+    for nonce in [1, 0] {
+        let transaction =
+            chain.genesis.sign_proposal(GovernanceProposal::new(nonce, listing.clone()));
+        let submission =
+            create_submission(transaction, Some(Caller { connection_id: 0, call_id: nonce }));
+        pools
+            .transactions
+            .add_transaction(START, (&chain.ledger, &mut verifier), &submission)
+            .unwrap();
+    }
+    let selected = pools.transactions.select_transactions(&chain.ledger);
+    assert_eq!(selected.len(), 1);
+    let block = chain.commit_block(1, &selected, &[]).unwrap().block;
+    assert_eq!(pools.transactions.select_transactions(&chain.ledger), []);
+    let responses = pools.transactions.resolve_transactions(&block, &chain.ledger, true);
+    let outcome = Err(ErrorCode::DuplicateMarket.into());
+    assert_eq!(responses[1].1, Response::Transaction { height: None, outcome });
 }
 
 #[test]

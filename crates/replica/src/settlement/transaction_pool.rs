@@ -94,6 +94,15 @@ fn check_sequence(
     }
 }
 
+/// Checks whether `transaction` can be next. A proposal was admitted before its predecessors executed.
+fn check_next(ledger: &Ledger, transaction: &Transaction) -> Result<(), TransactionError> {
+    ledger.check_transaction(transaction)?;
+    match transaction {
+        Transaction::Governance { .. } => ledger.check_admission(transaction),
+        _ => Ok(()),
+    }
+}
+
 struct Entry {
     transaction: Transaction,
     byte_count: usize,
@@ -205,16 +214,18 @@ impl TransactionPool {
     }
 
     /// Selects each counter's consecutive transactions, from the ledger's next sequence. If they
-    /// exceed a block, every counter's first goes before any counter's second, oldest first.
+    /// exceed a block, every counter's first goes before any counter's second, oldest first. A block
+    /// takes one proposal, so that the next is checked against its result.
     pub fn select_transactions(&self, ledger: &Ledger) -> Vec<Transaction> {
         let mut candidates = Vec::new();
         let mut previous: Option<(Counter, u64, usize)> = None;
         for (key @ &(counter, sequence, _), entry) in &self.entries {
             let (is_next, depth) = match previous.filter(|previous| previous.0 == counter) {
                 Some((_, last, depth)) => {
-                    (counter != Counter::Seal && sequence == last + 1, depth + 1)
+                    let is_single = matches!(counter, Counter::Seal | Counter::Governance);
+                    (!is_single && sequence == last + 1, depth + 1)
                 }
-                None => (ledger.check_transaction(&entry.transaction).is_ok(), 0),
+                None => (check_next(ledger, &entry.transaction).is_ok(), 0),
             };
             if is_next && entry.invalidity.is_none() {
                 candidates.push((depth, key, entry));
@@ -270,7 +281,7 @@ impl TransactionPool {
         }
         let mut failures = Vec::new();
         for (key, entry) in &mut self.entries {
-            let error = ledger.check_transaction(&entry.transaction).err();
+            let error = check_next(ledger, &entry.transaction).err();
             let error =
                 error.filter(|error| !matches!(error, TransactionError::SequenceAhead { .. }));
             entry.failed_check_count =
