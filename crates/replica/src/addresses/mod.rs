@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_crypto::{AddressBook, verify_address_record};
 use bexley_types::{
-    AddressRecord, ArchiveNode, MonotonicTime, NodeKey, SECOND_US, SignedAddressRecord, Timestamp,
+    AddressRecord, ArchiveNode, Epoch, Member, MonotonicTime, NodeKey, SECOND_US,
+    SignedAddressRecord, Timestamp,
 };
 use rand::seq::IteratorRandom;
 
@@ -17,7 +18,7 @@ pub use self::own::OwnAddress;
 use crate::{
     PeerMessage, Record,
     budget::Budget,
-    context::{AddressSource, Context, Requester},
+    context::{AddressSource, Context, Environment, Requester},
     settlement::SettlementApplication,
 };
 
@@ -112,7 +113,7 @@ impl AddressGossip {
         if !context.take_interval(&mut self.next_repair_at, REPAIR_INTERVAL_US) {
             return;
         }
-        if let Some(listing) = find_listing(ledger, &context.environment.node_key) {
+        if let Some(listing) = find_listing(context.environment, ledger) {
             self.announce_addresses(context, &listing);
         }
         // A stored record may be of a peer that was registered only after the start.
@@ -183,13 +184,43 @@ impl AddressGossip {
     }
 }
 
-/// Returns the addresses that the chain lists for `node_key`, as a member or else as an archive.
-fn find_listing(ledger: &SettlementApplication, node_key: &NodeKey) -> Option<ArchiveNode> {
+/// Returns the addresses that the chain lists for this node, as a member or else as an archive.
+fn find_listing(environment: &Environment, ledger: &SettlementApplication) -> Option<ArchiveNode> {
+    let node_key = environment.node_key;
     let matchers = ledger.list_recent_sets().flat_map(|set| &set.members);
     let members = ledger.get_validators().get_members().iter().chain(matchers);
-    let member = members.filter(|member| member.node_key == *node_key).last();
-    member.cloned().map(Into::into).or_else(|| {
-        let mut archives = ledger.get_view().finalized.get_archives().iter().flatten();
-        archives.find(|archive| archive.node_key == *node_key).cloned()
+    let mut archives = ledger.get_view().finalized.get_archives().iter().flatten();
+    find_last_member(members, &node_key)
+        .or_else(|| archives.find(|archive| archive.node_key == node_key).cloned())
+        .or_else(|| {
+            let matchers = ledger.get_epochs().iter().flat_map(|view| &view.matcher_set.members);
+            let handovers = ledger.get_tracker().get_history().get_handovers(Epoch(0));
+            let added = handovers.iter().flat_map(|handover| &handover.change.added);
+            find_unlisted_archive(environment, matchers.chain(added))
+        })
+}
+
+fn find_last_member<'a>(
+    members: impl Iterator<Item = &'a Member>,
+    node_key: &NodeKey,
+) -> Option<ArchiveNode> {
+    members.filter(|member| member.node_key == *node_key).last().cloned().map(Into::into)
+}
+
+/// Peers know a default or configured archive by its last membership, or else by their configuration.
+fn find_unlisted_archive<'a>(
+    environment: &'a Environment,
+    former_members: impl Iterator<Item = &'a Member>,
+) -> Option<ArchiveNode> {
+    let (config, node_key) = (&environment.config, environment.node_key);
+    if !config.settlement.is_archive && !config.order_log.is_archive {
+        return None;
+    }
+    let members = environment.genesis.validators.iter().chain(former_members);
+    find_last_member(members, &node_key).or_else(|| {
+        let mut archives = config.settlement.archives.iter().chain(&config.order_log.archives);
+        let peer_address = archives.find(|archive| archive.node_key == node_key)?.address.clone();
+        let client_address = config.own_addresses.as_ref()?[1].resolve_address(&peer_address);
+        Some(ArchiveNode { node_key, peer_address, client_address })
     })
 }

@@ -1,7 +1,7 @@
 use bexley_types::{AddressRecord, ArchiveNode, SECOND_US, SignedAddressRecord, Timestamp};
 
-use super::{AddressGossip, OwnAddress};
-use crate::{Output, tests::Fixture};
+use super::{AddressGossip, OwnAddress, find_unlisted_archive};
+use crate::{Output, PeerAddress, tests::Fixture};
 
 fn sign_record(fixture: &Fixture, index: usize, time: u64, address: &str) -> SignedAddressRecord {
     let signer = &fixture.genesis.validators.node_signers[index];
@@ -94,4 +94,27 @@ fn takes_the_listed_host_for_a_socket_without_a_usable_one() {
         let address = OwnAddress::Listening(socket.parse().unwrap());
         assert_eq!(address.resolve_address(listed), expected);
     }
+}
+
+#[test]
+fn an_archive_outside_every_committee_has_a_listing() {
+    let mut fixture = Fixture::new();
+    let header = fixture.genesis.header.clone();
+    let environment = fixture.create_context().environment;
+    let former_members = || header.matchers.members.iter();
+    assert_eq!(find_unlisted_archive(environment, former_members()), None);
+    environment.config.order_log.is_archive = true;
+    for member in [&header.validators[1], &header.matchers.members[1]] {
+        environment.node_key = member.node_key;
+        assert_eq!(
+            find_unlisted_archive(environment, former_members()),
+            Some(member.clone().into())
+        );
+    }
+    let (node_key, address) = (environment.node_key, "configured:1".to_owned());
+    environment.config.order_log.archives = vec![PeerAddress { node_key, address }];
+    environment.config.own_addresses =
+        Some(["moved:1", "moved:2"].map(|address| OwnAddress::Public(address.into())));
+    let listing = find_unlisted_archive(environment, std::iter::empty()).unwrap();
+    assert_eq!(listing.peer_address, "configured:1");
 }
