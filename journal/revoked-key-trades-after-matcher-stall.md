@@ -6,9 +6,12 @@ their quorum, a revoked key traded, a halted market matched, and fills got deadl
 
 A log block embeds at most 32 settlement blocks, and executes its requests first. Changing that order would break replay, so the
 fix is a policy, under every rules version. A leader proposes only cancels while the parent lacks a settlement block that has
-been final for 1 s. From 2 s, voters refuse a proposal with orders, and ingress answers orders with `Overloaded`. A block's age
+been final for 1 s and two block intervals. From twice that, voters refuse a proposal with orders, and ingress answers orders with `Overloaded`. A block's age
 is the larger of the time since its arrival and its distance from the newest settlement timestamp, so no two clocks are compared.
 
-The cost: orders wait for the catch-up, and are not proposed while every view takes over 1 s. A quorum that has not received the
+A first version had fixed limits. With 1 s between the matchers, none of 30 simulated blocks then held an order. The interval is
+now the shortest of the last four, up to 10 s, so a stall does not raise it.
+
+The cost: orders wait for the catch-up, and are not proposed while every block takes over 21 s. A quorum that has not received the
 newer blocks still trades, because it cannot tell that from a validator outage.
-Test: `no_order_executes_on_the_ledger_from_before_a_matcher_stall`.
+Tests: `no_order_executes_on_the_ledger_from_before_a_matcher_stall`, `orders_execute_while_every_view_of_the_matchers_is_slow`.

@@ -33,8 +33,4 @@ impl KeySource for FileKeySource {
             Err(error) => tracing::error!(%error, "a retired key remains; delete the file"),
         }
     }
-
-    fn has_erased_key(&self) -> bool {
-        self.keys.get_erasure_marker_path().exists()
-    }
 }

@@ -51,16 +51,10 @@ impl KeyDirectory {
         }
     }
 
-    /// The file is empty. It lets a retired validator start on an empty disk without its old key.
-    pub fn get_erasure_marker_path(&self) -> PathBuf {
-        self.0.join("has-erased-key")
-    }
-
     /// Deletes the key of `epoch`, and overwrites its content.
     pub(crate) fn erase_epoch_seed(&self, epoch: Epoch) -> Result<(), NodeError> {
         let path = self.get_epoch_key_path(epoch);
         let erase_file = || {
-            File::create(self.get_erasure_marker_path())?;
             // A key of mode 0400 is valid too.
             fs::set_permissions(&path, Permissions::from_mode(0o600))?;
             let mut file = OpenOptions::new().write(true).open(&path)?;

@@ -31,10 +31,6 @@ pub trait KeySource: Send + Sync {
 
     /// Destroys a validator's key that has retired. A source without storage may keep it.
     fn erase_epoch_key(&self, _epoch: Epoch) {}
-
-    fn has_erased_key(&self) -> bool {
-        false
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

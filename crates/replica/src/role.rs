@@ -31,8 +31,6 @@ pub enum StartError {
     GenesisSnapshot,
     #[error("the genesis header's validators or matchers are invalid: {0}")]
     Committee(#[from] bexley_crypto::CommitteeError),
-    #[error("the key directory lacks the BLS key that the chain lists for this validator")]
-    ValidatorKey,
     #[error("the vote log holds a record of another format: {0}")]
     VoteRecord(#[from] bexley_types::DecodeError),
 }

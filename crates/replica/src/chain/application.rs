@@ -111,6 +111,11 @@ pub(crate) trait Application: Sized + 'static {
         true
     }
 
+    /// Returns whether clients may read the state after `tip`.
+    fn is_readable_tip(&self, tip: &Block) -> bool {
+        self.is_trusted_tip(tip)
+    }
+
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
 

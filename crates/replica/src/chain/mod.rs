@@ -97,6 +97,8 @@ pub(crate) struct Chain<A: Application> {
     executed_height: BlockHeight,
     /// Whether stored blocks may follow the committed one.
     resumes_replay: bool,
+    /// See `set_halted`.
+    is_halted: bool,
     startup: Option<Startup<A::Payload>>,
 }
 
@@ -126,6 +128,7 @@ impl<A: Application> Chain<A> {
             server: Server::new(),
             executed_height: snapshot_height,
             resumes_replay: false,
+            is_halted: false,
             startup: None,
             state: ChainState {
                 pace: Pacer::default().compute_pace(&config),
@@ -214,13 +217,23 @@ impl<A: Application> Chain<A> {
         self.state.lifecycle == Lifecycle::Ready
     }
 
+    /// Sets whether the chain appears to have stopped at the committed block, however old that is.
+    pub fn set_halted(&mut self, is_halted: bool) {
+        self.is_halted = is_halted;
+    }
+
+    /// Returns whether the state is recent, or the last of a halted chain. Only reads may rely on it.
+    pub fn is_current(&self) -> bool {
+        self.is_ready() || (self.is_halted && self.accepts_blocks())
+    }
+
     pub fn check_readable(
         &self,
         application: &A,
         min_height: BlockHeight,
     ) -> Result<(), CallError> {
         let height = self.get_height();
-        let is_readable = self.is_ready() && application.is_trusted_tip(self.get_committed());
+        let is_readable = self.is_current() && application.is_readable_tip(self.get_committed());
         match (is_readable, height >= min_height) {
             (false, _) => Err(CallError::Syncing),
             (true, false) => Err(CallError::Behind { height }),

@@ -3,7 +3,9 @@
 use std::{panic::resume_unwind, sync::Arc};
 
 use bexley_matching::MatchingEngine;
-use bexley_types::{BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SettlementBlock};
+use bexley_types::{
+    BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SECOND_US, SettlementBlock,
+};
 use tracing::{Dispatch, dispatcher};
 
 use super::application::OrderLogApplication;
@@ -16,6 +18,9 @@ use crate::{
         load_ledger,
     },
 };
+
+/// Longer than a running validator takes to answer a node that has just started.
+const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
 
 pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 
@@ -81,7 +86,20 @@ impl Chains {
 
     /// Returns whether the active epoch or the last seal authenticates the committed log block.
     pub fn is_log_trusted(&self) -> bool {
-        self.books.is_trusted_tip(self.order_log.get_committed())
+        self.books.is_readable_tip(self.order_log.get_committed())
+    }
+
+    /// A node that starts while the validators are down gets no recent settlement block. Its ledger is
+    /// current all the same if a recent order log block embeds no later one.
+    pub fn detect_settlement_halt(&mut self, context: &mut Context<'_>) {
+        let Self { settlement, order_log, .. } = self;
+        let content = order_log.get_committed().get_header().as_order_log();
+        let is_halted = !settlement.is_ready()
+            && order_log.is_ready()
+            && content.is_some_and(|it| it.settlement_height <= settlement.get_height())
+            && settlement.count_missing_blocks() == 0
+            && context.is_due(settlement.get_committed_at().add_us(SETTLEMENT_HALT_US));
+        settlement.set_halted(is_halted);
     }
 
     pub fn find_last_settlement_proposer(&self) -> Option<NodeKey> {

@@ -27,6 +27,8 @@ use super::{
 use crate::{MatcherMessage, Output, PeerMessage, context::Context};
 
 const REPEAT_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+/// A member that has not repeated its report for this long may have stopped.
+const REPORT_LIFETIME_US: u64 = 3_000 * MILLISECOND_US;
 const DURABILITY_POLL_US: u64 = 2 * MILLISECOND_US;
 
 /// What the matcher knows while a set is scheduled and another is active.
@@ -41,11 +43,13 @@ pub(super) struct HandoverInputs<'a> {
     pub is_all_certified: bool,
 }
 
+/// The newest report of each sender, with its arrival time.
+type Reports = BTreeMap<NodeKey, (Digest, MonotonicTime)>;
+
 #[derive(Default)]
 pub(super) struct Handover {
-    /// The newest report of each sender.
-    caught_up: BTreeMap<NodeKey, Digest>,
-    ready_for_seal: BTreeMap<NodeKey, Digest>,
+    caught_up: Reports,
+    ready_for_seal: Reports,
     seal_shares: BTreeMap<NodeKey, (Digest, BlsShare)>,
     /// The members that sent an invalid seal share. Each costs one search for it, in its epoch.
     invalid_signers: BTreeSet<(Epoch, NodeKey)>,
@@ -64,9 +68,9 @@ struct SealProgress {
     next_submission_at: MonotonicTime,
 }
 
-fn has_quorum(reports: &BTreeMap<NodeKey, Digest>, set: &MatcherSet, digest: &Digest) -> bool {
-    let reporters =
-        set.members.iter().filter(|member| reports.get(&member.node_key) == Some(digest));
+fn has_quorum(now: MonotonicTime, reports: &Reports, set: &MatcherSet, digest: &Digest) -> bool {
+    let reporters = (set.members.iter().filter_map(|member| reports.get(&member.node_key)))
+        .filter(|(reported, at)| reported == digest && now.get_us_since(*at) <= REPORT_LIFETIME_US);
     reporters.count() >= compute_quorum_size(set.members.len())
 }
 
@@ -86,13 +90,18 @@ fn create_seal(inputs: &HandoverInputs<'_>, end: &EpochEnd) -> EpochSeal {
 
 impl Handover {
     /// `sender` is a member of a recent or scheduled set.
-    pub fn handle_message(&mut self, sender: NodeKey, message: &MatcherMessage) {
+    pub fn handle_message(
+        &mut self,
+        now: MonotonicTime,
+        sender: NodeKey,
+        message: &MatcherMessage,
+    ) {
         match *message {
             MatcherMessage::CaughtUp { schedule_digest } => {
-                _ = self.caught_up.insert(sender, schedule_digest)
+                _ = self.caught_up.insert(sender, (schedule_digest, now))
             }
             MatcherMessage::ReadyForSeal { seal_digest } => {
-                _ = self.ready_for_seal.insert(sender, seal_digest)
+                _ = self.ready_for_seal.insert(sender, (seal_digest, now))
             }
             MatcherMessage::SealShare { seal_digest, share } => {
                 _ = self.seal_shares.insert(sender, (seal_digest, share))
@@ -118,7 +127,7 @@ impl Handover {
                 MatcherMessage::CaughtUp { schedule_digest },
             );
         }
-        has_quorum(&self.caught_up, inputs.schedule, &inputs.schedule_digest)
+        has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest)
     }
 
     fn broadcast_message(
@@ -127,7 +136,7 @@ impl Handover {
         committee: &Committee,
         message: MatcherMessage,
     ) {
-        self.handle_message(context.environment.node_key, &message);
+        self.handle_message(context.now, context.environment.node_key, &message);
         context.send_message(committee.iter_node_keys(), &PeerMessage::Matcher(message));
     }
 
@@ -157,7 +166,7 @@ impl Handover {
         }
         if let Some(signer) = &inputs.active.signer
             && holds_backlog
-            && has_quorum(&self.ready_for_seal, inputs.schedule, &seal_digest)
+            && has_quorum(context.now, &self.ready_for_seal, inputs.schedule, &seal_digest)
             && context.take_interval(&mut progress.next_share_at, REPEAT_INTERVAL_US)
         {
             let message = progress

@@ -90,8 +90,13 @@ impl Membership {
     }
 
     /// `sender` is a member of a recent or scheduled set.
-    pub fn handle_handover_message(&mut self, sender: NodeKey, message: &MatcherMessage) {
-        self.handover.handle_message(sender, message);
+    pub fn handle_handover_message(
+        &mut self,
+        now: MonotonicTime,
+        sender: NodeKey,
+        message: &MatcherMessage,
+    ) {
+        self.handover.handle_message(now, sender, message);
     }
 
     pub fn handle_view(
@@ -207,11 +212,12 @@ impl Membership {
         order_log.set_sync_peers(sync_peers);
     }
 
-    /// Tells the order log whose snapshots it may load.
+    /// Tells the order log whose snapshots it may load, and whose blocks clients may read.
     fn update_active_epoch(chains: &mut Chains) {
         let view = chains.ledger.get_last_epoch();
-        let is_active = chains.settlement.is_ready() && view.status == EpochStatus::Active;
+        let is_active = chains.settlement.is_current() && view.status == EpochStatus::Active;
         let active_epoch = is_active.then(|| ActiveEpoch {
+            is_recent: chains.settlement.is_ready(),
             epoch: view.matcher_set.epoch,
             book_generation: create_status(&chains.settlement).book_generation,
             sealed_digest: match view.start {

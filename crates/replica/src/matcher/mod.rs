@@ -127,7 +127,7 @@ impl Matcher {
             MatcherMessage::BatchShare { batch_sequence, header_digest, share } => {
                 self.certifier.add_share(sender, batch_sequence, header_digest, share);
             }
-            message => self.membership.handle_handover_message(sender, &message),
+            message => self.membership.handle_handover_message(context.now, sender, &message),
         }
     }
 
@@ -138,6 +138,7 @@ impl Matcher {
         settlement.poll(context, ledger);
         self.handle_ledger_events(context);
         self.chains.fetch_missing_settlement(context);
+        self.chains.detect_settlement_halt(context);
         self.membership.poll(context, &mut self.chains, self.certifier.is_all_certified());
     }
 
@@ -319,7 +320,7 @@ impl RoleLogic for Matcher {
         let voting_epoch = order_log.get_voting_committee().map(|set| set.get_epoch());
         let log_epoch = order_log.get_committed().get_header().epoch;
         NodeStatus {
-            is_ready: settlement.is_ready()
+            is_ready: settlement.is_current()
                 && order_log.is_ready()
                 && (self.chains.is_log_trusted() || !books.is_retired(log_epoch)),
             order_log: Some(order_log.get_status()),

@@ -10,7 +10,7 @@ use bexley_types::{
 use rand::Rng;
 
 use crate::{
-    ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record, StartError,
+    ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record,
     completion::ValidatorCompletion,
     context::Context,
     settlement::{SettlementApplication, SettlementChain},
@@ -22,8 +22,7 @@ const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 const MIN_REPORT_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 /// Spreads the reports of a large set over several blocks.
 const REPORT_INTERVAL_US_PER_MEMBER: u64 = 4 * MILLISECOND_US;
-/// The epochs in which a node that has no chain yet looks for a key.
-const MAX_SEARCHED_EPOCH: u64 = 4_096;
+const MISSING_KEY_LOG_INTERVAL_US: u64 = 30_000 * MILLISECOND_US;
 
 /// This node's progress toward its report for one schedule.
 struct Candidacy {
@@ -41,6 +40,7 @@ struct ProcessNonce {
     record_count: u64,
 }
 
+#[derive(Default)]
 pub(super) struct Membership {
     /// The other members of this node's grid row.
     row: Vec<NodeKey>,
@@ -49,6 +49,7 @@ pub(super) struct Membership {
     process_nonce: Option<ProcessNonce>,
     candidacy: Option<Candidacy>,
     next_key_retry_at: MonotonicTime,
+    next_missing_key_log_at: MonotonicTime,
     pub vote_log_proof: VoteLogProof,
 }
 
@@ -63,25 +64,8 @@ fn load_key(context: &Context<'_>, committee: &Committee) -> Option<EpochKey> {
 }
 
 impl Membership {
-    pub fn load(
-        context: &Context<'_>,
-        validators: &Committee,
-        logged_nonces: BTreeMap<u64, Epoch>,
-        proof: Option<LogProof>,
-    ) -> Result<Self, StartError> {
-        let has_key = |epoch| context.environment.keys.load_epoch_key(Epoch(epoch)).is_some();
-        // A node that has lost its disk may hold only the key of an epoch that it has not reached,
-        // or none because it has retired.
-        if validators.find_member(&context.environment.node_key).is_some()
-            && load_key(context, validators).is_none()
-            && !context.environment.keys.has_erased_key()
-            && !(validators.get_epoch().0 + 1..=MAX_SEARCHED_EPOCH).any(has_key)
-        {
-            return Err(StartError::ValidatorKey);
-        }
-        let (row, process_nonce, candidacy, next_key_retry_at) = Default::default();
-        let vote_log_proof = VoteLogProof::new(proof);
-        Ok(Self { row, logged_nonces, process_nonce, candidacy, next_key_retry_at, vote_log_proof })
+    pub fn new(logged_nonces: BTreeMap<u64, Epoch>, proof: Option<LogProof>) -> Self {
+        Self { logged_nonces, vote_log_proof: VoteLogProof::new(proof), ..Self::default() }
     }
 
     pub fn get_row(&self) -> &[NodeKey] {
@@ -117,7 +101,14 @@ impl Membership {
         {
             return;
         }
-        let Some(mut key) = self.retry_loading_key(context, committee) else { return };
+        let Some(mut key) = self.retry_loading_key(context, committee) else {
+            // An old ledger may list a key that has since retired and been erased.
+            if context.take_interval(&mut self.next_missing_key_log_at, MISSING_KEY_LOG_INTERVAL_US)
+            {
+                tracing::warn!(%epoch, "this validator cannot vote: the key directory lacks its BLS key of this epoch");
+            }
+            return;
+        };
         let is_log_older = self.vote_log_proof.verify_newest_epoch(ledger);
         self.vote_log_proof.start_query(context, &key);
         let reported = view.finalized.get_validators().find_vote_log_nonce(epoch, &node_key);

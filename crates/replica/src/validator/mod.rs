@@ -66,8 +66,7 @@ impl Validator {
         let (mut chain, mut ledger) = create_settlement_chain(context, loaded, false, records)?;
         chain.finish_startup(context, &mut ledger);
         ledger.get_tracker_mut().poll(context, &mut chain);
-        let membership =
-            Membership::load(context, ledger.get_validators(), vote_log_nonces, proof)?;
+        let membership = Membership::new(vote_log_nonces, proof);
         let mut validator = Self {
             chain,
             ledger,

@@ -71,7 +71,7 @@ pub(crate) struct KeyDirectory {
 }
 
 impl KeyDirectory {
-    fn lock_signers(&self) -> std::sync::MutexGuard<'_, BTreeMap<Epoch, Arc<dyn BlsSigner>>> {
+    pub fn lock_signers(&self) -> std::sync::MutexGuard<'_, BTreeMap<Epoch, Arc<dyn BlsSigner>>> {
         self.signers.lock().expect("no thread panics with the lock")
     }
 
@@ -107,9 +107,5 @@ impl KeySource for KeyDirectory {
 
     fn erase_epoch_key(&self, epoch: Epoch) {
         self.lock_erased_epochs().insert(epoch);
-    }
-
-    fn has_erased_key(&self) -> bool {
-        !self.lock_erased_epochs().is_empty()
     }
 }

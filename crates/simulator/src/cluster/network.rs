@@ -1,12 +1,15 @@
 //! Links between nodes, as the transport provides them: FIFO, dialed on demand if the address is
 //! known, and redialed if persistent. A link can stay open for a while after its path breaks.
 
-use bexley_replica::Input;
+use bexley_replica::{Input, Role};
 use bexley_types::{MILLISECOND_US, NodeKey};
 use bytes::Bytes;
 
 use super::{NodeId, ProcessEvent};
-use crate::simulation::{Event, Simulation};
+use crate::{
+    faults::Condition,
+    simulation::{Event, Simulation},
+};
 
 const REDIAL_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 
@@ -60,7 +63,11 @@ impl Simulation {
     /// `input` arrives at `node` after everything that `peer` sent before.
     fn deliver_in_order(&mut self, node: NodeId, peer: NodeId, input: Input) {
         let (latency_us, now_us) = (self.scenario.latency_us, self.get_now_us());
+        let Condition { severity, until_us } = self.conditions.matcher_latency_us;
+        let is_slow = now_us < until_us
+            && [node, peer].iter().all(|it| self.nodes[*it].role == Role::Matcher);
         let delay_us = self.random.draw_integer(latency_us / 2..latency_us)
+            + if is_slow { severity } else { 0 }
             + self.conditions.delay_us.draw_value(now_us, &mut self.random);
         let link = self.get_link(node, peer);
         link.last_arrival_us = link.last_arrival_us.max(now_us + delay_us);

@@ -94,6 +94,8 @@ pub(crate) struct Conditions {
     pub loss_percent: Condition,
     pub reordering_percent: Condition,
     pub delay_us: Condition,
+    /// Every frame between two matchers takes the whole severity longer.
+    pub matcher_latency_us: Condition,
     pub disk_delay_us: Condition,
     pub job_delay_us: Condition,
     pub partition_until_us: u64,

@@ -11,7 +11,7 @@ use crate::{
 };
 
 impl Simulation {
-    fn wipe_member(&mut self, node: NodeId) {
+    pub(super) fn wipe_member(&mut self, node: NodeId) {
         self.retire_node(node);
         self.nodes[node].disk.lock_contents().erase_all();
         self.checkers.votes.record_disk_loss(node, false);
@@ -200,5 +200,24 @@ fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
     run_script(false, |simulation| {
         simulation.advance_time(SECOND_US);
         assert!(!simulation.trade_with_low_disks(&[0, 1]));
+    });
+}
+
+#[test]
+fn the_log_does_not_end_for_a_set_whose_members_have_stopped() {
+    run_script(false, |simulation| {
+        simulation.advance_time(SECOND_US);
+        let members = simulation.add_matchers();
+        simulation.propose_members(members.clone(), false);
+        simulation.wait_until(Simulation::submit_proposal);
+        for running in members.chunks(2) {
+            running.iter().for_each(|node| simulation.deploy_node(*node));
+            simulation.advance_time(8 * SECOND_US);
+            running.iter().for_each(|node| simulation.retire_node(*node));
+            simulation.advance_time(5 * SECOND_US);
+            assert!(!simulation.checkers.chains.get_tip(Tier::OrderLog).ends_epoch());
+        }
+        members.iter().for_each(|node| simulation.deploy_node(*node));
+        simulation.wait_until(|it| it.checkers.get_last_epoch().matcher_set.epoch == Epoch(1));
     });
 }

@@ -173,3 +173,41 @@ fn a_member_that_knows_only_stopped_validators_catches_up() {
         simulation.deploy_node(0);
     });
 }
+
+/// The recovered member sends no readiness report, and the new epoch then needs its votes.
+#[test]
+fn a_validator_that_once_lost_its_disk_votes_in_a_later_epoch() {
+    for change_count in [1, 2] {
+        run_script(false, |simulation| {
+            simulation.archives.insert(Tier::Settlement, vec![2]);
+            simulation.activate_newest_rules();
+            simulation.wipe_member(3);
+            simulation.retire_node(3);
+            let mut replaced = 0;
+            for _ in 0..change_count {
+                simulation.replace_members(&[replaced]);
+                simulation.destroy_nodes(&[replaced]);
+                replaced = simulation.nodes.len() - 1;
+            }
+            simulation.retire_node(1);
+            simulation.advance_time(2 * SECOND_US);
+            let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+            simulation.deploy_node(3);
+            simulation.wait_until(|it| {
+                it.checkers.chains.get_tip(Tier::Settlement).height.0 > height.0 + 5
+            });
+            simulation.deploy_node(1);
+        });
+    }
+}
+
+#[test]
+fn a_retired_archive_starts_without_its_key() {
+    run_script(false, |simulation| {
+        simulation.activate_newest_rules();
+        simulation.retire_node(0);
+        simulation.replace_members(&[0]);
+        simulation.nodes[0].keys.lock_signers().clear();
+        simulation.deploy_node(0);
+    });
+}

@@ -71,6 +71,8 @@ pub(crate) struct OrderLogApplication {
     /// The height and the timestamp of this node's own ledger.
     settlement_tip: (BlockHeight, Timestamp),
     is_settlement_ready: bool,
+    /// Of the last committed blocks, oldest first.
+    recent_timestamps: VecDeque<Timestamp>,
     last_unverified_digest: Digest,
     last_speculated_digest: Digest,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
@@ -82,6 +84,8 @@ pub(super) struct ActiveEpoch {
     pub book_generation: BookGeneration,
     /// The previous epoch's last block, by its seal.
     pub sealed_digest: Option<Digest>,
+    /// `false` if the ledger is only the last of a halted chain.
+    pub is_recent: bool,
 }
 
 impl OrderLogApplication {
@@ -107,6 +111,7 @@ impl OrderLogApplication {
             settlement_blocks: BTreeMap::new(),
             settlement_tip: (BlockHeight(0), Timestamp(0)),
             is_settlement_ready: false,
+            recent_timestamps: VecDeque::new(),
             last_unverified_digest: Digest::ZERO,
             last_speculated_digest: Digest::ZERO,
             first_build_attempt: None,
@@ -343,6 +348,7 @@ impl Application for OrderLogApplication {
         let (header, block) = (finalized.block.get_header(), finalized.clone());
         self.requests.record_commit(context.now, &header.payload_digests);
         self.committed_height = header.height;
+        self.record_timestamp(header.timestamp);
         if source == CommitSource::Replay {
             return vec![Command::Run(EngineCommand::Replay(block))];
         }
@@ -353,7 +359,13 @@ impl Application for OrderLogApplication {
         std::iter::once(requests).chain(settlement).map(Command::Run).collect()
     }
 
+    /// Only a recent settlement block shows that the epoch's keys may still name a snapshot.
     fn is_trusted_tip(&self, tip: &Block) -> bool {
+        self.active_epoch.as_ref().is_some_and(|active| active.is_recent)
+            && self.is_readable_tip(tip)
+    }
+
+    fn is_readable_tip(&self, tip: &Block) -> bool {
         let (header, Some(active)) = (tip.get_header(), &self.active_epoch) else { return false };
         let book_generation = BookGeneration::from_log_height(header.height);
         (header.epoch, book_generation) == (active.epoch, active.book_generation)

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, LogPayload, MAX_PAYLOADS_PER_BLOCK,
-    OrderLogContent, Payload, SECOND_US, SettlementBlock,
+    OrderLogContent, Payload, SECOND_US, SettlementBlock, Timestamp,
 };
 
 use super::{OrderLogApplication, OrderLogEvent};
@@ -27,10 +27,14 @@ const MAX_LOG_BLOCK_ACTION_COUNT: usize = 32_768;
 const MAX_SETTLEMENT_BLOCKS_PER_BLOCK: usize = 32;
 /// The last votes of a view bring batches, which would otherwise wait for a whole further view.
 const MAX_CHECK_WAIT_US: u64 = 1_500;
-/// How long a final settlement block may be missing from the ledger on which a leader proposes orders.
-const MAX_LEADER_LEDGER_LAG_US: u64 = SECOND_US;
-/// The same for a voter, which may get the block earlier, and sees the proposal later.
-const MAX_VOTER_LEDGER_LAG_US: u64 = 2 * SECOND_US;
+/// How long a final settlement block may be missing from the ledger on which a leader proposes orders,
+/// in addition to two block intervals.
+const MAX_LEDGER_LAG_US: u64 = SECOND_US;
+/// A voter allows twice that, because it may get the block earlier, and sees the proposal later.
+const VOTER_LAG_FACTOR: u64 = 2;
+/// The block interval is the shortest between this many blocks, so that a stall does not raise it.
+const RECENT_TIMESTAMP_COUNT: usize = 5;
+const MAX_BLOCK_INTERVAL_US: u64 = 10 * SECOND_US;
 
 fn has_orders(payload: &LogPayload) -> bool {
     matches!(payload, LogPayload::Requests(batch)
@@ -55,24 +59,38 @@ fn is_after_end(parent: &BlockHeader, header: &BlockHeader) -> bool {
 impl OrderLogApplication {
     /// Returns whether this node would vote for no order on the engine's current ledger.
     pub fn is_engine_ledger_stale(&self, context: &Context<'_>) -> bool {
-        self.is_ledger_stale(
-            context,
-            self.get_view().position.settlement_height,
-            MAX_VOTER_LEDGER_LAG_US,
-        )
+        self.is_ledger_stale(context, self.get_view().position.settlement_height, VOTER_LAG_FACTOR)
     }
 
-    /// Returns whether the settlement block after `height` has been final for over `max_lag_us`. A
-    /// block that arrives during a catch-up may have any age. A halted chain causes no lag.
-    fn is_ledger_stale(&self, context: &Context<'_>, height: BlockHeight, max_lag_us: u64) -> bool {
+    /// Returns whether the settlement block after `height` has been final for over `lag_factor` times
+    /// the leader's limit. A block that arrives during a catch-up may have any age. A halted chain causes no lag.
+    fn is_ledger_stale(&self, context: &Context<'_>, height: BlockHeight, lag_factor: u64) -> bool {
         let (tip_height, tip_timestamp) = self.settlement_tip;
-        let interval_us = context.environment.config.order_log.min_block_interval_us;
+        let min_interval_us = context.environment.config.order_log.min_block_interval_us;
+        let interval_us = self.measure_block_interval_us().max(min_interval_us);
         tip_height > height
             && self.settlement_blocks.get(&height.next()).is_none_or(|(block, received_at)| {
                 let chain_lag_us = tip_timestamp.get_us_since(block.block.get_header().timestamp);
                 let lag_us = chain_lag_us.max(context.now.get_us_since(*received_at));
-                !self.is_settlement_ready || lag_us > max_lag_us + 2 * interval_us
+                !self.is_settlement_ready
+                    || lag_us > lag_factor * (MAX_LEDGER_LAG_US + 2 * interval_us)
             })
+    }
+
+    pub(super) fn record_timestamp(&mut self, timestamp: Timestamp) {
+        if self.recent_timestamps.len() == RECENT_TIMESTAMP_COUNT {
+            self.recent_timestamps.pop_front();
+        }
+        self.recent_timestamps.push_back(timestamp);
+    }
+
+    /// Returns 0 until enough blocks are committed.
+    fn measure_block_interval_us(&self) -> u64 {
+        let timestamps = &self.recent_timestamps;
+        let pairs = timestamps.iter().zip(timestamps.iter().skip(1));
+        (pairs.map(|(earlier, later)| later.get_us_since(*earlier)).min())
+            .filter(|_| timestamps.len() == RECENT_TIMESTAMP_COUNT)
+            .map_or(0, |interval_us| interval_us.min(MAX_BLOCK_INTERVAL_US))
     }
 
     pub(super) fn build_proposal(
@@ -132,7 +150,7 @@ impl OrderLogApplication {
         // The other matchers need time to verify a settlement block that just arrived.
         let verification_delay_us = context.environment.config.order_log.min_block_interval_us;
         let parent_height = get_content(branch.parent.get_header()).settlement_height;
-        let is_stale = self.is_ledger_stale(context, parent_height, MAX_LEADER_LEDGER_LAG_US);
+        let is_stale = self.is_ledger_stale(context, parent_height, 1);
         let first_height = parent_height.0 + 1;
         let settlement =
             (first_height..).take(MAX_SETTLEMENT_BLOCKS_PER_BLOCK).map_while(|height| {
@@ -194,7 +212,7 @@ impl OrderLogApplication {
                 false => Verdict::Invalid("a block after the epoch's end is not empty".into()),
             };
         }
-        if self.is_ledger_stale(context, parent_height, MAX_VOTER_LEDGER_LAG_US)
+        if self.is_ledger_stale(context, parent_height, VOTER_LAG_FACTOR)
             && proposal.payloads.iter().any(has_orders)
         {
             return Verdict::Invalid("the parent's settlement_height lags this node's".into());

@@ -1,5 +1,5 @@
 use super::*;
-use crate::tests::Fixture;
+use crate::tests::{Fixture, START};
 
 #[test]
 fn checks_no_further_seal_share_of_a_member_that_sent_an_invalid_one() {
@@ -15,7 +15,7 @@ fn checks_no_further_seal_share_of_a_member_that_sent_an_invalid_one() {
         let share = matchers.bls_signers[signer_index].sign_message(&message);
         let sender = matchers.set.members[sender_index].node_key;
         let seal_digest = progress.digest;
-        handover.handle_message(sender, &MatcherMessage::SealShare { seal_digest, share });
+        handover.handle_message(START, sender, &MatcherMessage::SealShare { seal_digest, share });
         handover.aggregate_seal(&committee, &progress).is_some()
     };
     let is_certified = [(0, 3), (1, 1), (2, 2), (0, 0), (3, 3)]
