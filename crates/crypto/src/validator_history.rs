@@ -139,13 +139,18 @@ impl ValidatorHistory {
         let newest = self.newest.get_epoch();
         let committee =
             self.get_committee(epoch).ok_or(CertificateError::UnknownEpoch { epoch, newest })?;
-        let previous_end = epoch.0.checked_sub(1).and_then(|it| self.get_last_height(Epoch(it)));
-        if previous_end.is_some_and(|last_height| height <= last_height)
-            || self.get_last_height(epoch).is_some_and(|last_height| height > last_height)
-        {
+        if !self.is_within_epoch(header) {
             return Err(CertificateError::OutsideEpoch { epoch, height });
         }
         committee.verify_finality(header, proof)
+    }
+
+    /// Returns whether the height of `header` is one of its epoch, as far as the handovers show.
+    pub fn is_within_epoch(&self, header: &BlockHeader) -> bool {
+        let BlockHeader { epoch, height, .. } = *header;
+        let previous_end = epoch.0.checked_sub(1).and_then(|it| self.get_last_height(Epoch(it)));
+        previous_end.is_none_or(|last_height| height > last_height)
+            && self.get_last_height(epoch).is_none_or(|last_height| height <= last_height)
     }
 
     /// Returns `None` unless `epoch` has ended.

@@ -156,7 +156,10 @@ pub(crate) trait Application: Sized + 'static {
     ) -> Vec<Command<Self::Machine>>;
 
     /// Takes a verified block at or below the committed height, from `Chain::request_history`.
-    fn handle_old_block(&mut self, _block: FinalizedBlock<Self::Payload>) {}
+    /// Returns `false` if it refuses the block.
+    fn handle_old_block(&mut self, _block: FinalizedBlock<Self::Payload>) -> bool {
+        false
+    }
 
     /// Frees most of the state, which only an installation makes usable again. Returns `false` if
     /// it keeps the state instead.

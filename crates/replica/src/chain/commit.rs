@@ -21,7 +21,7 @@ use crate::{
 impl<A: Application> Chain<A> {
     /// Returns whether blocks may extend the committed one, which no snapshot is about to replace.
     pub(super) fn accepts_blocks(&self) -> bool {
-        self.state.is_intact() && self.synchronizer.get_download().is_none()
+        self.state.is_intact() && !self.synchronizer.is_downloading()
     }
 
     pub(super) fn find_restoring_download(&self) -> Option<&Download> {
@@ -151,6 +151,7 @@ impl<A: Application> Chain<A> {
             return self.synchronizer.restart_from_committed_block();
         };
         self.checkpoints.record_download::<A>(context, checkpoint);
+        self.synchronizer.record_installation(&header);
         self.install_state(context, application, header, state);
     }
 
@@ -205,10 +206,6 @@ impl<A: Application> Chain<A> {
     ) {
         while let Some(event) = application.get_executor_mut().take_event() {
             self.executed_height = application.get_executor().get_finalized_height();
-            assert!(
-                self.executed_height <= self.get_height(),
-                "only a committed block is finalized"
-            );
             match event {
                 ExecutorEvent::Finished(outcome) => {
                     tracing::trace!(tier = ?A::TIER, "executed");
@@ -228,5 +225,7 @@ impl<A: Application> Chain<A> {
                 }
             }
         }
+        // An event that precedes the installation of a lower snapshot still has the old height.
+        assert!(self.executed_height <= self.get_height(), "only a committed block is finalized");
     }
 }

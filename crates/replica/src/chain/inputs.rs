@@ -20,6 +20,11 @@ impl<A: Application> Chain<A> {
         sender: NodeKey,
         message: ChainMessage<A::Payload>,
     ) {
+        if let ChainMessage::GetManifest { height } | ChainMessage::GetChunks { height, .. } =
+            message
+        {
+            self.checkpoints.record_read(context.now, height);
+        }
         let Self { state, backlog, voter, synchronizer, history, server, .. } = self;
         match message {
             ChainMessage::Consensus { epoch, message } => {
@@ -47,12 +52,12 @@ impl<A: Application> Chain<A> {
             }
             ChainMessage::Manifest { height, chunk_digests } => {
                 if let Some(download) = synchronizer.get_download_mut() {
-                    download.handle_manifest(sender, height, chunk_digests);
+                    download.handle_manifest(context.now, sender, height, chunk_digests);
                 }
             }
             ChainMessage::Chunks { height, first_index, chunks } => {
                 if let Some(download) = synchronizer.get_download_mut() {
-                    download.handle_chunks(sender, height, first_index, chunks);
+                    download.handle_chunks(context.now, sender, height, first_index, chunks);
                 }
             }
             ChainMessage::DurableHeights(heights) => {
@@ -266,18 +271,16 @@ impl<A: Application> Chain<A> {
     }
 
     fn poll_download(&mut self, context: &mut Context<'_>, application: &mut A) {
+        self.synchronizer.discard_obsolete_download(&self.state);
         let download = self.synchronizer.get_download_mut().filter(|it| !it.is_restoring());
         let Some(download) = download else { return };
-        // The new state reuses the memory of the old one.
-        let discards_state = download.has_manifest()
-            && self.state.lifecycle != Lifecycle::Discarded
-            && application.discard_state(context);
-        if discards_state {
-            self.state.lifecycle = Lifecycle::Discarded;
-        }
         download.poll::<A>(context, &self.state);
-        if discards_state || download.is_restoring() {
+        if download.is_restoring() {
             self.checkpoints.cancel_scans();
+            // The new state reuses the memory of the old one. Until now, a replay could need that.
+            if self.state.lifecycle != Lifecycle::Discarded && application.discard_state(context) {
+                self.state.lifecycle = Lifecycle::Discarded;
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ mod inputs;
 mod pacer;
 mod proposer;
 mod replay;
+mod request_tracker;
 mod server;
 mod state;
 mod sync;
@@ -336,7 +337,8 @@ impl<A: Application> Chain<A> {
         self.synchronizer.set_subscribes_to_payloads(subscribes_to_payloads);
     }
 
-    /// From now on, no snapshot skips the start of a book generation after `generation`.
+    /// From now on, the chain prefers a replay to a snapshot that skips the start of a book generation
+    /// after `generation`.
     pub fn require_book_starts_after(&mut self, generation: BookGeneration) {
         self.synchronizer.require_book_starts_after(generation);
     }
@@ -380,8 +382,23 @@ impl<A: Application> Chain<A> {
         self.backlog.offer_payload(payload);
     }
 
-    /// Blocks at or below the committed height go to `Application::handle_old_block`.
-    pub fn request_history(&mut self, context: &mut Context<'_>, from_height: BlockHeight) {
+    /// Prunes no block from `height` on.
+    pub fn set_retained_height(&mut self, height: Option<BlockHeight>) {
+        self.history.set_retained_height(height);
+    }
+
+    /// Blocks at or below the committed height go to `Application::handle_old_block`, from the store
+    /// or else from a peer.
+    pub fn request_history(
+        &mut self,
+        context: &mut Context<'_>,
+        application: &mut A,
+        from_height: BlockHeight,
+    ) {
+        let stored = History::<A>::read_block(context, from_height);
+        if stored.is_some_and(|block| application.handle_old_block(block)) {
+            return context.schedule_poll(context.now);
+        }
         let final_height = self.backlog.get_final_height();
         self.synchronizer.request_history(context, &self.state, from_height, final_height);
     }

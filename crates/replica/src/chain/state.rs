@@ -12,7 +12,7 @@ pub(super) enum Lifecycle {
     Ready,
     /// The state contradicts a final block. Only a snapshot replaces it.
     Diverged,
-    /// The state was freed for the snapshot that is being downloaded.
+    /// The state was freed for the snapshot that is being loaded.
     Discarded,
 }
 

@@ -122,6 +122,16 @@ impl Chains {
 
     /// Verifies a settlement block from the leader's proposal, as if the leader had announced it.
     pub fn verify_proposed_block(&mut self, context: &mut Context<'_>, block: &SettlementBlock) {
+        let header = block.block.get_header();
+        if header.height <= self.settlement.get_height() {
+            // A state sync skipped it, and the validators may have pruned it.
+            if self.ledger.get_tracker().get_history().verify_finality(header, &block.proof).is_ok()
+            {
+                self.add_settlement_block(context, Arc::new(block.clone()));
+                context.schedule_poll(context.now);
+            }
+            return;
+        }
         let Some(leader) = self.order_log.get_leader() else { return };
         let announcement = ChainMessage::Announcement {
             block: ProvenBlock { block: block.block.clone(), proof: block.proof.clone() },
@@ -131,13 +141,17 @@ impl Chains {
         self.settlement.handle_message(context, &self.ledger, leader, announcement);
     }
 
-    /// Fetches the committed settlement blocks that a voter needs for the order log and lacks.
+    /// Fetches the committed settlement blocks that a voter needs for the order log and lacks, and
+    /// keeps them from pruning.
     pub fn fetch_missing_settlement(&mut self, context: &mut Context<'_>) {
-        if self.order_log.get_voting_committee().is_some()
+        let is_voter = self.order_log.get_voting_committee().is_some();
+        let next_height = self.books.get_view().position.settlement_height.next();
+        self.settlement.set_retained_height(is_voter.then_some(next_height));
+        if is_voter
             && let Some(height) = self.books.find_missing_settlement_height()
             && height <= self.settlement.get_height()
         {
-            self.settlement.request_history(context, height);
+            self.settlement.request_history(context, &mut self.ledger, height);
         }
     }
 

@@ -484,8 +484,10 @@ impl Application for SettlementApplication {
         vec![Command::Run(LedgerCommand::Finalize(finalized.clone(), source))]
     }
 
-    fn handle_old_block(&mut self, block: SettlementBlock) {
-        self.report_final_block(Arc::new(block));
+    fn handle_old_block(&mut self, block: SettlementBlock) -> bool {
+        // The empty descendants of an epoch's last block have proofs, but are not in the chain.
+        let is_in_chain = self.tracker.get_history().is_within_epoch(block.block.get_header());
+        is_in_chain.then(|| self.report_final_block(Arc::new(block))).is_some()
     }
 
     /// Only a validator has a memory limit, and a matcher must see each start of a book generation.

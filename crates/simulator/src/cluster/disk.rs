@@ -43,8 +43,9 @@ pub(crate) struct DiskContents {
     pub new_snapshots: Vec<(SnapshotId, Vec<Digest>)>,
     /// The same for the inserted blocks.
     pub new_insertions: Vec<(Tier, BlockHeight, Bytes)>,
-    /// Reads of the blocks below this height fail, as during an outage of a history store.
-    pub unavailable_end: BlockHeight,
+    /// The blocks below this height count as moved to a history store.
+    pub moved_end: BlockHeight,
+    pub is_history_store_down: bool,
     /// Numbers the appends to all three logs.
     write_count: u64,
     /// The records and the blocks with a lower `write_index` are durable.
@@ -214,7 +215,7 @@ impl Disk {
 impl Store for Disk {
     fn read_block(&self, tier: Tier, height: BlockHeight) -> Option<Vec<u8>> {
         let mut contents = self.lock_contents();
-        if height < contents.unavailable_end {
+        if contents.is_history_store_down && height < contents.moved_end {
             return None;
         }
         let blocks = &mut contents.blocks[tier as usize];
@@ -239,6 +240,10 @@ impl Store for Disk {
         let last_durable =
             blocks.take_while(|(_, block)| block.write_index < contents.synced_block_end).last();
         last_durable.map_or(BlockHeight(0), |(height, _)| height.next())
+    }
+
+    fn get_moved_end(&self, _tier: Tier) -> BlockHeight {
+        self.lock_contents().moved_end
     }
 
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {

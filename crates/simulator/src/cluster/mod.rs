@@ -49,6 +49,8 @@ pub(crate) struct Node {
     /// An additional skew, and the time until which it applies.
     pub clock_step: (i64, u64),
     pub partition_side: u8,
+    /// On a slow link, a snapshot arrives one chunk at a time, each after this delay.
+    pub chunk_delay_us: Option<u64>,
     links: Vec<Link>,
 }
 

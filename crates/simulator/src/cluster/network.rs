@@ -1,8 +1,8 @@
 //! Links between nodes, as the transport provides them: FIFO, dialed on demand if the address is
 //! known, and redialed if persistent. A link can stay open for a while after its path breaks.
 
-use bexley_replica::{Input, Role};
-use bexley_types::{MILLISECOND_US, NodeKey};
+use bexley_replica::{ChainMessage, Input, PeerMessage, Role};
+use bexley_types::{MILLISECOND_US, NodeKey, decode_value, encode_value};
 use bytes::Bytes;
 
 use super::{NodeId, ProcessEvent};
@@ -22,6 +22,16 @@ pub(super) struct Link {
     /// The time at which the last input from the peer arrives.
     last_arrival_us: u64,
     next_failure_report_us: u64,
+}
+
+/// Returns `None` unless `frame` holds chunks of a settlement snapshot.
+fn keep_first_chunk(frame: &[u8]) -> Option<Bytes> {
+    let mut message = decode_value(frame).ok()?;
+    let PeerMessage::Settlement(ChainMessage::Chunks { chunks, .. }) = &mut message else {
+        return None;
+    };
+    chunks.truncate(1);
+    (!chunks.is_empty()).then(|| encode_value(&message).into())
 }
 
 impl Simulation {
@@ -118,8 +128,16 @@ impl Simulation {
             {
                 continue;
             }
-            let input =
-                Input::FrameReceived { sender: self.nodes[sender].key, frame: frame.clone() };
+            let sender_key = self.nodes[sender].key;
+            if let Some(delay_us) = self.nodes[recipient].chunk_delay_us
+                && let Some(frame) = keep_first_chunk(frame)
+            {
+                let input = Input::FrameReceived { sender: sender_key, frame };
+                let event = ProcessEvent::Input(input.into());
+                self.schedule_process_event(recipient, now_us + delay_us, event);
+                continue;
+            }
+            let input = Input::FrameReceived { sender: sender_key, frame: frame.clone() };
             if self.conditions.loss_percent.draw_bool(now_us, &mut self.random) {
                 self.coverage.record_path("network.frame_lost");
             } else if self.conditions.reordering_percent.draw_bool(now_us, &mut self.random) {

@@ -74,6 +74,7 @@ impl Simulation {
             clock_skew_us,
             clock_step: (0, 0),
             partition_side: 0,
+            chunk_delay_us: None,
             links: Vec::new(),
         });
         let node = self.nodes.len() - 1;

@@ -299,7 +299,7 @@ impl Simulation {
         }
     }
 
-    fn crash_node(&mut self, node: NodeId, is_power_loss: bool, until_us: u64) {
+    pub fn crash_node(&mut self, node: NodeId, is_power_loss: bool, until_us: u64) {
         self.stop_node(node, is_power_loss);
         self.nodes[node].down_until_us = until_us;
         let start_at_us = until_us + self.random.draw_duration(0..200);

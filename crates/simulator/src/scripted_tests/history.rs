@@ -6,19 +6,19 @@ use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
-    fn has_block(&self, node: NodeId, tier: Tier, height: BlockHeight) -> bool {
+    pub(super) fn has_block(&self, node: NodeId, tier: Tier, height: BlockHeight) -> bool {
         self.nodes[node].disk.lock_contents().has_intact_block(tier, height)
     }
 
     /// New members then start from a snapshot, and the archives hold the only copies of block 1.
-    fn wait_for_pruning(&mut self) {
+    pub(super) fn wait_for_pruning(&mut self) {
         self.advance_time(SECOND_US);
         self.wait_until(|it| {
             FIRST_SET.iter().all(|node| !it.has_block(*node, Tier::OrderLog, BlockHeight(1)))
         });
     }
 
-    fn get_log_height(&self) -> BlockHeight {
+    pub(super) fn get_log_height(&self) -> BlockHeight {
         self.checkers.chains.get_tip(Tier::OrderLog).height
     }
 }
@@ -201,11 +201,16 @@ fn archives_that_start_during_an_outage_of_their_stores_list_the_blocks_afterwar
         simulation.wait_for_pruning();
         let disks = archives.map(|node| simulation.nodes[node].disk.clone());
         simulation.wait_until(|_| disks.iter().all(|disk| !disk.list_snapshots(tier).is_empty()));
-        disks.iter().for_each(|disk| disk.lock_contents().unavailable_end = BlockHeight(2));
+        let block = disks[0].read_block(tier, BlockHeight(1)).unwrap();
+        for disk in &disks {
+            let mut contents = disk.lock_contents();
+            (contents.moved_end, contents.is_history_store_down) = (BlockHeight(2), true);
+        }
         simulation.restart_nodes(&archives);
-        simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") == 4);
-        disks.iter().for_each(|disk| disk.lock_contents().unavailable_end = BlockHeight(0));
-        disks[3].lock_contents().prune_blocks(tier, BlockHeight(1)..BlockHeight(2));
-        simulation.wait_until(|it| it.has_block(3, tier, BlockHeight(1)));
+        // A restarted node lists its whole oldest segment again.
+        simulation.nodes[FIRST_SET[0]].disk.insert_blocks(tier, BlockHeight(1), &[block]);
+        simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") >= 4);
+        disks.iter().for_each(|disk| disk.lock_contents().is_history_store_down = false);
+        simulation.wait_until(|it| !it.has_block(FIRST_SET[0], tier, BlockHeight(1)));
     });
 }

@@ -1,6 +1,7 @@
 //! Regression tests that script their faults, so that no change of the schedule can bypass them.
 //! Every checker runs, and each script ends with the convergence goals.
 
+mod catch_up;
 mod history;
 mod outages;
 mod rotation;

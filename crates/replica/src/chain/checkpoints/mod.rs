@@ -4,6 +4,7 @@
 //! background. A leader that has the root publishes it once `checkpoint_delay_us` has passed, and
 //! voters compare it with their own. A snapshot's chunk 0 is the block's header.
 
+mod leases;
 mod loading;
 mod local;
 mod rules;
@@ -13,10 +14,11 @@ mod stride;
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, SnapshotId, Tier, encode_value,
-    merkle::MerkleTree,
+    BlockHeader, BlockHeight, ChainParameters, Checkpoint, Digest, MonotonicTime, SnapshotId, Tier,
+    encode_value, merkle::MerkleTree,
 };
 
+use self::{leases::SnapshotLeases, local::LocalSchedule, scan::SnapshotScan};
 pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
@@ -24,7 +26,6 @@ pub(super) use self::{
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
 };
-use self::{local::LocalSchedule, scan::SnapshotScan};
 use super::{
     Application, ChainCompletion,
     state::{ChainState, Lifecycle},
@@ -46,6 +47,7 @@ pub(super) struct Checkpoints {
     local: LocalSchedule,
     /// The roots of the snapshots in the store.
     roots: BTreeMap<BlockHeight, Digest>,
+    leases: SnapshotLeases,
     /// The newest checkpoint that this node only hashed.
     unstored: Option<Checkpoint>,
     captured_height: Option<BlockHeight>,
@@ -74,6 +76,7 @@ impl Checkpoints {
             stride: SnapshotStride::new(config, None),
             local: LocalSchedule::new(tier, &context.environment.config),
             roots: roots.collect(),
+            leases: SnapshotLeases::default(),
             unstored: None,
             captured_height: None,
             skips_published: false,
@@ -100,6 +103,13 @@ impl Checkpoints {
     pub fn has_replay_base(&self, height: BlockHeight) -> bool {
         let anchor_height = height.round_down_to_anchor();
         anchor_height == BlockHeight(0) || self.roots.range(anchor_height..=height).next().is_some()
+    }
+
+    /// A peer asks for a part of the snapshot at `height`.
+    pub fn record_read(&mut self, now: MonotonicTime, height: BlockHeight) {
+        if self.roots.contains_key(&height) {
+            self.leases.record_read(now, height);
+        }
     }
 
     pub fn add_payload_bytes(&mut self, byte_count: u64) {
@@ -230,7 +240,7 @@ impl Checkpoints {
     }
 
     /// Deletes the local snapshots that a later one replaces. If the snapshot that `committed`
-    /// publishes is stored, also deletes the older ones and returns its height.
+    /// publishes is stored, also deletes the older ones that no peer reads, and returns its height.
     pub fn delete_superseded_snapshots<A: Application>(
         &mut self,
         context: &mut Context<'_>,
@@ -239,9 +249,10 @@ impl Checkpoints {
         let published = committed.checkpoints.published?;
         let (&newest_height, _) = self.roots.range(..=committed.height).next_back()?;
         let is_stored = self.roots.get(&published.height) == Some(&published.root);
+        let leased_heights = self.leases.list_leased_heights(context.now, published.height);
         self.delete_snapshots::<A>(context, |height| {
             (height > published.height && height < newest_height)
-                || (is_stored && height < published.height)
+                || (is_stored && height < published.height && !leased_heights.contains(&height))
         });
         is_stored.then_some(published.height)
     }

@@ -31,6 +31,8 @@ pub(super) struct History<A> {
     scrubber: Scrubber,
     /// The end of the stored blocks at the start. A gap can stop the replay before it.
     stored_end: BlockHeight,
+    /// The role still needs the blocks from this height on.
+    retained_height: Option<BlockHeight>,
     application: PhantomData<A>,
 }
 
@@ -41,6 +43,7 @@ impl<A: Application> History<A> {
             repairer: Repairer::default(),
             scrubber: Scrubber::new(&*context.environment.store, A::TIER),
             stored_end: BlockHeight(0),
+            retained_height: None,
             application: PhantomData,
         }
     }
@@ -52,6 +55,10 @@ impl<A: Application> History<A> {
 
     pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
         self.repairer.set_epochs(epoch_starts, history_peers);
+    }
+
+    pub fn set_retained_height(&mut self, height: Option<BlockHeight>) {
+        self.retained_height = height;
     }
 
     pub fn is_pruning_blocked(&self) -> bool {
@@ -80,7 +87,7 @@ impl<A: Application> History<A> {
         (block.get_header() == header).then_some(ProvenBlock { block, proof })
     }
 
-    fn read_block(
+    pub fn read_block(
         context: &Context<'_>,
         height: BlockHeight,
     ) -> Option<FinalizedBlock<A::Payload>> {
@@ -169,6 +176,7 @@ impl<A: Application> History<A> {
     ) {
         if self.pruner.take_round(context) {
             let height = checkpoints.delete_superseded_snapshots::<A>(context, state.get_header());
+            let height = height.map(|height| height.min(self.retained_height.unwrap_or(height)));
             self.pruner.run_round::<A>(context, state, height);
         }
         self.scrubber.poll::<A>(context, state);
@@ -197,9 +205,10 @@ impl<A: Application> History<A> {
         end_height: BlockHeight,
         encoded_blocks: Vec<Vec<u8>>,
     ) {
+        let archived_end = self.pruner.get_archived_end();
         self.repairer.handle_ancestors(
             context,
-            state,
+            RepairInputs { state, scrubber: &self.scrubber, archived_end },
             application,
             peer,
             end_height,

@@ -21,7 +21,7 @@ use rangemap::RangeSet;
 use super::{ancestors::AncestorVerifier, scrub::Scrubber};
 use crate::{
     ChainMessage, JobPriority,
-    chain::{Application, ChainCompletion, state::ChainState},
+    chain::{Application, ChainCompletion, request_tracker::RequestTracker, state::ChainState},
     context::Context,
 };
 
@@ -40,7 +40,7 @@ pub(super) struct Repairer {
     peer_heights: BTreeMap<NodeKey, Vec<Range<BlockHeight>>>,
     /// Whether an answer or an insertion has arrived since the last search for a request.
     has_new_input: bool,
-    request: Option<(NodeKey, Range<BlockHeight>, MonotonicTime)>,
+    requests: RequestTracker<(NodeKey, Range<BlockHeight>)>,
     is_inserting: bool,
     queried_at: MonotonicTime,
     backoff_exponent: u32,
@@ -146,13 +146,13 @@ impl Repairer {
     }
 
     pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, inputs: RepairInputs<'_>) {
-        if let Some((peer, ..)) = self.request.take_if(|request| context.is_due(request.2)) {
+        if let Some((peer, ..)) = self.requests.expire_request(context, REQUEST_TIMEOUT_US) {
             self.peer_heights.remove(&peer);
             self.has_new_input = true;
         }
         let is_successor = !self.predecessors.is_empty();
         if !(inputs.state.config.is_archive || is_successor)
-            || self.request.is_some()
+            || self.requests.is_pending()
             || self.is_inserting
         {
             return;
@@ -231,9 +231,8 @@ impl Repairer {
         let Some((peer, heights)) = candidates.choose(&mut context.environment.rng).cloned() else {
             return false;
         };
-        let expires_at = context.now.add_us(REQUEST_TIMEOUT_US);
-        context.schedule_poll(expires_at);
-        self.request = Some((peer, heights.clone(), expires_at));
+        context.schedule_poll(context.now.add_us(REQUEST_TIMEOUT_US));
+        self.requests.record_request(context.now, (peer, heights.clone()));
         A::send_message(context, [peer], ChainMessage::GetAncestors { heights });
         true
     }
@@ -241,14 +240,22 @@ impl Repairer {
     pub fn handle_ancestors<A: Application>(
         &mut self,
         context: &mut Context<'_>,
-        state: &ChainState,
+        RepairInputs { state, scrubber, .. }: RepairInputs<'_>,
         application: &A,
         peer: NodeKey,
         end_height: BlockHeight,
         encoded_blocks: Vec<Vec<u8>>,
     ) {
-        let request = self.request.take_if(|it| (it.0, it.1.end) == (peer, end_height));
-        let Some((_, heights, _)) = request else { return };
+        let request = (self.requests).take_request(context.now, &encoded_blocks, |it| {
+            (it.0, it.1.end) == (peer, end_height)
+        });
+        let Some((_, heights)) = request else { return };
+        // Another peer's response may have preceded this one.
+        self.has_new_input = true;
+        let gap = scrubber.list_held_heights(context).gaps(&heights).last();
+        let Some(heights) = gap.filter(|gap| gap.end == end_height && !self.is_inserting) else {
+            return;
+        };
         let verifier = AncestorVerifier {
             check_payload: application.create_payload_check(),
             tier: A::TIER,

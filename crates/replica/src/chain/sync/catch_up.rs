@@ -5,10 +5,12 @@ use std::ops::RangeInclusive;
 use bexley_types::{BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US};
 use rand::Rng;
 
+use super::ReceivedHistory;
 use crate::{
     ChainMessage,
     chain::{
         Application,
+        request_tracker::RequestTracker,
         state::{ChainState, Lifecycle},
     },
     context::Context,
@@ -18,16 +20,11 @@ const HISTORY_TIMEOUT_US: u64 = SECOND_US;
 /// The least delay after a history request that brought nothing.
 const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
 
-struct HistoryRequest {
-    peer: NodeKey,
-    from_height: BlockHeight,
-    expires_at: MonotonicTime,
-}
-
 #[derive(Default)]
 pub(super) struct CatchUp {
-    request: Option<HistoryRequest>,
-    is_verifying: bool,
+    /// Each has its peer and its `from_height`.
+    requests: RequestTracker<(NodeKey, BlockHeight)>,
+    verification_count: usize,
     next_request_at: MonotonicTime,
     /// The last peer's history was useful, so the next request goes to it without delay.
     productive_peer: Option<NodeKey>,
@@ -66,7 +63,7 @@ impl CatchUp {
     }
 
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
-        self.request.take_if(|request| request.peer == *peer);
+        self.requests.cancel_request(|(recipient, _)| recipient == peer);
     }
 
     /// Returns whether commits have stalled: soon if a later block is known to be final.
@@ -103,8 +100,12 @@ impl CatchUp {
         from_height: BlockHeight,
         expects_blocks: bool,
     ) {
-        self.request.take_if(|request| context.is_due(request.expires_at));
-        if self.request.is_some() || self.is_verifying || !context.is_due(self.next_request_at) {
+        self.requests
+            .expire_request(context, HISTORY_TIMEOUT_US + state.config.min_view_timeout_us);
+        if self.requests.is_pending()
+            || self.verification_count > 0
+            || !context.is_due(self.next_request_at)
+        {
             return;
         }
         let asks_successor = self.is_unanswered
@@ -134,21 +135,26 @@ impl CatchUp {
         self.is_urgent = false;
         self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
         context.schedule_poll(self.next_request_at);
-        let expires_at = context.now.add_us(HISTORY_TIMEOUT_US + config.min_view_timeout_us);
-        self.request = peer.map(|peer| HistoryRequest { peer, from_height, expires_at });
+        peer.inspect(|peer| self.requests.record_request(context.now, (*peer, from_height)));
         A::send_message(context, peer, ChainMessage::GetHistory { from_height });
     }
 
     /// Returns whether this history was requested, and if so ends the request.
-    pub fn take_request(&mut self, sender: NodeKey, from_height: BlockHeight) -> bool {
-        let request = self.request.take_if(|it| (it.peer, it.from_height) == (sender, from_height));
+    pub fn take_request(
+        &mut self,
+        now: MonotonicTime,
+        sender: NodeKey,
+        history: &ReceivedHistory,
+    ) -> bool {
+        let request = (self.requests)
+            .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         self.is_unanswered &= request.is_none();
         request.is_some()
     }
 
     /// No request leaves until `finish_verification`.
     pub fn start_verification(&mut self) {
-        self.is_verifying = true;
+        self.verification_count += 1;
     }
 
     /// `last_height` is that of the last valid block in `peer`'s history.
@@ -159,7 +165,7 @@ impl CatchUp {
         last_height: Option<BlockHeight>,
         tip_height: Option<BlockHeight>,
     ) {
-        self.is_verifying = false;
+        self.verification_count -= 1;
         // The same history again brings no progress, so the next request keeps its delay.
         if last_height.is_some()
             && self.last_history_start.replace(from_height) != Some(from_height)

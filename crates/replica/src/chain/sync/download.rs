@@ -2,7 +2,6 @@
 //! manifest, and the manifest authenticates each chunk.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -11,8 +10,12 @@ use bexley_types::{
     BlockHeight, Checkpoint, Digest, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US,
     merkle::{MerkleTree, hash_leaf},
 };
+use rangemap::RangeSet;
 
-use super::chunk_spool::{ChunkSpool, SpoolJob};
+use super::{
+    chunk_spool::{ChunkSpool, SpoolJob},
+    policy::STALL_TIMEOUT_US,
+};
 use crate::{
     ChainMessage, JobPriority,
     chain::{Application, ChainCompletion, checkpoints::restore_snapshot, state::ChainState},
@@ -21,7 +24,8 @@ use crate::{
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 4;
 const MAX_CHUNKS_PER_REQUEST: u32 = 64;
-const REQUEST_TIMEOUT_US: u64 = 2 * SECOND_US;
+const MIN_REQUEST_TIMEOUT_US: u64 = 2 * SECOND_US;
+const MAX_REQUEST_TIMEOUT_US: u64 = 32 * SECOND_US;
 /// A peer that lacks the snapshot keeps its request slot this long, which paces the retries.
 const REFUSAL_DELAY_US: u64 = 50 * MILLISECOND_US;
 
@@ -33,38 +37,74 @@ struct ChunkRequest {
 
 pub(in crate::chain) struct Download {
     checkpoint: Checkpoint,
+    /// The height of the newest checkpoint that was tried. It exceeds `checkpoint` after a fallback.
+    newest_height: BlockHeight,
     /// Empty until a peer supplies the one that matches `checkpoint.root`.
     manifest: Vec<Digest>,
     spool: ChunkSpool,
-    /// The chunks that are neither received nor requested.
-    unrequested: Vec<Range<u32>>,
+    missing_indexes: RangeSet<u32>,
     requests: BTreeMap<NodeKey, ChunkRequest>,
-    /// The peers whose last request has brought no chunk; most of a large committee stores none.
-    /// They are asked only when no other peer is free.
-    unproductive_peers: BTreeSet<NodeKey>,
+    /// Follows the latency of the responses, and doubles when a request for chunks times out.
+    request_timeout_us: u64,
+    /// Their responses count however late they arrive.
+    asked_peers: BTreeSet<NodeKey>,
+    /// The peers whose last response brought a chunk. They are asked first, because most of a large
+    /// committee stores none, and only a peer that is being read keeps a superseded snapshot.
+    productive_peers: BTreeSet<NodeKey>,
+    progress_at: MonotonicTime,
+    is_stalled: bool,
     /// Every chunk is here, and jobs store and load them. The download is no longer abandoned.
     is_restoring: bool,
 }
 
 impl Download {
-    pub fn new(checkpoint: Checkpoint) -> Self {
+    pub fn new<A: Application>(now: MonotonicTime, checkpoint: Checkpoint) -> Self {
+        tracing::info!(tier = ?A::TIER, height = %checkpoint.height, "downloading a snapshot");
         Self {
             checkpoint,
+            newest_height: checkpoint.height,
             manifest: Vec::new(),
             spool: ChunkSpool::new(checkpoint),
-            unrequested: Vec::new(),
+            missing_indexes: RangeSet::new(),
             requests: BTreeMap::new(),
-            unproductive_peers: BTreeSet::new(),
+            request_timeout_us: MIN_REQUEST_TIMEOUT_US,
+            asked_peers: BTreeSet::new(),
+            productive_peers: BTreeSet::new(),
+            progress_at: now,
+            is_stalled: false,
             is_restoring: false,
         }
+    }
+
+    /// Starts again with an earlier `checkpoint`.
+    pub fn fall_back<A: Application>(self, now: MonotonicTime, checkpoint: Checkpoint) -> Self {
+        Self { newest_height: self.newest_height, ..Self::new::<A>(now, checkpoint) }
+    }
+
+    /// Returns whether to abandon this download for the `published` checkpoint of a tip.
+    pub fn is_replaced_by(&self, now: MonotonicTime, published: &Checkpoint) -> bool {
+        let has_fallback_failed = now.get_us_since(self.progress_at) >= 3 * STALL_TIMEOUT_US;
+        !self.is_active()
+            && published.height > self.checkpoint.height
+            && (published.height > self.newest_height || has_fallback_failed)
     }
 
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.checkpoint
     }
 
-    pub fn has_manifest(&self) -> bool {
-        !self.manifest.is_empty()
+    /// Returns whether peers supply the snapshot.
+    pub fn is_active(&self) -> bool {
+        !self.manifest.is_empty() && !self.is_stalled
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub fn handle_link_loss(&mut self, peer: &NodeKey) {
+        self.productive_peers.remove(peer);
+        self.requests.entry(*peer).and_modify(|request| request.is_refused = true);
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -75,7 +115,7 @@ impl Download {
     pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, state: &ChainState) {
         match self.spool.take_job(self.manifest.len(), state.config.snapshot_slice_bytes) {
             Some((job, true)) => {
-                self.is_restoring = true;
+                (self.is_restoring, self.is_stalled) = (true, false);
                 // Background jobs share one queue, so an older write of this height cannot follow.
                 return context.run_job(JobPriority::Background, |store| {
                     job.finish_snapshot(store, A::TIER);
@@ -87,70 +127,98 @@ impl Download {
             }),
             None => {}
         }
+        self.expire_requests(context);
+        let timeout_us = STALL_TIMEOUT_US.max(2 * self.request_timeout_us);
+        self.is_stalled = context.is_due(self.progress_at.add_us(timeout_us));
         let mut peers = [state.sync_peers.clone(), state.list_history_sources()].concat();
-        self.requests.retain(|_, request| {
-            let timeout_us = if request.is_refused { REFUSAL_DELAY_US } else { REQUEST_TIMEOUT_US };
-            let has_expired = context.is_due(request.sent_at.add_us(timeout_us));
-            if has_expired && !request.indexes.is_empty() {
-                self.unrequested.push(request.indexes.clone());
-            }
-            !has_expired
-        });
-        while self.requests.len() < MAX_REQUESTS_IN_FLIGHT {
+        while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
+            && let Some((indexes, message)) = self.create_request()
+        {
             let node_key = context.environment.node_key;
             peers.retain(|peer| *peer != node_key && !self.requests.contains_key(peer));
-            let mut preferred = peers.clone();
-            preferred.retain(|peer| !self.unproductive_peers.contains(peer));
-            let candidates = if preferred.is_empty() { &peers } else { &preferred };
-            let Some(peer) = context.environment.choose_peer(candidates) else { break };
-            let Some((indexes, message)) = self.create_request() else { break };
-            self.unproductive_peers.insert(peer);
+            let rank_peer = |peer: &NodeKey| {
+                (self.productive_peers.contains(peer), !self.asked_peers.contains(peer))
+            };
+            let (best_rank, mut candidates) = (peers.iter().map(rank_peer).max(), peers.clone());
+            candidates.retain(|peer| Some(rank_peer(peer)) == best_rank);
+            let Some(peer) = context.environment.choose_peer(&candidates) else { break };
+            self.productive_peers.remove(&peer);
+            self.asked_peers.insert(peer);
             let request = ChunkRequest { indexes, sent_at: context.now, is_refused: false };
             self.requests.insert(peer, request);
             A::send_message(context, [peer], message);
-            context.schedule_poll(context.now.add_us(REQUEST_TIMEOUT_US));
+            context.schedule_poll(context.now.add_us(self.request_timeout_us));
         }
     }
 
-    pub fn handle_manifest(&mut self, peer: NodeKey, height: BlockHeight, digests: Vec<Digest>) {
-        let request = self.requests.get_mut(&peer).filter(|_| self.checkpoint.height == height);
-        let Some(request) = request.filter(|r| r.indexes.is_empty() && !r.is_refused) else {
+    fn expire_requests(&mut self, context: &mut Context<'_>) {
+        let timeout_us = self.request_timeout_us;
+        self.requests.retain(|_, request| {
+            let delay_us = if request.is_refused { REFUSAL_DELAY_US } else { timeout_us };
+            let has_expired = context.is_due(request.sent_at.add_us(delay_us));
+            if has_expired && !request.is_refused && !request.indexes.is_empty() {
+                self.request_timeout_us = MAX_REQUEST_TIMEOUT_US.min(2 * timeout_us);
+            }
+            !has_expired
+        });
+    }
+
+    pub fn handle_manifest(
+        &mut self,
+        now: MonotonicTime,
+        peer: NodeKey,
+        height: BlockHeight,
+        digests: Vec<Digest>,
+    ) {
+        if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
-        };
-        request.is_refused = true;
+        }
+        let request = self.requests.get_mut(&peer).filter(|it| it.indexes.is_empty());
+        request.into_iter().for_each(|request| request.is_refused = true);
         if self.manifest.is_empty()
+            && !digests.is_empty()
             && MerkleTree::new(digests.clone()).get_root() == self.checkpoint.root
         {
-            self.unrequested.push(0..digests.len() as u32);
-            self.manifest = digests;
-            self.unproductive_peers.clear();
+            self.missing_indexes.insert(0..digests.len() as u32);
+            (self.manifest, self.progress_at, self.is_stalled) = (digests, now, false);
+            self.productive_peers.insert(peer);
         }
     }
 
     pub fn handle_chunks(
         &mut self,
+        now: MonotonicTime,
         peer: NodeKey,
         height: BlockHeight,
         first_index: u32,
         chunks: Vec<Vec<u8>>,
     ) {
-        let request = self.requests.get_mut(&peer).filter(|_| self.checkpoint.height == height);
-        let Some(request) = request.filter(|r| r.indexes.start == first_index && !r.is_refused)
-        else {
+        if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
-        };
-        for (index, chunk) in request.indexes.clone().zip(chunks) {
-            if hash_leaf(&chunk) != self.manifest[index as usize] {
+        }
+        let mut has_valid_chunk = false;
+        for (index, chunk) in (first_index..self.manifest.len() as u32).zip(chunks) {
+            if !self.spool.is_in_window(index.saturating_sub(MAX_CHUNKS_PER_REQUEST))
+                || hash_leaf(&chunk) != self.manifest[index as usize]
+            {
                 break;
             }
-            self.spool.insert_chunk(index, chunk);
-            request.indexes.start += 1;
+            has_valid_chunk = true;
+            if self.missing_indexes.contains(&index) {
+                self.missing_indexes.remove(index..index + 1);
+                self.spool.insert_chunk(index, chunk);
+                (self.progress_at, self.is_stalled) = (now, false);
+            }
         }
+        let request = (self.requests.get_mut(&peer))
+            .filter(|it| it.indexes.contains(&first_index) && !it.is_refused);
+        let Some(request) = request else { return };
         request.is_refused = true;
-        if request.indexes.start > first_index {
-            // The next poll frees the slot, and returns the remainder to `unrequested`.
-            request.sent_at = MonotonicTime(0);
-            self.unproductive_peers.remove(&peer);
+        if has_valid_chunk {
+            self.request_timeout_us = (2 * now.get_us_since(request.sent_at))
+                .clamp(MIN_REQUEST_TIMEOUT_US, MAX_REQUEST_TIMEOUT_US);
+            self.requests.remove(&peer);
+            self.productive_peers.insert(peer);
         }
     }
 
@@ -170,18 +238,17 @@ impl Download {
         });
     }
 
-    fn create_request<P>(&mut self) -> Option<(Range<u32>, ChainMessage<P>)> {
+    fn create_request<P>(&self) -> Option<(Range<u32>, ChainMessage<P>)> {
         let height = self.checkpoint.height;
         if self.manifest.is_empty() {
             return Some((0..0, ChainMessage::GetManifest { height }));
         }
-        self.unrequested.sort_unstable_by_key(|range| Reverse(range.start));
-        let range = self.unrequested.pop_if(|range| self.spool.is_in_window(range.start))?;
+        let mut unrequested = self.missing_indexes.clone();
+        let requested = self.requests.values().map(|request| request.indexes.clone());
+        requested.filter(|it| !it.is_empty()).for_each(|indexes| unrequested.remove(indexes));
+        let range = unrequested.first().filter(|range| self.spool.is_in_window(range.start))?;
         let end = range.end.min(range.start + MAX_CHUNKS_PER_REQUEST);
-        if end < range.end {
-            self.unrequested.push(end..range.end);
-        }
         let (first_index, chunk_count) = (range.start, end - range.start);
-        Some((range.start..end, ChainMessage::GetChunks { height, first_index, chunk_count }))
+        Some((first_index..end, ChainMessage::GetChunks { height, first_index, chunk_count }))
     }
 }

@@ -4,19 +4,23 @@
 mod catch_up;
 mod chunk_spool;
 mod download;
+mod policy;
 mod subscription;
 mod verification;
 
 use std::marker::PhantomData;
 
 use bexley_types::{
-    Block, BlockHeader, BlockHeight, BookGeneration, Epoch, NodeKey, SECOND_US, SnapshotId, Tier,
+    Block, BlockHeader, BlockHeight, BookGeneration, Checkpoint, Epoch, MonotonicTime, NodeKey,
+    SECOND_US, SnapshotId, Tier,
 };
+use rand::Rng;
 
 #[cfg(test)]
 pub(super) use self::chunk_spool::ChunkSpool;
 use self::{
     catch_up::CatchUp,
+    policy::{STALL_TIMEOUT_US, SyncPolicy},
     subscription::Subscription,
     verification::{BlockOrigin, verify_announcement, verify_history},
 };
@@ -28,7 +32,6 @@ pub(super) use self::{
 use super::{
     Application, ChainCompletion,
     backlog::{Backlog, has_bounded_overhead},
-    get_book_generation,
     server::MAX_HISTORY_BLOCK_COUNT,
     state::ChainState,
 };
@@ -36,10 +39,6 @@ use crate::{JobPriority, ProvenBlock, budget::Budget, context::Context};
 
 /// A node whose newest block is this much older than a final block, or than its clock, is syncing.
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
-/// A node further behind than this downloads a snapshot, even if peers have the blocks.
-const MAX_REPLAY_LAG_US: u64 = 90 * SECOND_US;
-/// The same for an archive, which then has to fetch the blocks that it skipped.
-const MAX_ARCHIVE_REPLAY_LAG_US: u64 = 300 * SECOND_US;
 const MAX_ANNOUNCEMENTS_IN_FLIGHT: usize = 64;
 /// Announcements further ahead than this are left to history requests.
 const MAX_ANNOUNCEMENT_DISTANCE: u64 = 128;
@@ -64,9 +63,7 @@ pub(super) struct Synchronizer<A> {
     invalid_proofs: Budget<NodeKey>,
     /// Whether this node, while it follows without voting, needs payloads with announcements.
     subscribes_to_payloads: bool,
-    /// On an order log archive, the newest generation whose books have started. No snapshot may skip
-    /// a later start, which can follow the header's change of generation by any number of blocks.
-    started_generation: Option<BookGeneration>,
+    policy: SyncPolicy,
     application: PhantomData<A>,
 }
 
@@ -80,7 +77,7 @@ impl<A: Application> Synchronizer<A> {
             announcements_in_flight: Vec::new(),
             invalid_proofs: Budget::new(INVALID_PROOFS_PER_SECOND),
             subscribes_to_payloads: true,
-            started_generation: None,
+            policy: SyncPolicy::default(),
             application: PhantomData,
         }
     }
@@ -90,7 +87,7 @@ impl<A: Application> Synchronizer<A> {
     }
 
     pub fn require_book_starts_after(&mut self, generation: BookGeneration) {
-        self.started_generation = self.started_generation.max(Some(generation));
+        self.policy.require_book_starts_after(generation);
     }
 
     pub fn get_download(&self) -> Option<&Download> {
@@ -99,6 +96,23 @@ impl<A: Application> Synchronizer<A> {
 
     pub fn get_download_mut(&mut self) -> Option<&mut Download> {
         self.download.as_mut()
+    }
+
+    /// Returns whether a snapshot is arriving. Until then, and if it stalls, the node replays blocks.
+    pub fn is_downloading(&self) -> bool {
+        self.download.as_ref().is_some_and(Download::is_active)
+    }
+
+    /// Ends a download that the replay has overtaken.
+    pub fn discard_obsolete_download(&mut self, state: &ChainState) {
+        (self.download)
+            .take_if(|it| !it.is_restoring() && !Self::is_installable(state, &it.get_checkpoint()));
+    }
+
+    /// `header` is that of a downloaded snapshot.
+    pub fn record_installation(&mut self, header: &BlockHeader) {
+        let tip = self.peer_tip.as_ref().map_or(header, Block::get_header);
+        self.policy.record_installation(tip.timestamp.get_us_since(header.timestamp));
     }
 
     /// Ends any download, and asks for the blocks after the committed one.
@@ -110,6 +124,7 @@ impl<A: Application> Synchronizer<A> {
     pub fn handle_link_loss(&mut self, peer: &NodeKey) {
         self.catch_up.handle_link_loss(peer);
         self.subscription.handle_link_loss(peer);
+        self.download.iter_mut().for_each(|download| download.handle_link_loss(peer));
     }
 
     /// Only a node that is in no committee subscribes.
@@ -127,7 +142,12 @@ impl<A: Application> Synchronizer<A> {
         final_height: BlockHeight,
     ) {
         if self.catch_up.is_stalled(context, state, final_height) {
-            self.request_history(context, state, state.get_height().next(), final_height);
+            let from_height = self.find_stalled_download_height().filter(|_| {
+                context.now.get_us_since(state.committed_at) >= STALL_TIMEOUT_US
+                    && context.environment.rng.random_ratio(1, 2)
+            });
+            let from_height = from_height.unwrap_or(state.get_height().next());
+            self.request_history(context, state, from_height, final_height);
         }
     }
 
@@ -145,7 +165,7 @@ impl<A: Application> Synchronizer<A> {
         from_height: BlockHeight,
         final_height: BlockHeight,
     ) {
-        let expects_blocks = final_height >= from_height && self.download.is_none();
+        let expects_blocks = final_height >= from_height && !self.is_downloading();
         self.catch_up.request_history::<A>(context, state, from_height, expects_blocks);
     }
 
@@ -206,14 +226,18 @@ impl<A: Application> Synchronizer<A> {
         sender: NodeKey,
         mut history: ReceivedHistory,
     ) {
-        let ReceivedHistory { from_height, encoded_blocks, tip } = &mut history;
-        if !self.catch_up.take_request(sender, *from_height) {
+        if !self.catch_up.take_request(context.now, sender, &history) {
             return;
         }
+        let ReceivedHistory { from_height, encoded_blocks, tip } = &mut history;
         let height = state.get_height();
         tip.take_if(|tip| tip.block.get_header().height <= height && state.is_intact());
-        let accepts_blocks = state.is_intact() && self.download.is_none();
-        encoded_blocks.truncate(if accepts_blocks { MAX_HISTORY_BLOCK_COUNT } else { 0 });
+        if self.find_stalled_download_height() == Some(*from_height) {
+            encoded_blocks.truncate(1);
+        } else {
+            let accepts_blocks = state.is_intact() && !self.is_downloading();
+            encoded_blocks.truncate(if accepts_blocks { MAX_HISTORY_BLOCK_COUNT } else { 0 });
+        }
         if encoded_blocks.is_empty() && *from_height <= height {
             self.catch_up.prefer_archive();
         }
@@ -268,10 +292,15 @@ impl<A: Application> Synchronizer<A> {
                 let last_height = blocks.last().map(|(last, _)| get_height(last));
                 let tip_height = tip.as_ref().map(get_height);
                 self.catch_up.finish_verification(sender, from_height, last_height, tip_height);
+                if let Some((first, _)) = blocks.first()
+                    && application.is_trusted_tip(&first.block)
+                {
+                    self.download_previous_snapshot(context.now, state, &first.block);
+                }
                 if let Some(tip) = tip.filter(|tip| application.is_trusted_tip(&tip.block)) {
                     let has_next_block =
                         last_height.is_some() || from_height > state.get_height().next();
-                    events = self.handle_trusted_tip(state, tip.block, has_next_block);
+                    events = self.handle_trusted_tip(context.now, state, tip.block, has_next_block);
                 }
             }
         }
@@ -284,6 +313,7 @@ impl<A: Application> Synchronizer<A> {
     /// `tip` is from a peer that has the next block or lacks it.
     fn handle_trusted_tip(
         &mut self,
+        now: MonotonicTime,
         state: &ChainState,
         tip: Block,
         has_next_block: bool,
@@ -293,7 +323,7 @@ impl<A: Application> Synchronizer<A> {
         // A pause of the whole chain separates two consecutive blocks by any time.
         let lags = header.timestamp.get_us_since(state.get_header().timestamp) > MAX_READY_LAG_US
             && header.height.0 > state.get_height().0 + 2;
-        if self.start_download_if_needed(state, header, has_next_block) || lags {
+        if self.start_download_if_needed(now, state, header, has_next_block) || lags {
             events.push(SyncEvent::FellBehind);
         }
         if self.peer_tip.as_ref().is_none_or(|known| known.get_header().height < header.height) {
@@ -302,34 +332,51 @@ impl<A: Application> Synchronizer<A> {
         events
     }
 
+    /// Returns whether `checkpoint` may replace the state.
+    fn is_installable(state: &ChainState, checkpoint: &Checkpoint) -> bool {
+        (checkpoint.height > state.get_height() || !state.is_intact())
+            && (SnapshotId { tier: A::TIER, height: checkpoint.height }) != SnapshotId::GENESIS
+    }
+
     /// Returns whether it started one.
     fn start_download_if_needed(
         &mut self,
+        now: MonotonicTime,
         state: &ChainState,
         tip: &BlockHeader,
         has_next_block: bool,
     ) -> bool {
-        let checkpoint = tip.checkpoints.published.filter(|it| it.height <= tip.height);
-        let Some(checkpoint) = checkpoint else { return false };
-        let committed = state.get_header();
-        let lag_us = tip.timestamp.get_us_since(committed.timestamp);
-        let is_far_behind = lag_us > MAX_REPLAY_LAG_US;
-        let skips_required_block = (state.config.is_archive && lag_us <= MAX_ARCHIVE_REPLAY_LAG_US)
-            || self.started_generation.is_some_and(|started| {
-                get_book_generation(tip) > started.min(get_book_generation(committed))
-            });
-        let is_useful = checkpoint.height > committed.height
-            && !skips_required_block
-            && (is_far_behind || !has_next_block);
-        let is_newer = (self.download.as_ref())
-            .is_none_or(|it| !it.is_restoring() && it.get_checkpoint().height < checkpoint.height);
-        let is_genesis =
-            (SnapshotId { tier: A::TIER, height: checkpoint.height }) == SnapshotId::GENESIS;
-        let starts = (is_useful || !state.is_intact()) && is_newer && !is_genesis;
-        if starts {
-            tracing::info!(tier = ?A::TIER, height = %checkpoint.height, "downloading a snapshot");
-            self.download = Some(Download::new(checkpoint));
+        let is_useful =
+            self.policy.prefers_snapshot(now, state, tip, has_next_block) || !state.is_intact();
+        let checkpoint = tip.checkpoints.published.filter(|checkpoint| {
+            is_useful
+                && checkpoint.height <= tip.height
+                && Self::is_installable(state, checkpoint)
+                && self.download.as_ref().is_none_or(|it| it.is_replaced_by(now, checkpoint))
+        });
+        checkpoint.inspect(|it| self.download = Some(Download::new::<A>(now, *it))).is_some()
+    }
+
+    /// Returns the height of a snapshot that no peer supplies.
+    fn find_stalled_download_height(&self) -> Option<BlockHeight> {
+        self.download.as_ref().filter(|it| it.is_stalled()).map(|it| it.get_checkpoint().height)
+    }
+
+    /// The block of a checkpoint names the previous one, which the peers that did not store the later
+    /// snapshot still hold.
+    fn download_previous_snapshot(
+        &mut self,
+        now: MonotonicTime,
+        state: &ChainState,
+        block: &Block,
+    ) {
+        let header = block.get_header();
+        if self.find_stalled_download_height() == Some(header.height)
+            && let Some(previous) = header.checkpoints.published
+            && previous.height < header.height
+            && Self::is_installable(state, &previous)
+        {
+            self.download = self.download.take().map(|it| it.fall_back::<A>(now, previous));
         }
-        starts
     }
 }

@@ -73,7 +73,8 @@ pub(crate) struct OrderLogApplication {
     is_settlement_ready: bool,
     /// Of the last committed blocks, oldest first.
     recent_timestamps: VecDeque<Timestamp>,
-    last_unverified_digest: Digest,
+    /// The settlement block that was last sent for verification, and the view that proposed it.
+    last_unverified: (Digest, View),
     last_speculated_digest: Digest,
     first_build_attempt: Option<((Epoch, View), MonotonicTime)>,
 }
@@ -112,7 +113,7 @@ impl OrderLogApplication {
             settlement_tip: (BlockHeight(0), Timestamp(0)),
             is_settlement_ready: false,
             recent_timestamps: VecDeque::new(),
-            last_unverified_digest: Digest::ZERO,
+            last_unverified: (Digest::ZERO, View(0)),
             last_speculated_digest: Digest::ZERO,
             first_build_attempt: None,
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bexley_types::{
     Block, BlockContent, BlockHeader, BlockHeight, LogPayload, MAX_PAYLOADS_PER_BLOCK,
-    OrderLogContent, Payload, SECOND_US, SettlementBlock, Timestamp,
+    OrderLogContent, Payload, SECOND_US, SettlementBlock, Timestamp, View,
 };
 
 use super::{OrderLogApplication, OrderLogEvent};
@@ -227,7 +227,12 @@ impl OrderLogApplication {
                 state => is_pending |= state != CheckState::Valid,
             }
         }
-        match self.verify_settlement_payloads(context, parent_height, &settlement_blocks) {
+        match self.verify_settlement_payloads(
+            context,
+            header.view,
+            parent_height,
+            &settlement_blocks,
+        ) {
             Verdict::Valid if is_pending => Verdict::Pending,
             verdict => verdict,
         }
@@ -236,6 +241,7 @@ impl OrderLogApplication {
     fn verify_settlement_payloads(
         &mut self,
         context: &Context<'_>,
+        view: View,
         parent_height: BlockHeight,
         blocks: &[&Arc<SettlementBlock>],
     ) -> Verdict {
@@ -256,7 +262,9 @@ impl OrderLogApplication {
                     ));
                 }
                 None => {
-                    if std::mem::replace(&mut self.last_unverified_digest, digest) != digest {
+                    if std::mem::replace(&mut self.last_unverified, (digest, view))
+                        != (digest, view)
+                    {
                         self.events
                             .push_back(OrderLogEvent::SettlementBlockProposed(Arc::clone(block)));
                     }

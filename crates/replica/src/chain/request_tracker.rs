@@ -1,0 +1,90 @@
+//! One request for blocks at a time, whose response also counts after the timeout.
+
+use std::collections::VecDeque;
+
+use bexley_types::{MonotonicTime, SECOND_US};
+
+use crate::context::Context;
+
+const MAX_EXPIRED_COUNT: usize = 16;
+const MAX_TIMEOUT_US: u64 = 8 * SECOND_US;
+/// The latency of a shorter response says nothing about the link's bandwidth.
+const MIN_MEASURED_BYTES: usize = 256 << 10;
+
+pub(super) struct RequestTracker<R> {
+    /// Each request has the time at which it was sent.
+    pending: Option<(R, MonotonicTime)>,
+    expired: VecDeque<(R, MonotonicTime)>,
+    /// Follows the last large response, so that requests do not queue up on a slow link.
+    measured_timeout_us: u64,
+}
+
+impl<R> Default for RequestTracker<R> {
+    fn default() -> Self {
+        Self { pending: None, expired: VecDeque::new(), measured_timeout_us: 0 }
+    }
+}
+
+impl<R: Clone> RequestTracker<R> {
+    pub fn is_pending(&self) -> bool {
+        self.pending.is_some()
+    }
+
+    pub fn record_request(&mut self, now: MonotonicTime, request: R) {
+        self.pending = Some((request, now));
+    }
+
+    pub fn cancel_request(&mut self, is_cancelled: impl FnOnce(&R) -> bool) {
+        self.pending.take_if(|(request, _)| is_cancelled(request));
+    }
+
+    /// Returns the pending request if it has timed out.
+    pub fn expire_request(&mut self, context: &mut Context<'_>, min_timeout_us: u64) -> Option<R> {
+        let timeout_us = self.measured_timeout_us.max(min_timeout_us);
+        let expired = self.pending.take_if(|(_, at)| context.is_due(at.add_us(timeout_us)))?;
+        self.measured_timeout_us = 0;
+        self.expired.drain(..self.expired.len().saturating_sub(MAX_EXPIRED_COUNT - 1));
+        self.expired.push_back(expired.clone());
+        Some(expired.0)
+    }
+
+    /// Returns the pending or expired request that `encoded_blocks` answers, and ends it.
+    pub fn take_request(
+        &mut self,
+        now: MonotonicTime,
+        encoded_blocks: &[Vec<u8>],
+        is_match: impl Fn(&R) -> bool,
+    ) -> Option<R> {
+        let (request, sent_at) = self
+            .pending
+            .take_if(|it| is_match(&it.0))
+            .or_else(|| self.expired.remove(self.expired.iter().position(|it| is_match(&it.0))?))?;
+        if encoded_blocks.iter().map(Vec::len).sum::<usize>() >= MIN_MEASURED_BYTES {
+            self.measured_timeout_us = MAX_TIMEOUT_US.min(2 * now.get_us_since(sent_at));
+        }
+        Some(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::Fixture;
+
+    #[test]
+    fn accepts_a_late_response_once_and_then_waits_longer() {
+        let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
+        let blocks = [vec![0; MIN_MEASURED_BYTES]];
+        tracker.record_request(fixture.now, 1);
+        fixture.now = fixture.now.add_us(3 * SECOND_US);
+        assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(1));
+        tracker.record_request(fixture.now, 2);
+        for expected in [Some(1), None] {
+            assert_eq!(tracker.take_request(fixture.now, &blocks, |it| *it == 1), expected);
+        }
+        for expected in [None, Some(2)] {
+            fixture.now = fixture.now.add_us(3 * SECOND_US);
+            assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), expected);
+        }
+    }
+}

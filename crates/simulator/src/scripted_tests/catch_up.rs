@@ -1,0 +1,174 @@
+//! A node that is behind recovers from whatever its peers still hold, also while its chain is halted.
+
+use bexley_types::{BlockHeight, SECOND_US, SnapshotId, Store, Tier};
+
+use super::{ARCHIVE, FIRST_SET, run_script, run_sized_script};
+use crate::{cluster::NodeId, simulation::Simulation};
+
+const TIER: Tier = Tier::Settlement;
+
+impl Simulation {
+    fn get_ledger_height(&self) -> BlockHeight {
+        self.checkers.chains.get_tip(TIER).height
+    }
+
+    fn store_every_snapshot(&mut self) {
+        let config = &mut self.scenario.replica;
+        (config.settlement.snapshot_stride, config.order_log.snapshot_stride) = (1, 1);
+    }
+
+    /// Waits until `node` has pruned every settlement block that is final now.
+    fn wait_for_ledger_pruning(&mut self, node: NodeId) {
+        self.advance_time(SECOND_US);
+        let height = self.get_ledger_height();
+        self.advance_time(SECOND_US);
+        self.wait_until(|it| !it.has_block(node, TIER, height));
+    }
+
+    /// Waits until `node` has committed a block of `tier` that is not final yet.
+    #[track_caller]
+    fn wait_for_new_block(&mut self, node: NodeId, tier: Tier) {
+        let height = BlockHeight(self.checkers.chains.get_tip(tier).height.0 + 3);
+        self.wait_until(|it| {
+            it.nodes[node].disk.list_block_ranges(tier).last().is_some_and(|run| run.end > height)
+        });
+    }
+
+    /// Removes the snapshot that the settlement tip publishes from every disk.
+    fn delete_published_snapshot(&mut self) {
+        let height = self.checkers.chains.get_tip(TIER).checkpoints.published.unwrap().height;
+        self.nodes.iter().for_each(|it| it.disk.delete_snapshot(SnapshotId { tier: TIER, height }));
+    }
+}
+
+#[test]
+fn a_lagging_archive_takes_a_snapshot_if_no_peer_has_its_next_block() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(1);
+        simulation.wait_for_ledger_pruning(2);
+        simulation.wait_for_ledger_pruning(3);
+        simulation.retire_node(0);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.archives.insert(TIER, vec![0, 1]);
+        simulation.deploy_node(1);
+        simulation.wait_for_new_block(1, TIER);
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn an_order_log_archive_skips_a_book_start_that_no_peer_has() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(ARCHIVE);
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        (1..4).for_each(|node| simulation.wait_for_ledger_pruning(node));
+        simulation.retire_node(0);
+        simulation.deploy_node(ARCHIVE);
+        simulation.wait_for_new_block(ARCHIVE, Tier::OrderLog);
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn a_halted_chain_resumes_by_replay_if_no_peer_has_the_published_snapshot() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(TIER, vec![0, 1]);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(3);
+        simulation.advance_time(100 * SECOND_US);
+        simulation.retire_node(2);
+        simulation.advance_time(5 * SECOND_US);
+        for node in 0..2 {
+            let disk = &simulation.nodes[node].disk;
+            for height in disk.list_snapshots(TIER) {
+                disk.delete_snapshot(SnapshotId { tier: TIER, height });
+            }
+        }
+        simulation.deploy_node(3);
+        simulation.wait_for_new_block(3, TIER);
+        simulation.deploy_node(2);
+    });
+}
+
+#[test]
+fn a_halted_chain_resumes_from_an_earlier_snapshot_if_the_blocks_are_pruned_too() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(3);
+        simulation.wait_for_ledger_pruning(1);
+        simulation.wait_for_ledger_pruning(2);
+        // From now on, nodes 1 and 2 keep the snapshot that they hold, and store hardly any other.
+        let get_published =
+            |it: &Simulation| it.checkers.chains.get_tip(TIER).checkpoints.published;
+        simulation.scenario.replica.settlement.snapshot_stride = 1 << 20;
+        simulation.restart_nodes(&[1, 2]);
+        for _ in 0..2 {
+            let published = get_published(simulation);
+            simulation.wait_until(|it| get_published(it) != published);
+        }
+        simulation.retire_node(0);
+        simulation.advance_time(5 * SECOND_US);
+        simulation.delete_published_snapshot();
+        simulation.store_every_snapshot();
+        simulation.deploy_node(3);
+        simulation.wait_for_new_block(3, TIER);
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn a_download_that_outlasts_its_timeouts_and_several_checkpoints_ends() {
+    run_sized_script((7, 4), false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(6);
+        simulation.advance_time(100 * SECOND_US);
+        simulation.nodes[6].chunk_delay_us = Some(4 * SECOND_US);
+        let download_count = simulation.coverage.get_count("replica.state_sync");
+        simulation.deploy_node(6);
+        simulation.wait_for_new_block(6, TIER);
+        assert_eq!(simulation.coverage.get_count("replica.state_sync"), download_count + 1);
+    });
+}
+
+/// Two matchers return with a ledger snapshot that is newer than the order log's ledger.
+fn check_order_log_resumes_without_settlement_archive(restarts_holders: bool) {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        let until_us = simulation.get_now_us() + 101 * SECOND_US;
+        FIRST_SET[..2].iter().for_each(|node| simulation.crash_node(*node, false, until_us));
+        simulation.advance_time(100 * SECOND_US);
+        simulation.retire_node(0);
+        if restarts_holders {
+            simulation.restart_nodes(&FIRST_SET[2..]);
+        }
+        let height = simulation.get_ledger_height();
+        simulation.wait_until(|it| {
+            let content = it.checkers.chains.get_tip(Tier::OrderLog).as_order_log();
+            content.is_some_and(|content| content.settlement_height > height)
+        });
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn matchers_accept_proposed_settlement_blocks_that_their_state_sync_skipped() {
+    check_order_log_resumes_without_settlement_archive(false);
+}
+
+#[test]
+fn matchers_keep_and_read_the_settlement_blocks_that_their_log_lacks() {
+    check_order_log_resumes_without_settlement_archive(true);
+}
