@@ -36,6 +36,7 @@ use bexley_types::{
 };
 pub(crate) use checkpoints::{SnapshotLoader, apply_checkpoint_suspension};
 
+pub(crate) use self::history::Holders;
 use self::{
     backlog::Backlog,
     checkpoints::{Checkpoints, SliceResult, SnapshotStride},
@@ -403,13 +404,14 @@ impl<A: Application> Chain<A> {
         self.synchronizer.request_history(context, &self.state, from_height, final_height);
     }
 
-    /// See `History::retain_unarchived_blocks`.
-    pub fn retain_unarchived_blocks(
-        &mut self,
-        context: &mut Context<'_>,
-        predecessors: &[NodeKey],
-    ) -> bool {
-        self.history.retain_unarchived_blocks(context, &self.state, predecessors)
+    /// See `History::set_holders`.
+    pub fn set_holders(&mut self, holders: Holders) {
+        self.history.set_holders(holders);
+    }
+
+    /// See `History::is_history_retained`.
+    pub fn is_history_retained(&self, context: &Context<'_>) -> bool {
+        self.history.is_history_retained(context, &self.state)
     }
 
     pub fn is_pruning_blocked(&self) -> bool {

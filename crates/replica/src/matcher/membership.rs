@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{
     MatcherMessage,
+    chain::Holders,
     context::Context,
     role::create_status,
     vote_log_proof::{LogProof, VoteLogProof},
@@ -80,13 +81,17 @@ impl Membership {
     }
 
     /// Returns the set in which this node resends batches. After a forced closure the last set may be
-    /// gone, so the scheduled set delivers an earlier seal's backlog.
+    /// gone, so the scheduled and the earlier sets deliver an earlier seal's backlog.
     pub fn find_resending_committee(&self, chains: &Chains) -> Option<&Arc<Committee>> {
         let view = chains.ledger.get_last_epoch();
         let last = self.epochs.get(&view.matcher_set.epoch).filter(|epoch| epoch.signer.is_some());
         let scheduled = (self.schedule.as_ref())
             .filter(|it| it.has_complete_vote_log.is_some() && view.status != EpochStatus::Active);
-        last.map(|epoch| &epoch.committee).or(scheduled.map(|schedule| &schedule.committee))
+        let earlier = (self.epochs.values())
+            .rfind(|epoch| epoch.signer.is_some() && view.status != EpochStatus::Active);
+        (last.map(|epoch| &epoch.committee))
+            .or(scheduled.map(|schedule| &schedule.committee))
+            .or(earlier.map(|epoch| &epoch.committee))
     }
 
     /// `sender` is a member of a recent or scheduled set.
@@ -276,8 +281,13 @@ impl Membership {
             let is_marked = schedule.has_complete_vote_log?;
             Some(is_marked || self.vote_log_proof.covers_epoch(context, schedule.set.epoch))
         });
-        let predecessors = if can_vote.is_some() { &self.last_set_keys[..] } else { &[] };
-        chains.order_log.retain_unarchived_blocks(context, predecessors) && can_vote == Some(true)
+        let peers = self.last_set_keys.clone();
+        chains.order_log.set_holders(match can_vote {
+            Some(_) => Holders::Predecessors(peers),
+            None if peers.contains(&context.environment.node_key) => Holders::Members(peers),
+            None => Holders::None,
+        });
+        can_vote == Some(true) && chains.order_log.is_history_retained(context)
     }
 
     fn poll_handover(

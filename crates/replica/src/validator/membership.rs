@@ -11,6 +11,7 @@ use rand::Rng;
 
 use crate::{
     ChainMessage, EpochKey, JobPriority, Output, PeerMessage, Record,
+    chain::Holders,
     completion::ValidatorCompletion,
     context::Context,
     settlement::{SettlementApplication, SettlementChain},
@@ -19,6 +20,7 @@ use crate::{
 
 /// The operator may create a key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
+const MAX_REMOVED_HOLDER_COUNT: usize = 8;
 const MIN_REPORT_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 /// Spreads the reports of a large set over several blocks.
 const REPORT_INTERVAL_US_PER_MEMBER: u64 = 4 * MILLISECOND_US;
@@ -155,7 +157,7 @@ impl Membership {
         chain: &mut SettlementChain,
         ledger: &SettlementApplication,
     ) -> Option<Transaction> {
-        let holds_history = retain_unarchived_blocks(context, chain, ledger);
+        chain.set_holders(self.list_holders(context, ledger));
         let (schedule, committee) = ledger.get_tracker().get_schedule()?;
         let (node_key, epoch) = (context.environment.node_key, committee.get_epoch());
         let governance_nonce = schedule.governance_nonce;
@@ -169,8 +171,8 @@ impl Membership {
         let registry = ledger.get_view().finalized.get_validators();
         if candidacy.is_set_valid != Some(true)
             || context.environment.synced_record_count < own.record_count
-            || !(chain.is_ready() && holds_history)
             || registry.find_vote_log_nonce(epoch, &node_key).is_some()
+            || !(chain.is_ready() && chain.is_history_retained(context))
             || !context
                 .take_interval(&mut candidacy.next_report_at, compute_report_interval_us(committee))
         {
@@ -181,6 +183,22 @@ impl Membership {
         let message = report.create_signing_message(&context.environment.chain_id);
         let signature = context.environment.node_signer.sign_message(&message);
         Some(Transaction::Readiness { report, signature })
+    }
+
+    /// A change can complete without a joining member, so members retain blocks too. They ask only their
+    /// row and some of those that leave, because all of them search at once.
+    fn list_holders(&self, context: &Context<'_>, ledger: &SettlementApplication) -> Holders {
+        let (current, node_key) = (ledger.get_validators(), &context.environment.node_key);
+        let schedule = ledger.get_tracker().get_schedule();
+        if current.find_member(node_key).is_some() {
+            let removed = schedule.iter().flat_map(|(schedule, _)| &schedule.change.removed);
+            let peers = self.row.iter().chain(removed.take(MAX_REMOVED_HOLDER_COUNT));
+            Holders::Members(peers.copied().collect())
+        } else if schedule.is_some_and(|(_, next)| next.find_member(node_key).is_some()) {
+            Holders::Predecessors(current.iter_node_keys().collect())
+        } else {
+            Holders::None
+        }
     }
 
     /// Opens the links of the next epoch, logs a nonce for it, and starts to check its new keys.
@@ -230,21 +248,6 @@ impl Membership {
             it.is_set_valid = Some(is_valid);
         }
     }
-}
-
-/// A joining member fetches the blocks that the archives lack, which would otherwise be lost with the
-/// members that leave. Returns whether this node lacks none of them.
-fn retain_unarchived_blocks(
-    context: &mut Context<'_>,
-    chain: &mut SettlementChain,
-    ledger: &SettlementApplication,
-) -> bool {
-    let (current, node_key) = (ledger.get_validators(), &context.environment.node_key);
-    let is_joining = ledger.get_tracker().get_schedule().is_some_and(|(_, next)| {
-        next.find_member(node_key).is_some() && current.find_member(node_key).is_none()
-    });
-    let predecessors: Vec<_> = current.iter_node_keys().take_while(|_| is_joining).collect();
-    chain.retain_unarchived_blocks(context, &predecessors) || !is_joining
 }
 
 fn compute_report_interval_us(committee: &Committee) -> u64 {

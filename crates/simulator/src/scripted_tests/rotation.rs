@@ -168,6 +168,26 @@ fn the_old_set_keeps_its_sealed_backlog_through_a_power_loss() {
     });
 }
 
+/// The old set learns of the closure before it can send anything, and no later set has its log.
+#[test]
+fn the_old_set_delivers_its_sealed_backlog_after_its_successor_is_closed() {
+    run_script(false, |simulation| {
+        simulation.retire_node(ARCHIVE);
+        let second_set = simulation.rotate_with_backlog();
+        simulation.destroy_nodes(&second_set);
+        simulation.close_active_epoch();
+        simulation.advance_time(2 * SECOND_US);
+        simulation.conditions.receipts_held_until_us = 0;
+        let sequence = simulation.checkers.ledger.get_replay_position().next_batch_sequence;
+        simulation.wait_until(|it| {
+            it.checkers.ledger.get_replay_position().next_batch_sequence > sequence
+        });
+        simulation.deploy_node(ARCHIVE);
+        let third_set = simulation.add_matchers();
+        simulation.activate_members(&third_set);
+    });
+}
+
 #[test]
 fn the_operator_closes_a_sealed_epoch_whose_backlog_is_destroyed() {
     run_script(false, |simulation| {

@@ -76,6 +76,30 @@ fn a_validator_whose_peers_retired_during_its_pause_catches_up_from_the_archives
     });
 }
 
+/// The members that stay complete each change, so none waits for its joining member.
+#[test]
+fn replacing_one_validator_at_a_time_keeps_the_blocks_that_a_stopped_archive_lacks() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.replace_members(&[0]);
+        simulation.wait_until(|it| it.list_block_holders(Tier::Settlement, BlockHeight(1)) == [0]);
+        simulation.retire_node(0);
+        simulation.advance_time(SECOND_US);
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        let old_members = [1, 2, 3, simulation.nodes.len() - 1];
+        simulation.advance_time(40 * SECOND_US);
+        for node in old_members {
+            simulation.replace_members(&[node]);
+            simulation.destroy_nodes(&[node]);
+        }
+        simulation.retire_node(0);
+        let holders = simulation.list_block_holders(Tier::Settlement, height);
+        assert!(holders.iter().any(|node| *node > old_members[3]), "{holders:?}");
+        simulation.deploy_node(0);
+    });
+}
+
 /// The archive knows the second set only as scheduled, and the third set knows only the first.
 #[test]
 fn an_archive_asks_the_scheduled_validators_once_its_own_set_is_gone() {

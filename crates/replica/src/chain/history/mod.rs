@@ -3,6 +3,7 @@
 mod ancestors;
 mod pruning;
 mod repair;
+mod retention;
 mod scrub;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use bexley_types::{
 };
 use rangemap::RangeSet;
 
+pub(crate) use self::retention::Holders;
 use self::{
     ancestors::decode_header,
     pruning::Pruner,
@@ -136,35 +138,27 @@ impl<A: Application> History<A> {
         self.scrubber.confirm_heights(context, heights, held_end)
     }
 
-    /// Returns whether every block of this generation is stored here or by the archives. If not,
-    /// it starts to fetch them from `predecessors`, until it is called without any.
-    pub fn retain_unarchived_blocks(
-        &mut self,
-        context: &mut Context<'_>,
-        state: &ChainState,
-        predecessors: &[NodeKey],
-    ) -> bool {
-        self.repairer.set_predecessors(predecessors);
-        if predecessors.is_empty() {
-            return false;
+    /// The repairer fetches the blocks that the archives lack from `holders`.
+    pub fn set_holders(&mut self, holders: Holders) {
+        if self.repairer.retention.set_holders(holders) {
+            self.repairer.reset_backoff();
         }
-        let archived_end = self.pruner.get_archived_end();
-        let inputs = RepairInputs { state, scrubber: &self.scrubber, archived_end };
+    }
+
+    /// Returns whether every block of this generation is stored here, by the archives, or by no holder.
+    pub fn is_history_retained(&self, context: &Context<'_>, state: &ChainState) -> bool {
+        let inputs = RepairInputs { state, scrubber: &self.scrubber, pruner: &self.pruner };
         let held = self.list_held_heights(context);
-        let Some(unarchived) = self.repairer.find_unarchived_heights(inputs, &held) else {
-            return true;
-        };
-        if let Some(heights) = self.repairer.take_due_confirmation(context, unarchived.end) {
-            self.pruner.request_confirmation::<A>(context, state, heights);
-        }
-        false
+        self.repairer.retention.find_unarchived_heights(inputs, &held).is_none()
     }
 
     /// It precedes the commits of a poll, so that the store has every committed block.
     pub fn poll_repair(&mut self, context: &mut Context<'_>, state: &ChainState) {
-        let archived_end = self.pruner.get_archived_end();
-        let inputs = RepairInputs { state, scrubber: &self.scrubber, archived_end };
+        let inputs = RepairInputs { state, scrubber: &self.scrubber, pruner: &self.pruner };
         self.repairer.poll::<A>(context, inputs);
+        if let Some(heights) = self.repairer.retention.take_due_confirmation(context) {
+            self.pruner.request_confirmation::<A>(context, state, heights);
+        }
     }
 
     /// Prunes and scrubs.

@@ -1,12 +1,14 @@
 //! Deletes the blocks that are no longer needed.
 //!
 //! A block is pruned only below a published snapshot that this node holds, and only if
-//! `required_archive_count` archives report that very height as durable. Each run of consecutive
+//! `required_archive_count` archives have recently reported that very height as
+//! durable. Each run of consecutive
 //! blocks is confirmed and pruned by itself, so a run that no archive holds stays and blocks no other.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{BlockHeight, MonotonicTime, NodeKey, SECOND_US};
+use rangemap::RangeSet;
 
 use crate::{
     ChainMessage, Output,
@@ -15,6 +17,8 @@ use crate::{
 };
 
 const MAX_PRUNING_INTERVAL_US: u64 = 5 * SECOND_US;
+/// An archive may lose its disk after a report. Each round asks every archive again.
+const MAX_REPORT_AGE_US: u64 = 5 * SECOND_US;
 /// Pruning counts as blocked after this many rounds that leave a prunable block.
 const BLOCKED_ROUND_COUNT: u32 = 6;
 /// The newest runs, for which one round asks the archives.
@@ -25,11 +29,22 @@ pub(super) struct Pruner {
     next_round_at: MonotonicTime,
     /// Blocks below this height are covered by a published local snapshot.
     snapshot_end: BlockHeight,
-    /// Each archive's report, by the `first_height` of an open query.
-    durable_ends: BTreeMap<BlockHeight, BTreeMap<NodeKey, BlockHeight>>,
+    /// Each archive's report and its arrival time, by the `first_height` of an open query.
+    durable_ends: BTreeMap<BlockHeight, BTreeMap<NodeKey, (BlockHeight, MonotonicTime)>>,
+    /// What this process has pruned.
+    pruned: RangeSet<BlockHeight>,
     /// Enough archives have confirmed the block before this height.
     archived_end: BlockHeight,
     unconfirmed_round_count: u32,
+}
+
+/// Returns the highest height that `required_archive_count` of the archives' `ends` reach.
+pub(super) fn find_confirmed_end(
+    state: &ChainState,
+    mut ends: Vec<BlockHeight>,
+) -> Option<BlockHeight> {
+    ends.sort_unstable_by(|left, right| right.cmp(left));
+    ends.get(state.config.required_archive_count.max(1) - 1).copied()
 }
 
 impl Pruner {
@@ -39,6 +54,10 @@ impl Pruner {
 
     pub fn get_archived_end(&self) -> BlockHeight {
         self.archived_end
+    }
+
+    pub fn get_pruned_heights(&self) -> &RangeSet<BlockHeight> {
+        &self.pruned
     }
 
     /// Returns whether a round is due, and if so schedules the next.
@@ -94,12 +113,14 @@ impl Pruner {
         let archives = state.list_archive_keys();
         let reports = self.durable_ends.get_mut(&heights.start);
         let Some(reports) = reports.filter(|_| archives.contains(&archive)) else { return };
-        reports.insert(archive, heights.end);
-        reports.retain(|reporter, _| archives.contains(reporter));
-        let mut ends: Vec<_> = reports.values().copied().collect();
-        ends.sort_unstable_by(|left, right| right.cmp(left));
-        let required_count = state.config.required_archive_count.max(1);
-        let Some(&confirmed_end) = ends.get(required_count - 1).filter(|end| **end > heights.start)
+        reports.insert(archive, (heights.end, context.now));
+        reports.retain(|reporter, (_, received_at)| {
+            archives.contains(reporter)
+                && context.now.get_us_since(*received_at) <= MAX_REPORT_AGE_US
+        });
+        let ends = reports.values().map(|(end, _)| *end).collect();
+        let Some(confirmed_end) =
+            find_confirmed_end(state, ends).filter(|end| *end > heights.start)
         else {
             return;
         };
@@ -111,6 +132,7 @@ impl Pruner {
                 self.unconfirmed_round_count = 0;
             }
             let heights = heights.start..end_height;
+            self.pruned.insert(heights.clone());
             context.outputs.push(Output::PruneBlocks { tier: A::TIER, heights });
         }
     }

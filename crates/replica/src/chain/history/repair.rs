@@ -1,24 +1,24 @@
 //! Fetches missing blocks below the committed height, newest first, and inserts them in the store.
 //!
-//! An archive needs every block, and never stops asking. A scheduled matcher needs the blocks that
-//! the archives have not confirmed, so that they outlive the set that it replaces.
+//! An archive needs every block, and never stops asking. A member needs those that `Retention` names.
 //!
 //! A round asks the peers which heights they store, and then fetches from one at a time. A peer
 //! that fails a request is not asked again in that round.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeSet, ops::Range};
 
 use bexley_types::{
     BlockHeight, MILLISECOND_US, MonotonicTime, NodeKey, SECOND_US, client_protocol::EpochStart,
-    compute_quorum_size,
 };
 use rand::seq::IndexedRandom;
 use rangemap::RangeSet;
 
-use super::{ancestors::AncestorVerifier, scrub::Scrubber};
+use super::{
+    ancestors::AncestorVerifier,
+    pruning::Pruner,
+    retention::{PeerHeights, Retention},
+    scrub::Scrubber,
+};
 use crate::{
     ChainMessage, JobPriority,
     chain::{Application, ChainCompletion, request_tracker::RequestTracker, state::ChainState},
@@ -37,21 +37,14 @@ pub(super) struct Repairer {
     /// The peers of the last query that have not answered.
     queried_peers: BTreeSet<NodeKey>,
     /// The answers to the last query, without the peers whose blocks did not arrive or verify.
-    peer_heights: BTreeMap<NodeKey, Vec<Range<BlockHeight>>>,
+    peer_heights: PeerHeights,
     /// Whether an answer or an insertion has arrived since the last search for a request.
     has_new_input: bool,
     requests: RequestTracker<(NodeKey, Range<BlockHeight>)>,
     is_inserting: bool,
     queried_at: MonotonicTime,
     backoff_exponent: u32,
-    /// The active set, while this node is scheduled to replace it.
-    predecessors: Vec<NodeKey>,
-    /// The block before this height is archived, by the answers of `predecessors`.
-    pruned_end: BlockHeight,
-    /// The archives are asked for the block before this height. It does not descend with the
-    /// fetched blocks, because an archive confirms an old block only at the second request.
-    confirmation_end: BlockHeight,
-    next_confirmation_at: MonotonicTime,
+    pub retention: Retention,
     /// The further nodes that an archive asks for missing blocks.
     history_peers: Vec<NodeKey>,
     /// Where each epoch of the order log starts, by the ledger.
@@ -63,8 +56,7 @@ pub(super) struct Repairer {
 pub(super) struct RepairInputs<'a> {
     pub state: &'a ChainState,
     pub scrubber: &'a Scrubber,
-    /// Enough archives have confirmed the block before this height.
-    pub archived_end: BlockHeight,
+    pub pruner: &'a Pruner,
 }
 
 pub(crate) struct BlocksInserted {
@@ -89,50 +81,6 @@ impl Repairer {
         }
     }
 
-    /// An honest member of any quorum has stored the block at `height`. If each member is an archive
-    /// or no longer has the block, it is archived.
-    fn is_archived(&self, height: BlockHeight, archives: &[NodeKey]) -> bool {
-        let members = self.predecessors.iter().filter(|peer| {
-            self.peer_heights.get(peer).is_some_and(|runs| {
-                archives.contains(peer) || !runs.iter().any(|run| run.contains(&height))
-            })
-        });
-        members.count() >= compute_quorum_size(self.predecessors.len())
-    }
-
-    /// Until it is called without any, fetches the blocks that the archives lack from `predecessors`.
-    pub fn set_predecessors(&mut self, predecessors: &[NodeKey]) {
-        if self.predecessors != predecessors {
-            (self.predecessors, self.pruned_end) = (predecessors.to_vec(), BlockHeight(0));
-        }
-    }
-
-    /// Returns the heights to ask the archives for, if that is due. `unarchived_end` is the end of
-    /// the result of `find_unarchived_heights`.
-    pub fn take_due_confirmation(
-        &mut self,
-        context: &mut Context<'_>,
-        unarchived_end: BlockHeight,
-    ) -> Option<Range<BlockHeight>> {
-        context.take_interval(&mut self.next_confirmation_at, MIN_QUERY_INTERVAL_US).then(|| {
-            self.confirmation_end = self.confirmation_end.max(unarchived_end);
-            BlockHeight(self.confirmation_end.0 - 1)..self.confirmation_end
-        })
-    }
-
-    /// Returns the heights below this node's newest run of blocks, unless they are archived.
-    pub fn find_unarchived_heights(
-        &self,
-        inputs: RepairInputs<'_>,
-        held: &RangeSet<BlockHeight>,
-    ) -> Option<Range<BlockHeight>> {
-        let height = inputs.state.get_height();
-        let held_start = held.get(&height).map_or(height.next(), |run| run.start);
-        let archived_end = inputs.archived_end.max(self.pruned_end);
-        let heights = archived_end.max(height.round_down_to_anchor().next())..held_start;
-        (!heights.is_empty() && !self.predecessors.is_empty()).then_some(heights)
-    }
-
     fn list_missing_heights(
         &self,
         inputs: RepairInputs<'_>,
@@ -140,9 +88,10 @@ impl Repairer {
     ) -> Vec<Range<BlockHeight>> {
         let required = match inputs.state.config.is_archive {
             true => Some(BlockHeight(1)..inputs.state.get_height().next()),
-            false => self.find_unarchived_heights(inputs, held),
+            false => self.retention.find_unarchived_heights(inputs, held),
         };
-        required.iter().flat_map(|heights| held.gaps(heights)).collect()
+        let covered = held | inputs.pruner.get_pruned_heights();
+        required.iter().flat_map(|heights| covered.gaps(heights)).collect()
     }
 
     pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, inputs: RepairInputs<'_>) {
@@ -150,18 +99,21 @@ impl Repairer {
             self.peer_heights.remove(&peer);
             self.has_new_input = true;
         }
-        let is_successor = !self.predecessors.is_empty();
-        if !(inputs.state.config.is_archive || is_successor)
+        if !(inputs.state.config.is_archive || self.retention.has_holders())
             || self.requests.is_pending()
             || self.is_inserting
         {
             return;
         }
-        let exponent = if is_successor { 0 } else { self.backoff_exponent };
+        let exponent = if self.retention.is_searching() { 0 } else { self.backoff_exponent };
+        let query_at = self.queried_at.add_us(MIN_QUERY_INTERVAL_US << exponent);
+        // A member without a gap needs no timer, because only a new block can cause one.
+        let needs_timer = inputs.state.config.is_archive || self.retention.is_searching();
         let is_query_due =
-            context.is_due(self.queried_at.add_us(MIN_QUERY_INTERVAL_US << exponent));
+            if needs_timer { context.is_due(query_at) } else { context.now >= query_at };
         if std::mem::take(&mut self.has_new_input) || is_query_due {
             let held = inputs.scrubber.list_held_heights(context);
+            self.retention.skip_archived_heights(inputs.state, inputs.pruner, &self.peer_heights);
             let gaps = self.list_missing_heights(inputs, &held);
             if !self.request_blocks::<A>(context, inputs.state, &gaps) && is_query_due {
                 self.query_peers::<A>(context, inputs, &held, !gaps.is_empty());
@@ -176,14 +128,18 @@ impl Repairer {
         held: &RangeSet<BlockHeight>,
         has_gap: bool,
     ) {
-        if let Some(Range { end, .. }) = self.find_unarchived_heights(inputs, held)
-            && self.is_archived(BlockHeight(end.0 - 1), &inputs.state.list_archive_keys())
-        {
-            self.pruned_end = end;
-        }
         let mut peers = BTreeSet::new();
-        if has_gap {
-            peers.extend(&self.predecessors);
+        if let Some(heights) = self.retention.find_unarchived_heights(inputs, held) {
+            self.retention.skip_unavailable_heights(
+                context,
+                inputs.state,
+                heights,
+                &self.peer_heights,
+            );
+            peers.extend(self.retention.list_due_holders(context.now));
+            peers.extend(inputs.state.list_archive_keys());
+        } else {
+            self.retention.stop_search();
         }
         if has_gap && inputs.state.config.is_archive {
             let rng = &mut context.environment.rng;
@@ -199,7 +155,9 @@ impl Repairer {
         self.queried_at = context.now;
         self.backoff_exponent =
             if has_gap { MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1) } else { 2 };
-        context.schedule_poll(context.now.add_us(MIN_QUERY_INTERVAL_US));
+        if inputs.state.config.is_archive || self.retention.is_searching() {
+            context.schedule_poll(context.now.add_us(MIN_QUERY_INTERVAL_US));
+        }
     }
 
     /// Returns whether a peer claims blocks of `gaps` that this node can verify. Blocks whose
@@ -283,6 +241,7 @@ impl Repairer {
         }
         context.increment_counter("inserted_blocks_total", heights.end.0 - heights.start.0);
         self.reset_backoff();
+        self.retention.record_insertion(context.now);
         Some(heights)
     }
 }

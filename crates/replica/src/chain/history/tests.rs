@@ -1,6 +1,8 @@
-use bexley_types::{Block, BlockHeader, BlockHeight, Ed25519PublicKey};
+use bexley_types::{Block, BlockHeader, BlockHeight, Ed25519PublicKey, SECOND_US, Tier};
 
-use super::pruning::Pruner;
+use super::{
+    Holders, pruning::Pruner, repair::RepairInputs, retention::Retention, scrub::Scrubber,
+};
 use crate::{
     ChainConfig, Output, PeerAddress,
     chain::{
@@ -11,18 +13,19 @@ use crate::{
     tests::{Fixture, START},
 };
 
-/// Returns after how many confirmations a node prunes, when every listed archive sends one.
-fn count_confirmations_until_pruning(
+fn create_archive(byte: u8) -> PeerAddress {
+    PeerAddress { node_key: Ed25519PublicKey([byte; 32]), address: "archive:1".into() }
+}
+
+fn create_state(
+    fixture: &Fixture,
     listed_count: u8,
     required_archive_count: usize,
     ledger_archives: &[u8],
-) -> Option<u8> {
-    let mut fixture = Fixture::new();
-    let create_archive =
-        |byte| PeerAddress { node_key: Ed25519PublicKey([byte; 32]), address: "archive:1".into() };
+) -> ChainState {
     let archives = (1..=listed_count).map(create_archive).collect();
     let config = ChainConfig { archives, required_archive_count, ..ChainConfig::for_settlement() };
-    let state = ChainState {
+    ChainState {
         pace: Pacer::default().compute_pace(&config),
         config,
         committed: Block::from_header(BlockHeader::from_genesis(&fixture.genesis.header)),
@@ -35,13 +38,25 @@ fn count_confirmations_until_pruning(
             .iter()
             .map(|byte| create_archive(*byte).node_key)
             .collect(),
-    };
+    }
+}
+
+/// Returns after how many confirmations a node prunes, when every listed archive sends one.
+fn count_confirmations_until_pruning(
+    listed_count: u8,
+    required_archive_count: usize,
+    ledger_archives: &[u8],
+    interval_us: u64,
+) -> Option<u8> {
+    let mut fixture = Fixture::new();
+    let state = create_state(&fixture, listed_count, required_archive_count, ledger_archives);
     let (mut pruner, heights) = (Pruner::default(), BlockHeight(1)..BlockHeight(10));
     let context = &mut fixture.create_context();
     pruner.run_round::<Settlement>(context, &state, Some(heights.end));
     pruner.request_confirmation::<Settlement>(context, &state, heights.clone());
     (1..=listed_count).find(|byte| {
         let archive = create_archive(*byte).node_key;
+        context.now = context.now.add_us(interval_us);
         pruner.handle_durable_heights::<Settlement>(context, &state, archive, heights.clone());
         context.outputs.iter().any(|output| matches!(output, Output::PruneBlocks { .. }))
     })
@@ -49,18 +64,46 @@ fn count_confirmations_until_pruning(
 
 #[test]
 fn never_prunes_with_fewer_archives_listed_than_required() {
-    assert_eq!(count_confirmations_until_pruning(1, 3, &[]), None);
-    assert_eq!(count_confirmations_until_pruning(2, 3, &[]), None);
+    assert_eq!(count_confirmations_until_pruning(1, 3, &[], 0), None);
+    assert_eq!(count_confirmations_until_pruning(2, 3, &[], 0), None);
 }
 
 #[test]
 fn prunes_once_the_required_archives_have_confirmed() {
-    assert_eq!(count_confirmations_until_pruning(7, 3, &[]), Some(3));
-    assert_eq!(count_confirmations_until_pruning(1, 1, &[]), Some(1));
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[], 0), Some(3));
+    assert_eq!(count_confirmations_until_pruning(1, 1, &[], 0), Some(1));
 }
 
 #[test]
 fn counts_only_the_archives_on_the_ledger_once_it_lists_any() {
-    assert_eq!(count_confirmations_until_pruning(7, 3, &[2, 5, 6, 7]), Some(6));
-    assert_eq!(count_confirmations_until_pruning(7, 3, &[1, 2, 8]), None);
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[2, 5, 6, 7], 0), Some(6));
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[1, 2, 8], 0), None);
+}
+
+#[test]
+fn counts_only_recent_confirmations() {
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[], 2 * SECOND_US), Some(3));
+    assert_eq!(count_confirmations_until_pruning(7, 3, &[], 10 * SECOND_US), None);
+}
+
+#[test]
+fn a_successor_fetches_the_blocks_below_those_that_the_archives_confirm() {
+    let mut fixture = Fixture::new();
+    let mut state = create_state(&fixture, 1, 1, &[]);
+    state.committed =
+        Block::from_header(BlockHeader { height: BlockHeight(99), ..state.get_header().clone() });
+    let (archive, last_heights) = (create_archive(1).node_key, BlockHeight(99)..BlockHeight(100));
+    let (context, mut pruner) = (&mut fixture.create_context(), Pruner::default());
+    pruner.request_confirmation::<Settlement>(context, &state, last_heights.clone());
+    pruner.handle_durable_heights::<Settlement>(context, &state, archive, last_heights);
+    let scrubber = &Scrubber::new(&*context.environment.store, Tier::Settlement);
+    let inputs = RepairInputs { state: &state, scrubber, pruner: &pruner };
+    for (runs, expected) in [(&[(1, 40), (60, 100)][..], Some(40)), (&[(1, 100)], None)] {
+        let runs = runs.iter().map(|(start, end)| BlockHeight(*start)..BlockHeight(*end)).collect();
+        let mut retention = Retention::default();
+        retention.set_holders(Holders::Predecessors(vec![Ed25519PublicKey([9; 32])]));
+        retention.skip_archived_heights(&state, &pruner, &[(archive, runs)].into());
+        let heights = retention.find_unarchived_heights(inputs, &Default::default());
+        assert_eq!(heights.map(|heights| heights.start.0), expected);
+    }
 }

@@ -1,0 +1,16 @@
+# Replacing members during an archive outage lost final blocks
+
+- **Found by:** an independent model tester (operator), as joining-validator-skips-unarchived-blocks. A model's review found the
+  second case.
+- **Symptom:** After four validators were replaced one at a time, a settled fill's block was on no validator or archive. Also, a
+  successor took the archives' confirmation of one block for all older ones, although an archive fills its gaps newest first.
+- **Cause:** Only a joining member fetched the blocks that the archives lack, and only until its epoch started. The members that
+  stayed completed each change without it, and checked nothing.
+- **Fix:** Every member of either tier fetches those blocks, and a validator reports only once it has them. A member asks the
+  archives first, then its grid row and up to 8 of the members that leave, and gives up on silent peers after 5 s. Asking the
+  whole set was rejected: 1,000 members would open a million links. Waiting for every peer was rejected too, because a dead one
+  would block its own replacement. The archives must also list every older block of the generation.
+- **Cost:** A member that starts from a snapshot during an archive outage copies the unpruned blocks. Its report can wait up to 5
+  s for a dead peer. A block that only silent peers hold is still not copied.
+- **Test:** Simulator `replacing_one_validator_at_a_time_keeps_the_blocks_that_a_stopped_archive_lacks`; replica
+  `a_successor_fetches_the_blocks_below_those_that_the_archives_confirm`.
