@@ -199,10 +199,9 @@ impl<A: Application> History<A> {
         end_height: BlockHeight,
         encoded_blocks: Vec<Vec<u8>>,
     ) {
-        let archived_end = self.pruner.get_archived_end();
         self.repairer.handle_ancestors(
             context,
-            RepairInputs { state, scrubber: &self.scrubber, archived_end },
+            RepairInputs { state, scrubber: &self.scrubber, pruner: &self.pruner },
             application,
             peer,
             end_height,
