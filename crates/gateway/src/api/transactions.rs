@@ -65,18 +65,23 @@ pub async fn get_transaction(
 }
 
 /// Returns the error that `transaction` gets in every block after the returned height, if the
-/// follower's ledger determines one. Only a used sequence does: a later block can authorize a key.
+/// follower's ledger determines one. A used sequence does. So does another key than the owner's
+/// at the next nonce, because a change of the key would consume that nonce.
 async fn find_permanent_error(
     state: &SharedState,
     transaction: &Transaction,
 ) -> ApiResult<Option<(BlockHeight, TransactionError)>> {
     let (height, check) = match transaction {
-        Transaction::Owner { command, .. } => {
+        Transaction::Owner { command, owner_key, .. } => {
             let selector = AccountSelector::Id(command.account);
             let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
-            query_follower!(state, query, Response::Account { height, account } => {
-                (height, account.map(|it| (command.nonce, it.next_nonce)))
-            })
+            let (height, account) = query_follower!(state, query, Response::Account { height, account } => (height, account));
+            if (account.as_ref())
+                .is_some_and(|it| it.next_nonce == command.nonce && it.owner_key != *owner_key)
+            {
+                return Ok(Some((height, TransactionError::Unauthorized)));
+            }
+            (height, account.map(|it| (command.nonce, it.next_nonce)))
         }
         _ => {
             let Some(signed) = transaction.get_issuer_authorization() else { return Ok(None) };

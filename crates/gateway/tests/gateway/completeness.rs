@@ -100,6 +100,13 @@ fn a_transaction_whose_key_the_follower_does_not_know_is_relayed() {
     let Transaction::Owner { command, .. } = &mut transaction else { unreachable!() };
     command.account = AccountId(3);
     gateway.cluster.lock().remote_execution_height = Some(BlockHeight(9));
+    // Only the current owner key can use the next nonce.
+    assert_eq!(
+        gateway.relay_value("/v1/transactions", &transaction, 422)["reason"],
+        "unauthorized"
+    );
+    let Transaction::Owner { command, .. } = &mut transaction else { unreachable!() };
+    command.nonce += 1;
     assert_eq!(gateway.relay_value("/v1/transactions", &transaction, 200)["height"], "9");
 }
 
