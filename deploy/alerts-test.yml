@@ -27,6 +27,9 @@ tests:
       - { series: 'bexley_queries_overloaded_total', values: 0x120 }
       - { series: 'bexley_requests_refused_total', values: 0x120 }
       - { series: 'bexley_batches_refused_total', values: 0x120 }
+      - { series: 'bexley_client_connections_dropped_total{reason="connection_limit"}', values: 0+1x120 }
+      - { series: 'bexley_history_failures_total', values: 0x10 1x110 }
+      - { series: 'bexley_history_damaged_objects', values: 0x120 }
     promql_expr_test:
       - expr: count(ALERTS) or vector(0)
         eval_time: 20m
@@ -56,7 +59,10 @@ tests:
       - { series: 'bexley_queries_overloaded_total', values: 0x120 }
       - { series: 'bexley_requests_refused_total', values: 0+2000x120 }
       - { series: 'bexley_batches_refused_total', values: 0+20x120 }
+      - { series: 'bexley_client_connections_dropped_total{reason="connection_limit"}', values: 0+20x120 }
+      - { series: 'bexley_history_failures_total', values: 0+1x120 }
+      - { series: 'bexley_history_damaged_objects', values: 1x120 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 17 }]
+        exp_samples: [{ value: 20 }]

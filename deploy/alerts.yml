@@ -127,6 +127,30 @@ groups:
           summary: "{{ $labels.instance }} refuses over 100 calls a second"
           description: "Look for a backlog, a saturated replica thread or one abusive client."
 
+      - alert: BexleyClientsDropped
+        expr: sum without (reason) (rate(bexley_client_connections_dropped_total[1m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops over 1 client connection a second"
+          description: "Read the metric's reason label, and look for a flood or a full max_client_connections."
+
+      - alert: BexleyHistoryStoreFailing
+        expr: increase(bexley_history_failures_total[10m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to write, list or check its history store"
+          description: "Its own disk fills meanwhile. Check the store and its credentials."
+
+      - alert: BexleyHistoryDamaged
+        expr: bexley_history_damaged_objects > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The history store of {{ $labels.instance }} has absent or wrong objects"
+          description: "It repairs them from other archives. Keep those running until the count is 0."
+
       - alert: BexleyBatchesRefused
         expr: rate(bexley_batches_refused_total[5m]) > 1
         for: 10m

@@ -36,7 +36,7 @@ static ORIGINAL: LazyLock<Original> = LazyLock::new(|| {
     for block in (1..).map_while(|height| cluster.read_local_block(BlockHeight(height))) {
         let entries = BlockEntries::new(&block);
         fills.extend_from_slice(&entries.fills);
-        index.stage_block(entries.into());
+        index.stage_block(entries);
         // Each write is then due to include a checkpoint.
         thread::sleep(Duration::from_secs(1));
         index.write_staged_block().unwrap();

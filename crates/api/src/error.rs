@@ -222,6 +222,18 @@ mod tests {
     }
 
     #[test]
+    fn a_used_sequence_without_a_block_is_not_reported_as_the_reason() {
+        let refusal = Some(TransactionError::SequenceUsed { expected: 1 });
+        let digest = bexley_types::Digest::ZERO;
+        let error = ApiError::from(ClientError::TransactionOutcomeUnknown {
+            digest,
+            refusal,
+            from_height: Default::default(),
+        });
+        assert_eq!((error.code, error.reason), (ErrorCode::OutcomeUnknown, None));
+    }
+
+    #[test]
     fn an_exceeded_allowance_says_when_to_retry() {
         let refusal = RequestError::AllowanceExceeded { retry_after_us: 1_200_001 };
         let error = ClientError::Submit(SubmitError::Refused(RefusalReason::Request(refusal)));

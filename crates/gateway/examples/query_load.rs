@@ -102,12 +102,12 @@ fn generate_block(
         },
         fills,
         last_receipt_sequences,
-        transactions: Vec::new(),
+        ..BlockEntries::default()
     }
 }
 
 fn append_block(index: &Index, entries: BlockEntries) -> Result<()> {
-    index.stage_block(entries.into());
+    index.stage_block(entries);
     Ok(index.write_staged_block()?)
 }
 

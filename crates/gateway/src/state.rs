@@ -77,14 +77,17 @@ impl GatewayState {
         }
     }
 
-    /// Waits until the order log includes the settlement block `height`, or is stale: a withdrawal
-    /// needs the account's nonce, and must not depend on the matchers.
+    /// Waits until the order log includes the settlement block `height`, or has stopped including
+    /// any: a withdrawal needs the account's nonce, and must not depend on the matchers.
     pub async fn wait_for_matchers(&self, height: BlockHeight) -> ApiResult<()> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
             let position = self.backend.get_status().log_position;
             let reached_height = position.map(|log| log.settlement_height).unwrap_or_default();
-            if reached_height >= height || self.backend.get_staleness().is_log_stale {
+            if reached_height >= height
+                || self.backend.get_staleness().is_log_stale
+                || self.feeds.is_log_ledger_stalled.load(Relaxed)
+            {
                 return Ok(());
             } else if Instant::now() >= deadline {
                 return Err(CallError::Behind { height: reached_height }.into());

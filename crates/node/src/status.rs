@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bexley_replica::Readiness;
 use bexley_types::{
-    BlockHeader, BookGeneration, Epoch, GenesisHeader, Timestamp,
+    BlockHeader, BookGeneration, Epoch, GenesisHeader, SECOND_US, Timestamp,
     client_protocol::{ChainStatus, MAX_BLOCK_AGE_US, NodeStatus},
 };
 use parking_lot::Mutex;
@@ -37,7 +37,9 @@ struct ChainProgress {
 
 impl ChainProgress {
     fn new(settings: &ChainSettings) -> Self {
-        let max_age_us = MAX_BLOCK_AGE_US.saturating_add(settings.idle_block_interval_us);
+        // A chain whose idle blocks are over a second apart needs that interval as a margin.
+        let margin_us = Some(settings.idle_block_interval_us).filter(|us| *us > SECOND_US);
+        let max_age_us = MAX_BLOCK_AGE_US.saturating_add(margin_us.unwrap_or(0));
         Self { advanced_at: Instant::now(), max_block_age: Duration::from_micros(max_age_us) }
     }
 

@@ -11,6 +11,7 @@ use axum::{
     response::Response,
 };
 use bexley_api::{ApiError, ApiResult, ErrorCode};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{task::AbortHandle, time::timeout};
 
 use super::{MAX_BODY_BYTES, rejections::convert_rejection};
@@ -60,30 +61,44 @@ pub async fn guard_request(
     convert_rejection(response).await
 }
 
+/// Returns `body` with its length, or with `MAX_BODY_BYTES` if it is chunked and large.
+async fn measure_body(body: Body) -> ApiResult<(Body, usize)> {
+    if let Some(byte_count) = body.size_hint().exact() {
+        return Ok((body, byte_count.min(MAX_BODY_BYTES as u64) as usize));
+    }
+    let (mut chunks, mut prefix) = (body.into_data_stream(), Vec::new());
+    while prefix.len() <= MAX_UNCOUNTED_BYTES {
+        let Some(chunk) = chunks.try_next().await.map_err(ApiError::for_argument)? else {
+            let byte_count = prefix.len();
+            return Ok((prefix.into(), byte_count));
+        };
+        prefix.extend_from_slice(&chunk);
+    }
+    Ok((Body::from_stream(stream::iter([Ok(prefix.into())]).chain(chunks)), MAX_BODY_BYTES))
+}
+
 async fn run_submission(
     client: &ClientConnection,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let declared_bytes = request.body().size_hint().exact().map(|count| count as usize);
-    let byte_count = declared_bytes.unwrap_or(usize::MAX).min(MAX_BODY_BYTES);
-    let (limits, weight) = (&client.limits, get_submission_weight(byte_count));
     let submit = async {
-        match limits.submissions.take_weight(weight).and_then(|()| limits.reserve_bytes(byte_count))
-        {
-            Ok(_reservation) => Ok(next.run(request).await),
-            Err(refusal) if request.uri().path() == "/v1/requests" => {
+        let (mut head, body) = request.into_parts();
+        let (body, byte_count) = measure_body(body).await?;
+        let (limits, weight) = (&client.limits, get_submission_weight(byte_count));
+        let admission = limits.submissions.take_weight(weight);
+        let _reservation = match admission.and_then(|()| limits.reserve_bytes(byte_count)) {
+            // The largest valid request fits.
+            Err(refusal)
+                if head.uri.path() == "/v1/requests" && byte_count <= MAX_UNCOUNTED_BYTES =>
+            {
                 limits.wait_for_lookup(weight).await;
-                let (mut head, body) = request.into_parts();
-                // The largest valid request fits.
-                let Ok(content) = to_bytes(body, MAX_UNCOUNTED_BYTES).await else {
-                    return Err(refusal);
-                };
                 head.extensions.insert(LimitRefusal(refusal));
-                Ok(next.run(Request::from_parts(head, content.into())).await)
+                None
             }
-            Err(refusal) => Err(refusal),
-        }
+            reservation => reservation?,
+        };
+        Ok(next.run(Request::from_parts(head, body)).await)
     };
     timeout(CALL_TIMEOUT, submit).await.map_err(|_| {
         ApiError::new(ErrorCode::OutcomeUnknown, format!("the call exceeded {CALL_TIMEOUT:?}"))

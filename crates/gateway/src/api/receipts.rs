@@ -14,7 +14,7 @@ use bexley_types::{
 
 use super::{JsonResult, fills::find_final_fill};
 use crate::{
-    index::{BlockEntries, FillState, has_consumed_id},
+    index::{BlockEntries, FillState, Index, has_consumed_id},
     state::SharedState,
 };
 
@@ -109,22 +109,29 @@ pub async fn get_receipt(
     Path((market, Uint64(sequence))): Path<(u16, Uint64)>,
 ) -> JsonResult<Receipt> {
     let market = MarketId(market);
-    let height = state.read_index(move |index| index.find_receipt_height(market, sequence)).await?;
-    let Some(height) = height else {
-        state.check_settlement_current()?;
-        return Err(describe_missing_receipt(market, sequence));
+    let find_receipt = move |index: &Index| {
+        let is_written = index.has_written_receipt(market, sequence)?;
+        Ok((is_written, index.find_receipt_height(market, sequence)?))
     };
-    // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
-    describe_receipt(&*state.read_block(height).await?, market, sequence).map(Json).map_err(
-        |error| {
-            if state.index.get_first_fill_height().0 <= 1 {
-                return error;
+    let error = match state.read_index(find_receipt).await? {
+        // Sequences have no gaps, so a later receipt's block means that this one's key is pruned.
+        (_, Some(height)) => {
+            match describe_receipt(&*state.read_block(height).await?, market, sequence) {
+                Ok(receipt) => return Ok(Json(receipt)),
+                Err(error) => error,
             }
-            let message =
-                format!("receipt {sequence} is older than this gateway's fill_retention_hours");
-            ApiError::new(ErrorCode::FillPruned, message)
-        },
-    )
+        }
+        (true, None) => describe_missing_receipt(market, sequence),
+        (false, None) => {
+            state.check_settlement_current()?;
+            return Err(describe_missing_receipt(market, sequence));
+        }
+    };
+    if state.index.get_first_fill_height().0 <= 1 {
+        return Err(error);
+    }
+    let message = format!("receipt {sequence} is older than this gateway's fill_retention_hours");
+    Err(ApiError::new(ErrorCode::FillPruned, message))
 }
 
 fn extract_receipt(block: &SettlementBlock, entry: &ReceiptEntry<'_>) -> BlockExtract {

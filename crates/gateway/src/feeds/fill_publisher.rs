@@ -19,7 +19,7 @@ use super::{
     item::Item,
 };
 use crate::{
-    index::{BlockEntries, BlockRecord, FillRecord},
+    index::{BlockEntries, BlockRecord, FillLookup, FillRecord, Index},
     state::SharedState,
 };
 
@@ -37,7 +37,8 @@ pub async fn follow_fills(
     mut events: broadcast::Receiver<Event>,
     mut blocks: mpsc::Receiver<IndexedBlock>,
 ) {
-    let mut publisher = Publisher { feeds: &state.feeds, last_batch: None, book_generation };
+    let mut publisher =
+        Publisher { feeds: &state.feeds, index: &state.index, last_batch: None, book_generation };
     loop {
         tokio::select! {
             // A batch that was certified before its block is published before it.
@@ -57,6 +58,7 @@ pub async fn follow_fills(
 
 struct Publisher<'a> {
     feeds: &'a Feeds,
+    index: &'a Index,
     /// The last batch in a published block.
     last_batch: Option<BatchId>,
     book_generation: BookGeneration,
@@ -68,7 +70,10 @@ impl Publisher<'_> {
         self.last_batch = last_batch.or(self.last_batch);
         let previous_generation = self.book_generation;
         self.book_generation = entries.block.book_generation;
-        let void_records = feeds.fills.resolve_batches(self.book_generation, self.last_batch);
+        let mut void_records = feeds.fills.resolve_batches(self.book_generation, self.last_batch);
+        // A restarted follower certifies batches again that an earlier process indexed as final.
+        void_records
+            .retain(|record| matches!(self.index.find_fill(record.id), Ok(FillLookup::Void)));
         publish_fills(&feeds.hub, &entries.fills);
         publish_fills(&feeds.hub, &void_records);
         if self.book_generation > previous_generation {

@@ -43,5 +43,7 @@ pub struct Feeds {
     pub is_index_stalled: AtomicBool,
     /// The follower's order log has not advanced for five seconds of this process.
     pub is_log_stalled: AtomicBool,
+    /// The order log has included none of the follower's new settlement blocks for five seconds.
+    pub is_log_ledger_stalled: AtomicBool,
     pub throughput: Mutex<throughput::Throughput>,
 }

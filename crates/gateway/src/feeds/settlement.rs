@@ -114,8 +114,7 @@ impl Indexer<'_> {
     }
 
     async fn apply_block(&self, block: &SettlementBlock) {
-        let entries = Arc::new(BlockEntries::new(block));
-        self.state.index.stage_block(entries.clone());
+        let entries = self.state.index.stage_block(BlockEntries::new(block));
         let last_batch = block.payloads.last().map(get_batch_id);
         // Either task ends only with the node.
         let _ = self.publisher.send(IndexedBlock { entries, last_batch }).await;

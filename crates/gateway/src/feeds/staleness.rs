@@ -5,28 +5,49 @@ use std::{
     time::Duration,
 };
 
-use bexley_types::{BlockHeight, client_protocol::MAX_BLOCK_AGE_US};
+use bexley_types::{
+    BlockHeight,
+    client_protocol::{LogPosition, MAX_BLOCK_AGE_US},
+};
 
 use super::hub::Content;
-use crate::state::SharedState;
+use crate::state::{GatewayState, SharedState};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LAG: Duration = Duration::from_micros(MAX_BLOCK_AGE_US);
 
+/// For how long the follower's order log, and the matchers' copy of the ledger, have not advanced.
+#[derive(Default)]
+struct LogStalls {
+    position: Option<LogPosition>,
+    log_duration: Duration,
+    ledger_duration: Duration,
+}
+
+impl LogStalls {
+    fn update_flags(&mut self, state: &GatewayState) {
+        let status = state.backend.get_status();
+        let previous = std::mem::replace(&mut self.position, status.log_position);
+        let [previous_height, height] =
+            [previous, self.position].map(|it| it.unwrap_or_default().settlement_height);
+        let is_ledger_stalled = height == previous_height && height < status.settlement.height;
+        for (is_stalled, duration, flag) in [
+            (previous == self.position, &mut self.log_duration, &state.feeds.is_log_stalled),
+            (is_ledger_stalled, &mut self.ledger_duration, &state.feeds.is_log_ledger_stalled),
+        ] {
+            *duration = if is_stalled { *duration + CHECK_INTERVAL } else { Duration::ZERO };
+            flag.store(*duration > MAX_LAG, Relaxed);
+        }
+    }
+}
+
 /// It also detects a stalled order log, and a stalled index, whose own threads are then blocked.
 pub async fn end_stale_subscriptions(state: SharedState) {
     let (mut target_height, mut index_lag) = (BlockHeight(0), Duration::ZERO);
-    let (mut log_position, mut log_lag) = (None, Duration::ZERO);
+    let mut log_stalls = LogStalls::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let previous_position =
-            std::mem::replace(&mut log_position, state.backend.get_status().log_position);
-        log_lag = if previous_position == log_position {
-            log_lag + CHECK_INTERVAL
-        } else {
-            Duration::ZERO
-        };
-        state.feeds.is_log_stalled.store(log_lag > MAX_LAG, Relaxed);
+        log_stalls.update_flags(&state);
         index_lag += CHECK_INTERVAL;
         if state.index.get_staged_height() >= target_height || !state.feeds.fills.is_synced() {
             (target_height, index_lag) =

@@ -76,6 +76,20 @@ impl Segments {
         is_expired
     }
 
+    /// Fails if a file lacks synced records of the blocks up to `height`. Only the last segment's
+    /// length is stored, so a read detects the truncation of an earlier one.
+    pub fn check_files(&self, directory: &Path, height: BlockHeight) -> Result<(), IndexError> {
+        let min_lengths = std::iter::once(self.end_offset).chain(std::iter::repeat(0));
+        let segments = self.segments.iter().rev().zip(min_lengths);
+        for (segment, min_length) in segments.filter(|(it, _)| it.first_height <= height) {
+            let path = get_segment_path(directory, segment.first_height);
+            if !path.try_exists()? || path.metadata()?.len() < min_length {
+                return Err(IndexError::TruncatedSegment { path });
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the first height of the segment that holds `height`, which must be retained.
     fn find_start(&self, height: BlockHeight) -> BlockHeight {
         let end_index = self.segments.partition_point(|segment| segment.first_height <= height);

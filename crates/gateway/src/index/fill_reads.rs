@@ -25,6 +25,7 @@ impl FillScope {
         let is_owned = match owner {
             RunOwner::Market(market) => record.id.market == market,
             RunOwner::Account(account) => record.iter_accounts().any(|party| party == account),
+            RunOwner::Repeats => false,
         };
         is_owned && market.is_none_or(|market| record.id.market == market)
     }

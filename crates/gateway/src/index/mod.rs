@@ -80,6 +80,8 @@ pub enum IndexError {
     FillLog(#[from] io::Error),
     #[error("the fill of block {height} at offset {offset} fails its checksum")]
     Checksum { height: BlockHeight, offset: u64 },
+    #[error("the fill log {} is absent, or has lost synced records", path.display())]
+    TruncatedSegment { path: PathBuf },
     #[error("the checkpoint at height {height} has an invalid height or segment list")]
     InvalidCheckpoint { height: BlockHeight },
     #[error("withdrawal {sequence} has no record")]
@@ -126,6 +128,8 @@ type FillRun = Vec<(u64, MarketId)>;
 enum RunOwner {
     Account(AccountId),
     Market(MarketId),
+    /// Every account's `BlockEntries::repeated_fills`.
+    Repeats,
 }
 
 pub struct Index {
@@ -150,6 +154,8 @@ pub struct Index {
     unindexed_transaction_height: AtomicU64,
     closed_time: watch::Sender<Timestamp>,
     state: Mutex<IndexState>,
+    /// Like `Checkpoint::last_fill_sequences`, but with the staged blocks.
+    staged_fill_sequences: Mutex<BTreeMap<(MarketId, BookGeneration), u64>>,
     day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
     /// Held for the whole of each write.
     writer: Mutex<Writer>,
@@ -183,7 +189,10 @@ impl Index {
         let unindexed_height = transactions::load_unindexed_height(&metadata, written.height)?;
         let idle_position = closing::load_closed_position(&metadata)?;
         let fill_directory = directory.join("fills");
+        written.segments.check_files(&fill_directory, written.height)?;
+        let staged_fill_sequences = Mutex::new(written.last_fill_sequences.clone());
         let index = Self {
+            staged_fill_sequences,
             fill_runs: open_keyspace(FILL_RUNS_KEYSPACE)?,
             fill_heights: open_keyspace(FILL_HEIGHTS_KEYSPACE)?,
             receipts: open_keyspace(RECEIPTS_KEYSPACE)?,
@@ -308,6 +317,7 @@ fn create_run_key(owner: RunOwner, height: BlockHeight) -> [u8; 13] {
     let prefix = match owner {
         RunOwner::Account(account) => u64::from(account.0),
         RunOwner::Market(market) => 1 << 32 | u64::from(market.0),
+        RunOwner::Repeats => 2 << 32,
     };
     create_key(prefix, height.0)
 }
@@ -318,6 +328,11 @@ fn parse_run_height(key: &[u8]) -> BlockHeight {
 
 fn create_receipt_key(market: MarketId, sequence: u64) -> [u8; 10] {
     create_key(market.0.into(), sequence)
+}
+
+/// A key of `metadata`, which is never pruned.
+fn create_last_receipt_key(market: MarketId) -> String {
+    format!("last_receipt_{}", market.0)
 }
 
 fn create_candle_key(market: MarketId, resolution_s: u32, start_s: u64) -> [u8; 14] {

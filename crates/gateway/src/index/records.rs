@@ -50,9 +50,13 @@ pub struct BlockRecord {
 }
 
 /// What one settlement block adds to the index.
+#[derive(Default)]
 pub struct BlockEntries {
     pub block: BlockRecord,
     pub fills: Vec<FillRecord>,
+    /// Fills whose IDs are not new. Before rules version 3, a dishonest matcher quorum could settle
+    /// them. Only statements list them, because an ID is also a cursor.
+    pub repeated_fills: Vec<FillRecord>,
     pub last_receipt_sequences: BTreeMap<MarketId, u64>,
     pub transactions: Vec<TransactionRecord>,
 }
@@ -105,6 +109,7 @@ impl BlockEntries {
         Self {
             block: BlockRecord::new(finalized, fills.len() as u32),
             fills,
+            repeated_fills: Vec::new(),
             last_receipt_sequences,
             transactions: list_transactions(finalized),
         }

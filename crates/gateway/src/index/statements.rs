@@ -151,6 +151,7 @@ impl StatementReader<'_> {
             },
         ))?;
         self.add_fills(&mut window, RunOwner::Account(self.account), first..=last)?;
+        self.add_fills(&mut window, RunOwner::Repeats, first..=last)?;
         for heights in self.list_fee_periods() {
             for market in (0..self.ledger.markets.len() as u16).map(MarketId) {
                 self.add_fills(&mut window, RunOwner::Market(market), heights.clone())?;

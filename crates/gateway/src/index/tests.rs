@@ -18,12 +18,12 @@ fn write_block(index: &Index) {
         log_time: timestamp,
         state: FillState::Final { height, outcome: ReceiptOutcome::Settled },
     };
-    index.stage_block(Arc::new(BlockEntries {
+    index.stage_block(BlockEntries {
         block: BlockRecord { height, timestamp, ..BlockRecord::default() },
         fills: vec![record],
         last_receipt_sequences: [(market, height.0)].into(),
-        transactions: Vec::new(),
-    }));
+        ..BlockEntries::default()
+    });
     index.writer.lock().last_checkpoint_time -= writes::CHECKPOINT_INTERVAL;
     index.write_staged_block().unwrap();
 }
@@ -73,4 +73,38 @@ fn a_rebuild_stores_no_fill_that_it_would_prune() {
         (Vec::from_iter((1..12).map(find_fill)), candles.len(), index.get_first_fill_height())
     };
     assert_eq!(read_history(&rebuilt), read_history(&expected));
+}
+
+#[test]
+fn a_truncated_or_absent_fill_log_is_reported_at_the_start() {
+    let directory = TempDir::new().unwrap();
+    let index = Index::open(directory.path(), 0).unwrap();
+    (0..2).for_each(|_| write_block(&index));
+    drop(index);
+    let [first_path, last_path] =
+        [1, 2].map(|height| directory.path().join(format!("fills/{height:020}")));
+    let is_reported =
+        || matches!(Index::open(directory.path(), 0), Err(IndexError::TruncatedSegment { .. }));
+    let content = std::fs::read(&last_path).unwrap();
+    std::fs::write(&last_path, &content[..content.len() - 1]).unwrap();
+    assert!(is_reported());
+    std::fs::write(&last_path, content).unwrap();
+    assert!(!is_reported());
+    std::fs::remove_file(first_path).unwrap();
+    assert!(is_reported());
+}
+
+#[test]
+fn a_markets_last_receipt_is_known_after_its_key_is_pruned() {
+    let directory = TempDir::new().unwrap();
+    let (index, market) = (Index::open(directory.path(), 1).unwrap(), MarketId(1));
+    let block = BlockRecord { height: BlockHeight(1), ..BlockRecord::default() };
+    let last_receipt_sequences = [(market, 4)].into();
+    index.stage_block(BlockEntries { block, last_receipt_sequences, ..BlockEntries::default() });
+    index.write_staged_block().unwrap();
+    (0..5).for_each(|_| write_block(&index));
+    index.receipts.rotate_memtable_and_wait().unwrap();
+    index.receipts.major_compact().unwrap();
+    assert_eq!(index.find_receipt_height(market, 4).unwrap(), None);
+    assert_eq!([4, 5].map(|it| index.has_written_receipt(market, it).unwrap()), [true, false]);
 }

@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use super::{
     BlockEntries, CHECKPOINT_KEY, Checkpoint, FillRecord, FillRun, Index, IndexError, RunOwner,
-    Writer, create_candle_key, create_fill_key, create_receipt_key, create_run_key,
+    Writer, create_candle_key, create_fill_key, create_last_receipt_key, create_receipt_key,
+    create_run_key,
 };
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,10 +21,18 @@ pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 impl Index {
     /// `entries` must be those of the block after `get_staged_height`. The caller bounds the number
     /// of staged blocks.
-    pub fn stage_block(&self, entries: Arc<BlockEntries>) {
+    pub fn stage_block(&self, mut entries: BlockEntries) -> Arc<BlockEntries> {
+        let mut last_sequences = self.staged_fill_sequences.lock();
+        let is_repeated = |FillRecord { id, .. }: &mut FillRecord| {
+            let last = last_sequences.entry((id.market, id.book_generation)).or_default();
+            std::mem::replace(last, id.fill_sequence.max(*last)) >= id.fill_sequence
+        };
+        entries.repeated_fills = entries.fills.extract_if(.., is_repeated).collect();
+        let entries = Arc::new(entries);
         let mut state = self.state.lock();
         assert_eq!(entries.block.height, state.get_staged_height().next(), "blocks are in order");
-        state.staged.push_back(entries);
+        state.staged.push_back(entries.clone());
+        entries
     }
 
     /// A rebuild then stores no fill that would be pruned by the block of `time`, which is final.
@@ -80,7 +89,7 @@ impl Index {
         writer: &mut Writer,
         batch: &mut OwnedWriteBatch,
         checkpoint: &mut Checkpoint,
-        BlockEntries { block, fills, last_receipt_sequences, transactions }: &BlockEntries,
+        BlockEntries { block, fills, repeated_fills, last_receipt_sequences, transactions }: &BlockEntries,
     ) -> Result<(), IndexError> {
         let height = block.height;
         (checkpoint.height, checkpoint.book_generation) = (height, block.book_generation);
@@ -90,6 +99,13 @@ impl Index {
             segments.start_block(height, block.timestamp, writer.retention_hours);
             let offsets = writer.fills.append_records(segments, height, fills)?;
             self.insert_fill_runs(batch, height, fills, &offsets);
+            if !repeated_fills.is_empty() {
+                let offsets = writer.fills.append_records(segments, height, repeated_fills)?;
+                let markets = repeated_fills.iter().map(|record| record.id.market);
+                let run: FillRun = offsets.into_iter().zip(markets).collect();
+                let key = create_run_key(RunOwner::Repeats, height);
+                batch.insert(&self.fill_runs, key, encode_value(&run));
+            }
         }
         self.insert_fill_heights(batch, checkpoint, fills);
         for record in fills.iter().filter(|record| record.is_settled()) {
@@ -107,6 +123,7 @@ impl Index {
         for (&market, &sequence) in last_receipt_sequences {
             let key = create_receipt_key(market, sequence);
             batch.insert(&self.receipts, key, encode_value(&height));
+            batch.insert(&self.metadata, create_last_receipt_key(market), encode_value(&sequence));
         }
         self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);
@@ -144,12 +161,7 @@ impl Index {
     ) {
         let mut last_sequences = BTreeMap::new();
         for FillRecord { id, .. } in records {
-            // A repeated ID keeps the height of its first occurrence.
-            let key = (id.market, id.book_generation);
-            let last = last_sequences.get(&key).or(checkpoint.last_fill_sequences.get(&key));
-            if last < Some(&id.fill_sequence) {
-                last_sequences.insert(key, id.fill_sequence);
-            }
+            last_sequences.insert((id.market, id.book_generation), id.fill_sequence);
         }
         for (&(market, book_generation), &fill_sequence) in &last_sequences {
             let key = create_fill_key(FillId { book_generation, market, fill_sequence });

@@ -179,3 +179,22 @@ fn a_proof_has_no_number_that_a_double_rounds() {
     let proof: WithdrawalProof = serde_json::from_value(encoded["json"].take()).unwrap();
     assert_eq!(encoded["borsh"], hex::encode(encode_value(&proof)));
 }
+
+#[test]
+fn an_account_read_does_not_wait_for_matchers_that_are_cut_off_from_the_validators() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().publish_block(0, &[], &[]);
+    wait_until("it is served", || {
+        gateway.execute_actions(SELLER, [Action::CancelAll { market: None }]);
+        gateway.send_call("/v1/accounts/1?min_height=2", None).0 == 200
+    });
+}
+
+#[test]
+fn an_account_read_does_not_wait_for_an_ack_that_a_halted_order_log_lacks() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().staleness.is_log_stale = true;
+    let path = "/v1/accounts/1?min_log_height=1000";
+    wait_until("it is served", || gateway.send_call(path, None).0 == 200);
+    assert_eq!(gateway.get_json(path)["log_height"], "0");
+}

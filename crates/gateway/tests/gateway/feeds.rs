@@ -248,6 +248,23 @@ fn a_forced_rotation_voids_certified_fills_and_empties_the_book() {
 }
 
 #[test]
+fn a_settled_fill_that_a_restarted_follower_certifies_again_is_not_void() {
+    let mut gateway = TestGateway::start();
+    let mut events = gateway.cluster.lock().events.subscribe();
+    gateway.make_trades(1);
+    // The index writes a checkpoint with the first block of each second.
+    thread::sleep(std::time::Duration::from_secs(1));
+    gateway.settle_fills();
+    gateway.restart_gateway(false);
+    let mut socket = gateway.subscribe("fills:2", Some("0-0-1"));
+    let certification = std::iter::from_fn(|| events.try_recv().ok())
+        .find(|event| matches!(event, bexley_replica::Event::BatchCertified(_)));
+    assert!(gateway.cluster.lock().events.send(certification.unwrap()).is_ok());
+    gateway.cluster.lock().force_rotation();
+    socket.read_typed("generation_started");
+}
+
+#[test]
 fn a_gateway_that_never_saw_a_certified_fill_reports_that_it_is_void() {
     let mut gateway = TestGateway::start();
     gateway.make_trades(1);

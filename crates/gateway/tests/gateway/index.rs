@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::FileExt, thread, time::Duration};
 
 use bexley_gateway::index::*;
-use bexley_ledger::fixtures::create_fill;
+use bexley_ledger::fixtures::{TestChain, create_fill};
 use bexley_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
@@ -48,15 +48,12 @@ fn stage_fills(index: &Index, fills: &[FillRecord]) {
     let block = BlockRecord { height, timestamp, ..BlockRecord::default() };
     let last_receipt_sequences =
         fills.iter().map(|fill| (fill.id.market, fill.receipt_sequence)).collect();
-    index.stage_block(
-        BlockEntries {
-            block,
-            fills: fills.into(),
-            last_receipt_sequences,
-            transactions: Vec::new(),
-        }
-        .into(),
-    );
+    index.stage_block(BlockEntries {
+        block,
+        fills: fills.into(),
+        last_receipt_sequences,
+        ..BlockEntries::default()
+    });
 }
 
 fn append_fills(index: &Index, fills: &[FillRecord]) {
@@ -267,6 +264,15 @@ fn a_repeated_fill_id_keeps_its_first_outcome() {
     for record in &fills[..2] {
         assert_eq!(index.find_fill(record.id).unwrap(), FillLookup::Final(*record));
     }
+    stage_fills(&index, &[FillRecord { id: fills[1].id, ..fills[3] }]);
+    for scope in [FillScope::Market(MARKET), FillScope::Account(AccountId(1), None)] {
+        assert_eq!(index.list_fills(scope, PageRange::After(None), 9).unwrap().items, fills[..2]);
+    }
+    let chain = TestChain::new(bexley_crypto::FakeCrypto::new_shared(), Default::default());
+    let ledger = chain.ledger.get_view().into();
+    let mut reader = index.open_statement(AccountId(1), ledger, AccountId(0)).unwrap();
+    let blocks = reader.read_changes(1..=3, true, 9).unwrap().blocks;
+    assert_eq!(blocks.iter().filter(|(_, changes)| !changes.is_empty()).count(), 3);
 }
 
 #[test]

@@ -239,3 +239,21 @@ fn an_address_has_a_limited_number_of_connections() {
     });
     assert!(gateway.try_connect().is_none());
 }
+
+#[test]
+fn a_chunked_order_has_the_weight_of_its_length() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = NonZeroU32::new(10).unwrap()
+    });
+    for _ in 0..5 {
+        let actions = vec![Action::CancelAll { market: None }];
+        let signed = gateway.cluster.lock().create_request(BUYER, actions);
+        let body = json!({ "borsh": hex::encode(encode_value(&signed)) }).to_string();
+        let mut stream = TcpStream::connect(gateway.get_address()).unwrap();
+        let head = "POST /v1/requests HTTP/1.1\r\nconnection: close\r\n\
+                    content-type: application/json\r\ntransfer-encoding: chunked";
+        write!(stream, "{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len()).unwrap();
+        let response = std::io::read_to_string(stream).unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    }
+}

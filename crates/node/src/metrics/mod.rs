@@ -39,6 +39,11 @@ impl NodeMetrics {
             prefix_name("client_connections_dropped_total"),
             "Connections that the node closed",
         );
+        let dropped_clients = registry.register(IntCounterVec::new(dropped_clients, &["reason"]));
+        // An alert's rate misses the drops that create a series.
+        for reason in ["connection_limit", "handshake", "frame_too_large", "slow_reader", "flood"] {
+            dropped_clients.with_label_values(&[reason]);
+        }
         let loop_busy_time =
             Opts::new(prefix_name("loop_busy_seconds_total"), "Working time of the replica thread");
         Self {
@@ -51,7 +56,7 @@ impl NodeMetrics {
             ),
             client_sent_bytes: create_counter("client_sent_bytes_total", "Bytes to clients"),
             client_connections: registry.create_gauge("client_connections", "Connected clients"),
-            dropped_clients: registry.register(IntCounterVec::new(dropped_clients, &["reason"])),
+            dropped_clients,
             queries_overloaded: create_counter("queries_overloaded_total", "Queries over a limit"),
             vote_log_sync_duration: registry
                 .create_histogram("vote_log_sync_seconds", "From a sync request to durability"),
