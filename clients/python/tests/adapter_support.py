@@ -83,7 +83,9 @@ class Adapter:
         return [os.environ["BEXLEY"], *arguments.split()]
 
     def __enter__(self):
-        self.process = subprocess.Popen(self.get_command(), stdout=subprocess.PIPE)
+        # SIGXFSZ stays ignored, so that a write above RLIMIT_FSIZE fails as on a full disk.
+        command = self.get_command()
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, restore_signals=False)
         try:
             self.address = urlsplit(json.loads(self.process.stdout.readline())["url"]).netloc
             self.exchange = self.create_exchange(ccxt.binance)

@@ -2,7 +2,9 @@
 
 import hmac
 import json
+import resource
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
@@ -193,3 +195,33 @@ def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
             list(iter(lambda: socket.recv(TIMEOUT_S / 3), None))
     with connect(url) as socket:
         assert subscribe_events(socket) == 503
+
+
+def test_failed_write_exits_with_status_74(adapter):
+    resource.prlimit(adapter.process.pid, resource.RLIMIT_FSIZE, (1, 1))
+    with pytest.raises(ccxt.BaseError):
+        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+    assert adapter.process.wait(TIMEOUT_S) == 74
+
+
+def test_other_clients_fill_is_counted_after_its_delayed_order_update(cluster, adapter):
+    has_fill = threading.Event()
+
+    def delay_updates(data):
+        if b'"next_cursor"' in data and b'"settled"' in data:
+            has_fill.set()
+        elif b"orders_update" in data:
+            has_fill.wait(TIMEOUT_S)
+            time.sleep(0.2)
+        return data
+
+    with run_proxy(cluster.gateway_url, delay_updates) as adapter.gateway_url:
+        adapter.restart()
+        adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=10_000, quantity_lots=1000)
+        adapter.place_native_order(Side.SELL, 10, 1)
+
+        def list_closed_orders():
+            orders = adapter.exchange.fetch_orders(adapter.symbol)
+            return [(it["status"], it["filled"]) for it in orders if it["status"] != "open"]
+
+        assert wait_until(list_closed_orders) == [("closed", 1)]

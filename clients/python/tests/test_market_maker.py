@@ -5,6 +5,7 @@ import datetime
 import ipaddress
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import time
@@ -251,6 +252,30 @@ def test_switch_is_set_only_while_quotes_rest(adapter):
     order = exchange.create_order(symbol, "limit", "buy", 1, 10)
     exchange.fapiprivate_post_countdowncancelall({"countdownTime": 1000})
     wait_until(lambda: adapter.fetch_order(order)["status"] == "canceled")
+
+
+def test_recovered_quotes_keep_their_switch(adapter):
+    adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+    adapter.kill()
+    first_time = wait_until(lambda: get_cancel_time(adapter))
+    shutil.rmtree(adapter.state_directory)
+    adapter.extra_arguments = "--cancel-after-s 600"
+    adapter.restart()
+    wait_until(lambda: (get_cancel_time(adapter) or 0) > first_time + 60_000_000)
+
+
+def test_switch_counts_from_the_last_answer_of_the_gateway(cluster, tmp_path):
+    adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
+    adapter.gateway_url, adapter.extra_arguments = cluster.gateway_urls[1], "--cancel-after-s 8"
+    with adapter:
+        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+        wait_until(lambda: get_cancel_time(adapter))
+        with cluster.pause_nodes("gateway-1"):
+            # Renewals until the call timeout would reach 14 s at least.
+            limit_us = time.time_ns() // 1000 + 12_000_000
+            while time_us := get_cancel_time(adapter):
+                assert time_us < limit_us
+                time.sleep(0.1)
 
 
 @pytest.mark.parametrize("victim", ["adapter", "gateway", "command"])

@@ -1,127 +1,173 @@
 //! The dead-man's switch: the matchers cancel the account's orders unless the adapter renews it.
 //!
-//! It is set while the adapter has orders that can rest, and renewed only while the adapter follows
-//! a gateway. A client's countdown can bring it forward.
+//! It is set while the adapter has orders that can rest, and counts from the gateway's last answer.
+//! A client's countdown can bring it forward. `schedule` decides, and this module does the I/O.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::{convert::Infallible, time::Duration};
 
 use bexley_client::ClientError;
 use bexley_types::{Action, ActionError, Timestamp};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::{task::JoinHandle, time::sleep};
+use schedule::{Renewal, RenewalInput, Schedule};
+use tokio::time::sleep;
 
 use crate::{
-    error::{ApiError, ApiResult, Code},
+    error::{ApiError, ApiResult},
     orders::OrderStore,
-    state::{SharedState, compute_expiry_us},
+    state::{AdapterState, SharedState},
     time::get_time_us,
 };
 
 const SCHEDULE_KEY: &str = "cancel_schedule";
-const RENEWALS_PER_TIMEOUT: u64 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const ORDER_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// For the end of a countdown, for which orders wait.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLLS_PER_TIMEOUT: u32 = 8;
 
 pub struct CancelSwitch {
-    timeout_us: Option<u64>,
+    timeout: Option<Duration>,
     /// Its holder submits, so that the matchers get the changes in order.
     schedule: Mutex<Schedule>,
-}
-
-/// Times are Unix microseconds.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Schedule {
-    /// The end of the adapter's own timeout.
-    adapter_deadline_us: Option<u64>,
-    /// The end of a client's countdown.
-    client_deadline_us: Option<u64>,
-    /// Whether the matchers may hold another time, because a request failed.
-    #[serde(skip)]
-    is_uncertain: bool,
+    /// Held for the whole of a client's call.
+    countdown_lock: tokio::sync::Mutex<()>,
+    /// This machine's time at the gateway's last healthy answer.
+    last_answer_us: Mutex<u64>,
 }
 
 impl CancelSwitch {
     pub fn load(orders: &OrderStore, timeout: Option<Duration>) -> ApiResult<Self> {
         let stored: Option<Schedule> = orders.find_metadata(SCHEDULE_KEY)?;
-        let mut schedule = stored.unwrap_or_default();
-        schedule.is_uncertain = schedule.get_trigger_us().is_some();
-        let timeout_us = timeout.map(|timeout| timeout.as_micros() as u64);
-        Ok(Self { timeout_us, schedule: schedule.into() })
-    }
-}
-
-impl Schedule {
-    fn get_trigger_us(&self) -> Option<u64> {
-        self.adapter_deadline_us.into_iter().chain(self.client_deadline_us).min()
+        Ok(Self {
+            timeout,
+            schedule: stored.unwrap_or_default().into(),
+            countdown_lock: Default::default(),
+            last_answer_us: get_time_us().into(),
+        })
     }
 }
 
 pub async fn maintain_switch(state: SharedState) {
     loop {
-        if let Err(error) = renew_switch(&state) {
-            tracing::warn!(%error, "cannot store the cancel schedule");
-        }
+        renew_switch(&state);
         sleep(CHECK_INTERVAL).await;
     }
 }
 
-/// Sets, renews or removes the switch if that is due. A call between storing an order and submitting
-/// it sets the switch before the order executes.
-pub fn renew_switch(state: &SharedState) -> ApiResult<()> {
-    let (mut schedule, now_us) = (state.switch.schedule.lock(), get_time_us());
-    if state.check_synced().is_err() && schedule.adapter_deadline_us.is_some() {
-        return Ok(());
-    }
-    // The matchers' clock may not have passed it yet, and a renewal would then undo the countdown.
-    if let Some(deadline_us) = schedule.client_deadline_us.filter(|time_us| *time_us <= now_us) {
-        if state.log_time_us.load(Relaxed) <= deadline_us {
-            return Ok(());
+/// Polls the gateway until it fails, and compares the matchers' schedule with the intended one.
+pub async fn observe_switch(state: &AdapterState) -> ApiResult<Infallible> {
+    let switch = &state.switch;
+    let interval = switch.timeout.map_or(MAX_POLL_INTERVAL, |it| it / POLLS_PER_TIMEOUT);
+    let interval_us = interval.min(MAX_POLL_INTERVAL).as_micros() as u64;
+    loop {
+        state.gateway.check_health().await?;
+        let answer_us = get_time_us();
+        *switch.last_answer_us.lock() = answer_us;
+        if switch.schedule.lock().is_in_use() {
+            let account = state.get_account(0).await?;
+            let mut schedule = switch.schedule.lock();
+            if schedule.apply_account(&account) {
+                state.orders.set_metadata(SCHEDULE_KEY, &*schedule);
+            }
         }
-        (schedule.client_deadline_us, schedule.is_uncertain) = (None, true);
-    }
-    let timeout_us = state.switch.timeout_us.filter(|_| state.orders.has_own_quotes());
-    let is_due = match (timeout_us, schedule.adapter_deadline_us) {
-        (Some(timeout_us), Some(deadline_us)) => {
-            now_us + timeout_us >= deadline_us + timeout_us / RENEWALS_PER_TIMEOUT
+        loop {
+            sleep(MIN_POLL_INTERVAL).await;
+            let has_ended =
+                switch.schedule.lock().has_countdown_ended(state.client.get_log_time().0);
+            if has_ended || get_time_us().abs_diff(answer_us) >= interval_us {
+                break;
+            }
         }
-        (timeout_us, deadline_us) => timeout_us.or(deadline_us).is_some(),
-    };
-    if is_due || schedule.is_uncertain {
-        schedule.adapter_deadline_us = timeout_us.map(|timeout_us| now_us + timeout_us);
-        submit_schedule(state, &mut schedule)?;
     }
-    Ok(())
 }
 
-/// Returns once the matchers hold the countdown. `None` removes it.
-pub async fn set_countdown(state: &SharedState, duration_us: Option<u64>) -> ApiResult<()> {
-    let task = {
+/// Returns once a switch is queued for an order that is stored and about to be submitted, with the
+/// time at which it fires.
+pub async fn wait_for_switch(state: &SharedState, expires_at_us: u64) -> ApiResult<Option<u64>> {
+    loop {
+        if renew_switch(state) || state.switch.timeout.is_none() {
+            return Ok(state.switch.timeout.and(state.switch.schedule.lock().get_earliest_us()));
+        }
+        state.check_synced()?;
+        if state.client.get_log_time().0 >= expires_at_us {
+            return Err(ApiError::for_receive_window());
+        }
+        sleep(ORDER_RETRY_INTERVAL).await;
+    }
+}
+
+/// Sets, renews or removes the switch if that is due. Returns `false` if that must wait.
+fn renew_switch(state: &SharedState) -> bool {
+    let mut schedule = state.switch.schedule.lock();
+    let timeout = state.switch.timeout.filter(|_| state.orders.has_own_quotes());
+    let timeout_us = timeout.map(|timeout| timeout.as_micros() as u64);
+    let last_answer_us = *state.switch.last_answer_us.lock();
+    let input = RenewalInput {
+        now_us: state.client.get_log_time().0,
+        timeout_us: timeout_us.unwrap_or(0),
+        deadline_us: timeout_us.map(|us| state.compute_log_time_us(last_answer_us + us)),
+        book_generation: state.client.get_book_generation(),
+        is_synced: state.check_synced().is_ok(),
+    };
+    let renewal = schedule.plan_renewal(&input);
+    if let Renewal::Submit { trigger_us } = renewal {
+        let expires_at_us = state.compute_expiry_us(u64::MAX);
+        tokio::spawn(submit_trigger(state, &mut schedule, trigger_us, expires_at_us));
+    }
+    renewal != Renewal::Blocked
+}
+
+/// Returns once the matchers hold the countdown that ends at `end_us`. `None` removes it.
+pub async fn set_countdown(
+    state: SharedState,
+    end_us: Option<u64>,
+    expires_at_us: u64,
+) -> ApiResult<()> {
+    let _guard = state.switch.countdown_lock.lock().await;
+    let (previous, outcome) = {
         let mut schedule = state.switch.schedule.lock();
-        schedule.client_deadline_us = duration_us.map(|us| get_time_us().saturating_add(us));
-        submit_schedule(state, &mut schedule)?
+        let (previous, trigger_us) = schedule.start_countdown(end_us, expires_at_us);
+        (previous, submit_trigger(&state, &mut schedule, trigger_us, expires_at_us))
     };
-    task.await.map_err(|error| ApiError::new(Code::Unknown, error))?
+    let result = outcome.await;
+    {
+        let mut schedule = state.switch.schedule.lock();
+        match &result {
+            Ok(()) => schedule.confirm_countdown(),
+            Err(error) if error.is_ambiguous() => {}
+            Err(_) => schedule.revert_countdown(previous),
+        }
+        state.orders.set_metadata(SCHEDULE_KEY, &*schedule);
+    }
+    state.orders.sync_to_disk().await;
+    result
 }
 
-fn submit_schedule(
+/// Stores `schedule`, and queues the request now.
+fn submit_trigger(
     state: &SharedState,
     schedule: &mut Schedule,
-) -> ApiResult<JoinHandle<ApiResult<()>>> {
-    state.orders.set_metadata(SCHEDULE_KEY, schedule)?;
-    schedule.is_uncertain = false;
-    let action = Action::ScheduleCancelAll { trigger_at: schedule.get_trigger_us().map(Timestamp) };
-    let (state, outcome) =
-        (state.clone(), state.submit_action(action, compute_expiry_us(u64::MAX)));
-    Ok(tokio::spawn(async move {
+    trigger_us: Option<u64>,
+    expires_at_us: u64,
+) -> impl Future<Output = ApiResult<()>> + use<> {
+    schedule.start_request();
+    state.orders.set_metadata(SCHEDULE_KEY, schedule);
+    let action = Action::ScheduleCancelAll { trigger_at: trigger_us.map(Timestamp) };
+    let (state, outcome) = (state.clone(), state.submit_action(action, expires_at_us));
+    async move {
         let mut result = outcome.await;
         if let Err(ClientError::Action(ActionError::TimeInPast)) = result {
-            let cancel_all = Action::CancelAll { market: None };
-            result = state.submit_action(cancel_all, compute_expiry_us(u64::MAX)).await;
+            result = state.submit_action(Action::CancelAll { market: None }, expires_at_us).await;
         }
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot change the cancel schedule");
-            state.switch.schedule.lock().is_uncertain = true;
         }
+        state.switch.schedule.lock().finish_request(result.as_ref().ok().map(|ack| ack.0));
         Ok(result.map(drop)?)
-    }))
+    }
 }

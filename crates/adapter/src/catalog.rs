@@ -30,6 +30,7 @@ pub struct Catalog {
     /// It includes the omitted markets.
     pub market_count: usize,
     pub max_open_order_count: u32,
+    pub result_retention_us: u64,
     pub listings: BTreeMap<u16, Arc<Listing>>,
     symbols: BTreeMap<String, Arc<Listing>>,
 }
@@ -47,6 +48,7 @@ impl Catalog {
             assets: ledger.assets.iter().map(|view| view.asset.clone()).collect(),
             market_count: ledger.markets.len(),
             max_open_order_count: ledger.parameters.max_open_orders_per_account,
+            result_retention_us: ledger.parameters.result_retention_us,
             listings: symbols.values().map(|listing| (listing.id, listing.clone())).collect(),
             symbols,
         }

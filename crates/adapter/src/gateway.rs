@@ -29,7 +29,7 @@ use tokio_tungstenite::{
 
 use crate::error::{ApiError, ApiResult, BoxedError, StartError};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A stream fails after 8 s of silence, like a call.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_UNANSWERED_PROBE_COUNT: u32 = 3;

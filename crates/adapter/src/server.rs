@@ -22,7 +22,7 @@ use crate::{
     error::{ApiError, Code, StartError},
     gateway::GatewayClient,
     lock::maintain_lock,
-    orders::{OrderStore, follow_account, prune_repeatedly},
+    orders::{OrderStore, follow_account, prune_repeatedly, sync_repeatedly},
     rest,
     state::{AdapterState, SharedState},
     streams,
@@ -112,6 +112,7 @@ impl Adapter {
             reason: error.to_string(),
         };
         let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
+        let is_new_database = orders.get_order_cursor().map_err(convert_error)?.is_none();
         let address = options.listen_address;
         let listener =
             bind_listener(address).map_err(|source| StartError::Bind { address, source })?;
@@ -132,7 +133,6 @@ impl Adapter {
             max_slippage_bps: options.max_slippage_bps,
             is_synced: watch::Sender::new(false),
             min_log_height: Default::default(),
-            log_time_us: 0.into(),
             account,
             client,
             credentials,
@@ -140,6 +140,11 @@ impl Adapter {
         });
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
+        // An adapter that had a switch has left a schedule.
+        if view.cancel_all_time_us.is_some() && is_new_database {
+            state.orders.adopt_recovered_orders().map_err(convert_error)?;
+        }
+        tokio::spawn(sync_repeatedly(state.clone()));
         tokio::spawn(maintain_lock(state.clone(), owner));
         tokio::spawn(maintain_switch(state.clone()));
         tokio::spawn(prune_repeatedly(state.clone(), options.max_closed_order_count));

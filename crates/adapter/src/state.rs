@@ -5,10 +5,12 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use bexley_api::Account;
+use bexley_api::{Account, OrderLookup};
 use bexley_client::{Client, ClientError, sign_request};
 use bexley_crypto::Ed25519Signer;
-use bexley_types::{AccountId, Action, ActionEffect, Request, SECOND_US, Timestamp};
+use bexley_types::{
+    AccountId, Action, ActionEffect, BookGeneration, Request, SECOND_US, Timestamp,
+};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -20,10 +22,10 @@ use crate::{
     error::{ApiError, ApiResult, Code},
     gateway::GatewayClient,
     listen_key::ListenKey,
-    orders::OrderStore,
+    orders::{FillReader, OrderStore},
     parameters::Parameters,
     sequencer::Sequencer,
-    time::get_time_us,
+    time::{convert_to_log_time, get_time_us},
 };
 
 /// Binance also answers with a timeout after 10 s.
@@ -43,7 +45,7 @@ pub struct AdapterState {
     pub credentials: Credentials,
     pub orders: OrderStore,
     /// Its holder reads the fills after the cursor, so that none is counted twice.
-    pub fill_reader: tokio::sync::Mutex<()>,
+    pub fill_reader: tokio::sync::Mutex<FillReader>,
     /// The result of the last read.
     pub balance_sheet: Mutex<BalanceSheet>,
     pub catalog: RwLock<Arc<Catalog>>,
@@ -52,16 +54,20 @@ pub struct AdapterState {
     pub is_synced: watch::Sender<bool>,
     /// The order log height that includes every reported ack and fill. Reads wait for it.
     pub min_log_height: Arc<AtomicU64>,
-    /// The newest log time that the tracker has seen.
-    pub log_time_us: AtomicU64,
-}
-
-/// Returns the `expires_at` of a request whose `recvWindow` ends at `deadline_us`.
-pub fn compute_expiry_us(deadline_us: u64) -> u64 {
-    deadline_us.min(get_time_us() + MAX_REQUEST_LIFETIME_US)
 }
 
 impl AdapterState {
+    /// Returns the `expires_at` of a request whose `recvWindow` ends at `deadline_us`.
+    pub fn compute_expiry_us(&self, deadline_us: u64) -> u64 {
+        self.compute_log_time_us(deadline_us.min(get_time_us() + MAX_REQUEST_LIFETIME_US))
+    }
+
+    /// Returns a log time that the log reaches no later than this machine's clock reaches `time_us`.
+    pub fn compute_log_time_us(&self, time_us: u64) -> u64 {
+        let log_now_us = self.client.get_log_time().0;
+        convert_to_log_time(time_us, get_time_us(), log_now_us)
+    }
+
     pub fn get_catalog(&self) -> Arc<Catalog> {
         self.catalog.read().clone()
     }
@@ -100,8 +106,18 @@ impl AdapterState {
         action: Action,
         expires_at_us: u64,
     ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> + use<> {
+        self.submit_in_generation(action, expires_at_us, self.client.get_book_generation())
+    }
+
+    /// Like `submit_action`, but it can execute only in `book_generation`.
+    pub fn submit_in_generation(
+        &self,
+        action: Action,
+        expires_at_us: u64,
+        book_generation: BookGeneration,
+    ) -> impl Future<Output = Result<(u64, ActionEffect), ClientError>> + use<> {
         let request = Request {
-            book_generation: self.client.get_book_generation(),
+            book_generation,
             account: AccountId(self.account),
             public_key: self.signer.get_public_key(),
             request_id: rand::random(),
@@ -119,6 +135,18 @@ impl AdapterState {
             min_log_height.fetch_max(ack.log_height.0, Ordering::Relaxed);
             Ok((ack.log_height.0, result?))
         }
+    }
+
+    pub async fn look_up_order(
+        &self,
+        native_id: u64,
+        min_log_height: u64,
+    ) -> ApiResult<OrderLookup> {
+        let path = format!(
+            "/accounts/{}/orders/{native_id}?min_log_height={min_log_height}",
+            self.account
+        );
+        self.gateway.get_json(&path).await
     }
 
     pub async fn get_account(&self, min_log_height: u64) -> ApiResult<Account> {

@@ -63,3 +63,25 @@ pub fn get_first_us(time: u64) -> u64 {
 pub fn get_last_us(time: u64) -> u64 {
     get_first_us(time) + (TimeUnit::infer_from(time).get_length_us() - 1)
 }
+
+/// Converts this machine's `time_us`. A log that is ahead of `now_us` advances at half speed.
+pub fn convert_to_log_time(time_us: u64, now_us: u64, log_now_us: u64) -> u64 {
+    if log_now_us <= now_us {
+        return time_us;
+    }
+    time_us.max((time_us.saturating_add(2 * log_now_us) - now_us) / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_follows_a_log_that_is_ahead() {
+        assert_eq!(convert_to_log_time(110, 100, 100), 110);
+        assert_eq!(convert_to_log_time(90, 100, 100), 90);
+        assert_eq!(convert_to_log_time(110, 100, 500), 505);
+        assert_eq!(convert_to_log_time(90, 100, 500), 495);
+        assert_eq!(convert_to_log_time(110, 100, 102), 110);
+    }
+}

@@ -2,15 +2,25 @@
 //!
 //! Format 1 used the native client order ID as every record's order ID, stored milliseconds, and
 //! gave a name to a rejected order. `Database::open` upgrades it in one batch.
+//!
+//! fjall refuses every write after a failed one, so that failure exits the process.
 
 use std::{
+    fmt::Display,
+    io::{self, Write},
     ops::RangeInclusive,
-    path::Path,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
+use bexley_database::{BatchSequence, DatabaseError, MARKER_PREFIX, ensure_database};
+use bexley_storage::STORAGE_FAILURE_EXIT_CODE;
 use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::task::spawn_blocking;
 
 use super::{NativeKey, OrderKey, OrderRecord};
 use crate::{
@@ -24,7 +34,9 @@ const IDENTITY_KEY: &str = "identity";
 const MAX_ORDER_ID: u64 = (1 << 53) - 1;
 
 pub struct Database {
+    path: PathBuf,
     database: fjall::Database,
+    batches: Arc<BatchSequence>,
     records: Keyspace,
     /// The key of each open record.
     open_keys: Keyspace,
@@ -47,21 +59,19 @@ pub struct Batch<'a> {
 }
 
 impl Database {
-    /// Fails if another process has it open, or if it belongs to another account or chain.
+    /// Fails if another process has it open, if it has lost synced writes, or if it belongs to
+    /// another account or chain.
     pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
-        let database = fjall::Database::builder(path).open()?;
-        let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        let tables = Self {
-            records: open_keyspace("records")?,
-            open_keys: open_keyspace("open_keys")?,
-            names: open_keyspace("names")?,
-            native_keys: open_keyspace("native_keys")?,
-            trades: open_keyspace("trades")?,
-            metadata: open_keyspace("metadata")?,
-            sync_request_count: AtomicU64::new(0),
-            synced_count: Default::default(),
-            database,
-        };
+        let tables = Self::open_tables(path).map_err(|error| match error {
+            DatabaseError::Io(_) | DatabaseError::Storage(fjall::Error::Io(_)) => {
+                exit_on_failure(path, error)
+            }
+            DatabaseError::Storage(error) => error.into(),
+            error => {
+                let remedy = "restore it, or delete it to recover only the resting orders";
+                ApiError::new(Code::Unknown, format!("{error}; {remedy}"))
+            }
+        })?;
         let [first_identity, identity] = [1, FORMAT_VERSION]
             .map(|version| format!("account {account} of chain {chain_id} in format {version}"));
         let mut batch = tables.start_batch();
@@ -75,8 +85,30 @@ impl Database {
             }
         }
         batch.set_metadata(IDENTITY_KEY, &identity);
-        batch.commit()?;
+        batch.commit();
         Ok(tables)
+    }
+
+    fn open_tables(path: &Path) -> Result<Self, DatabaseError> {
+        ensure_database(path)?;
+        let (database, mut keyspaces) = (fjall::Database::builder(path).open()?, Vec::new());
+        let mut open_keyspace = |name| {
+            let keyspace = database.keyspace(name, KeyspaceCreateOptions::default);
+            keyspace.inspect(|keyspace| keyspaces.push(keyspace.clone()))
+        };
+        Ok(Self {
+            records: open_keyspace("records")?,
+            open_keys: open_keyspace("open_keys")?,
+            names: open_keyspace("names")?,
+            native_keys: open_keyspace("native_keys")?,
+            trades: open_keyspace("trades")?,
+            metadata: open_keyspace("metadata")?,
+            batches: Arc::new(BatchSequence::open(path, database.clone(), keyspaces)?),
+            sync_request_count: AtomicU64::new(0),
+            synced_count: Default::default(),
+            path: path.to_owned(),
+            database,
+        })
     }
 
     pub fn find_metadata<T: DeserializeOwned>(&self, name: &str) -> ApiResult<Option<T>> {
@@ -103,7 +135,7 @@ impl Database {
     }
 
     pub fn list_open_keys(&self) -> ApiResult<Vec<OrderKey>> {
-        self.open_keys.iter().map(|entry| decode_value(&entry.value()?)).collect()
+        iter_entries(&self.open_keys).map(|entry| decode_value(&entry.value()?)).collect()
     }
 
     /// Yields a market's records by ascending order ID.
@@ -117,13 +149,13 @@ impl Database {
     }
 
     pub fn iter_all_records(&self) -> impl Iterator<Item = ApiResult<OrderRecord>> + use<> {
-        self.records.iter().map(|entry| decode_value(&entry.value()?))
+        iter_entries(&self.records).map(|entry| decode_value(&entry.value()?))
     }
 
     #[cfg(test)]
     pub fn count_entries(&self) -> [usize; 4] {
         [&self.records, &self.names, &self.native_keys, &self.trades]
-            .map(|table| table.len().unwrap())
+            .map(|table| iter_entries(table).count())
     }
 
     pub fn start_batch(&self) -> Batch<'_> {
@@ -131,17 +163,31 @@ impl Database {
     }
 
     /// Concurrent calls share one sync.
-    pub async fn sync_to_disk(&self) -> ApiResult<()> {
+    pub async fn sync_to_disk(&self) {
         let request_index = self.sync_request_count.fetch_add(1, SeqCst);
         let mut synced_count = self.synced_count.lock().await;
         if *synced_count <= request_index {
             let (database, covered_count) =
                 (self.database.clone(), self.sync_request_count.load(SeqCst));
-            let task = tokio::task::spawn_blocking(move || database.persist(PersistMode::SyncData));
-            task.await.map_err(|error| ApiError::new(Code::Unknown, error))??;
+            self.run_sync(move || Ok(database.persist(PersistMode::SyncData)?)).await;
             *synced_count = covered_count;
         }
-        Ok(())
+    }
+
+    /// Syncs, and lets `open` detect a later loss of the synced batches. That takes two more syncs,
+    /// for which no order waits.
+    pub async fn record_synced_batches(&self) {
+        let batches = self.batches.clone();
+        self.run_sync(move || batches.sync_batches()).await;
+    }
+
+    async fn run_sync(&self, sync: impl FnOnce() -> Result<(), DatabaseError> + Send + 'static) {
+        match spawn_blocking(sync).await {
+            Ok(result) => result.unwrap_or_else(|error| exit_on_failure(&self.path, error)),
+            // The runtime is shutting down.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            Err(error) => exit_on_failure(&self.path, error),
+        }
     }
 }
 
@@ -151,7 +197,11 @@ impl Batch<'_> {
     }
 
     /// `previous` is the stored record, or `None` for a new one.
-    pub fn set_record(&mut self, previous: Option<&OrderRecord>, record: &OrderRecord) {
+    pub fn set_record(
+        &mut self,
+        previous: Option<&OrderRecord>,
+        record: &OrderRecord,
+    ) -> ApiResult<()> {
         let (Self { tables, writes }, key) = (self, encode_key(record.key));
         writes.insert(&tables.records, key, encode_value(record));
         match (previous.is_some_and(OrderRecord::is_open), record.is_open()) {
@@ -169,10 +219,16 @@ impl Batch<'_> {
             let name = encode_name(record.key.0, &terms.name);
             writes.insert(&tables.names, name, encode_value(&record.key));
         }
-        if previous.is_none() && record.native_id != record.key.1 {
+        // A first start reads the fills of earlier generations after the resting orders.
+        let is_older = |last: OrderRecord| last.get_generation() <= record.get_generation();
+        if previous.is_none()
+            && record.native_id != record.key.1
+            && tables.find_last_native(record.get_native_key())?.is_none_or(is_older)
+        {
             let native_key = encode_key(record.get_native_key());
             writes.insert(&tables.native_keys, native_key, encode_value(&record.key.1));
         }
+        Ok(())
     }
 
     /// Removes a closed record, and the index entries that lead to it.
@@ -204,16 +260,17 @@ impl Batch<'_> {
         self.writes.insert(&self.tables.trades, key, encode_value(&order_id));
     }
 
-    pub fn commit(self) -> ApiResult<()> {
-        Ok(self.writes.commit()?)
+    pub fn commit(self) {
+        let result = self.tables.batches.commit_batch(self.writes);
+        result.unwrap_or_else(|error| exit_on_failure(&self.tables.path, error))
     }
 
     fn upgrade_records(&mut self) -> ApiResult<()> {
         let tables = self.tables;
         let mut accepted_ids = std::collections::HashMap::new();
         // The new IDs are in the past, so that none is allocated again.
-        let mut next_order_id = get_time_us() - tables.records.len()? as u64;
-        for entry in tables.records.iter() {
+        let mut next_order_id = get_time_us() - iter_entries(&tables.records).count() as u64;
+        for entry in iter_entries(&tables.records) {
             let mut record: OrderRecord = decode_value(&entry.value()?)?;
             record.native_id = record.key.1;
             record.created_us = get_first_us(record.created_us);
@@ -226,16 +283,27 @@ impl Batch<'_> {
                 };
             }
             if record.key.1 <= MAX_ORDER_ID {
-                self.set_record(Some(&record), &record);
+                self.set_record(Some(&record), &record)?;
                 continue;
             }
             self.writes.remove(&tables.records, encode_key(record.key));
             self.writes.remove(&tables.open_keys, encode_key(record.key));
             (record.key.1, next_order_id) = (next_order_id, next_order_id + 1);
-            self.set_record(None, &record);
+            self.set_record(None, &record)?;
         }
         Ok(())
     }
+}
+
+fn exit_on_failure(path: &Path, error: impl Display) -> ! {
+    // Standard error may be a file on the disk that failed.
+    _ = writeln!(io::stderr(), "fatal storage error: cannot write {}: {error}", path.display());
+    std::process::exit(STORAGE_FAILURE_EXIT_CODE)
+}
+
+/// Skips the markers of `BatchSequence`.
+fn iter_entries(keyspace: &Keyspace) -> fjall::Iter {
+    keyspace.range(..MARKER_PREFIX)
 }
 
 fn encode_key((market, id): (u16, u64)) -> [u8; 16] {

@@ -2,17 +2,19 @@
 
 mod database;
 mod events;
+mod fills;
 mod record;
 mod reports;
 mod retention;
 mod store;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod tracker;
 
 pub use events::{Execution, OrderEvent};
+pub use fills::{FillReader, wait_for_fills};
 pub use record::*;
 pub use reports::OwnFill;
-pub use retention::prune_repeatedly;
+pub use retention::{prune_repeatedly, sync_repeatedly};
 pub use store::{OrderStore, Placement};
-pub use tracker::{follow_account, read_new_fills};
+pub use tracker::follow_account;

@@ -82,6 +82,20 @@ pub struct FillTotals {
     pub trade_ids: Option<(u64, u64)>,
 }
 
+/// An amend that was sent, and whose outcome is not known yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingAmend {
+    pub quantity_lots: u64,
+    /// Its `newClientOrderId`.
+    pub name: Option<String>,
+    pub expires_at_us: u64,
+}
+
+/// The order log height of a view, and its index among the account's changes in that block.
+pub type ViewPosition = (u64, u32);
+/// The index of a snapshot's or a lookup's view, which follows every change of its block.
+pub const BLOCK_END_INDEX: u32 = u32::MAX;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrderRecord {
     pub key: OrderKey,
@@ -92,18 +106,24 @@ pub struct OrderRecord {
     pub shadowed_order_id: Option<u64>,
     /// The `newClientOrderId` of the last cancel.
     pub cancel_name: Option<String>,
-    /// The quantity of an amend that has no ack yet.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub amended_lots: Option<u64>,
+    /// In the order of submission, so their quantities descend.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pending_amends: Vec<PendingAmend>,
     /// `None` while only fills of another client's order are known.
     pub terms: Option<OrderTerms>,
     /// Whether this adapter placed it.
     pub is_own: bool,
-    /// The generation of the request in which this adapter placed it.
+    /// Whether an adapter placed it whose state directory was lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recovered: bool,
+    /// A lower bound of its generation; see `get_generation`.
     #[serde(default)]
     pub book_generation: BookGeneration,
-    /// Whether it is known to have executed, or a forced rotation has made that undecidable.
+    /// Whether it is known to have executed, or is undecidable and drained.
     pub is_accepted: bool,
+    /// Whether it got no ack, and the matchers would have forgotten its execution.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_undecidable: bool,
     pub book_state: BookState,
     pub matched_lots: u64,
     pub totals: FillTotals,
@@ -113,6 +133,9 @@ pub struct OrderRecord {
     pub closed_by_us: Option<u64>,
     /// The order log height of `book_state`.
     pub log_height: u64,
+    /// The position of the last view that was applied.
+    #[serde(default)]
+    pub view_position: ViewPosition,
     /// Set while `book_state` is uncertain: the log time after which a lookup is definite.
     pub lookup_time_us: Option<u64>,
     #[serde(alias = "created_ms")]
@@ -199,9 +222,27 @@ impl OrderRecord {
         })
     }
 
-    /// Whether this adapter placed it, and it rests or still may.
+    /// Whether this adapter or its predecessor placed it, and it rests or still may.
     pub fn is_own_quote(&self) -> bool {
-        self.is_own && self.is_open() && !self.is_off_book() && !self.is_immediate()
+        let is_own = self.is_own || self.is_recovered;
+        is_own && self.is_open() && !self.is_off_book() && !self.is_immediate()
+    }
+
+    /// Returns the only generation in which it can rest or match.
+    pub fn get_generation(&self) -> BookGeneration {
+        match self.book_state {
+            BookState::Missing => self.book_generation,
+            _ => self.book_generation.max(get_generation(self.log_height)),
+        }
+    }
+
+    /// Whether it has matched lots that are not final, or may have some that no view shows.
+    pub fn expects_fill(&self) -> bool {
+        self.is_own || self.book_state == BookState::Missing || self.has_unresolved_lots()
+    }
+
+    fn has_unresolved_lots(&self) -> bool {
+        self.totals.final_lots < self.matched_lots
     }
 
     pub fn is_off_book(&self) -> bool {
@@ -211,7 +252,7 @@ impl OrderRecord {
     pub fn is_open(&self) -> bool {
         let has_final_fills = self.is_off_book()
             && self.book_state != BookState::Missing
-            && self.totals.final_lots >= self.matched_lots;
+            && !self.has_unresolved_lots();
         self.terms.is_some() && !(self.is_filled() || self.is_drained || has_final_fills)
     }
 
@@ -254,33 +295,73 @@ impl OrderRecord {
     }
 
     /// Records a lookup that found no order. A later generation knows no order of an earlier one,
-    /// so an order without an ack may have executed, and is reported as expired.
-    pub fn mark_missing(&mut self, log_height: u64) {
-        let generation = BookGeneration::from_log_height(BlockHeight(log_height));
-        self.is_accepted |=
-            self.book_state == BookState::Unknown && generation > self.book_generation;
+    /// and none does after the retention, so an order without an ack may then have executed.
+    pub fn mark_missing(&mut self, log_height: u64, is_past_retention: bool) {
+        self.book_generation = self.get_generation();
+        self.is_undecidable |= self.book_state == BookState::Unknown
+            && (is_past_retention || get_generation(log_height) > self.book_generation);
         self.advance_state(BookState::Missing, 0, log_height);
     }
 
+    /// Closes an order that is off the book, if none of its fills can still become final.
+    ///
+    /// `account` is not older than the record, and every fill up to its `log_settlement_height` was
+    /// applied. `last_fill_us` is the time of the account's last final fill.
+    pub fn drain_fills(&mut self, account: &api::Account, last_fill_us: u64) {
+        let closed_by_us = *self.closed_by_us.get_or_insert(account.log_time_us.0);
+        let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
+        // A new generation voids the earlier fills, and fills become final in match order.
+        if get_generation(account.log_height.0) > self.get_generation()
+            || last_fill_us > closed_by_us
+            || !has_pending_debit && !self.has_unresolved_lots()
+        {
+            self.mark_drained();
+        }
+    }
+
+    /// An undecidable order is reported from now on, as expired.
+    pub fn mark_drained(&mut self) {
+        self.is_drained = true;
+        self.is_accepted |= self.is_undecidable;
+    }
+
     /// Whether `view` shows a later order, for which another client has reused this one's ID.
-    pub fn is_superseded_by(&self, view: &api::Order, log_height: u64) -> bool {
-        if self.terms.is_none() {
+    pub fn is_superseded_by(&self, view: &api::Order, position: ViewPosition) -> bool {
+        if self.is_own {
+            return false;
+        } else if get_generation(position.0) > self.get_generation() {
+            return true;
+        } else if self.terms.is_none() {
             return view.filled_lots.0 < self.totals.final_lots;
         }
         let is_resting = BookState::from(view.status) == BookState::Resting;
-        let is_later = log_height > self.log_height || log_height == self.log_height && is_resting;
-        !self.is_own && self.is_off_book() && is_later
+        let is_later =
+            position > self.view_position || position == self.view_position && is_resting;
+        self.is_off_book() && position.0 >= self.log_height && is_later
     }
 
-    pub fn apply_view(&mut self, view: &api::Order, log_height: u64) {
-        let book_state = BookState::from(view.status);
+    /// Sets the quantity, and the name of each pending amend that has thereby executed.
+    pub fn apply_quantity(&mut self, quantity_lots: u64) {
+        let Some(terms) = &mut self.terms else { return };
+        terms.quantity_lots = quantity_lots;
+        let amends = self.pending_amends.extract_if(.., |it| it.quantity_lots >= quantity_lots);
+        if let Some(name) = amends.filter_map(|amend| amend.name).last() {
+            terms.name = name;
+        }
+    }
+
+    pub fn apply_view(&mut self, view: &api::Order, position: ViewPosition) {
+        let (book_state, log_height) = (BookState::from(view.status), position.0);
+        let is_old = log_height < self.log_height || position < self.view_position;
         // The rejection of a second order with this ID says nothing about this one.
-        if log_height < self.log_height || self.is_accepted && book_state == BookState::Rejected {
+        if is_old || self.is_accepted && book_state == BookState::Rejected {
             return;
         }
+        self.view_position = position;
         // Another client may amend any order of the account.
         let terms = self.terms.get_or_insert_with(|| OrderTerms::from_view(view));
-        (terms.price_ticks, terms.quantity_lots) = (view.price_ticks.0, view.quantity_lots.0);
+        terms.price_ticks = view.price_ticks.0;
+        self.apply_quantity(view.quantity_lots.0);
         self.advance_state(book_state, view.filled_lots.0, log_height);
     }
 
@@ -294,11 +375,16 @@ impl OrderRecord {
             totals.trade_ids = Some((totals.trade_ids.map_or(trade_id, |ids| ids.0), trade_id));
         }
         self.is_accepted |= self.terms.is_some();
+        self.book_generation = self.book_generation.max(fill.id.0.book_generation);
         self.updated_us = self.updated_us.max(fill.time_us.0);
         if !self.is_own {
             self.created_us = self.created_us.min(fill.time_us.0);
         }
     }
+}
+
+pub fn get_generation(log_height: u64) -> BookGeneration {
+    BookGeneration::from_log_height(BlockHeight(log_height))
 }
 
 pub fn get_tick_lots(fill: &api::Fill) -> u128 {

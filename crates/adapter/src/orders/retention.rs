@@ -1,4 +1,5 @@
 //! Bounds the order database by deleting the orders that closed first. Open orders always stay.
+//! It also syncs the changes that no call has synced.
 
 use std::time::Duration;
 
@@ -11,8 +12,18 @@ use crate::{error::ApiResult, state::SharedState, time::get_time_us};
 /// A call or a late message may still refer to an order that closed this recently.
 const MIN_AGE_US: u64 = 600 * SECOND_US;
 const CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(100);
 /// A scan reads every record, so it runs only after this fraction of the limit was added.
 const SCANS_PER_TURNOVER: usize = 10;
+
+pub async fn sync_repeatedly(state: SharedState) {
+    let mut changes = state.orders.changes.subscribe();
+    loop {
+        state.orders.record_synced_batches().await;
+        sleep(MIN_SYNC_INTERVAL).await;
+        _ = changes.changed().await;
+    }
+}
 
 pub async fn prune_repeatedly(state: SharedState, max_closed_count: usize) {
     loop {
@@ -20,8 +31,13 @@ pub async fn prune_repeatedly(state: SharedState, max_closed_count: usize) {
         let shared = state.clone();
         let task =
             spawn_blocking(move || shared.orders.prune_records(max_closed_count, get_time_us()));
-        if let Ok(Err(error)) = task.await {
-            tracing::warn!(%error, "cannot delete old orders");
+        match task.await {
+            Ok(Err(error)) => tracing::warn!(%error, "cannot delete old orders"),
+            Ok(Ok(1..)) => {
+                sleep(Duration::from_micros(MIN_AGE_US)).await;
+                continue;
+            }
+            _ => {}
         }
         while state.orders.get_created_count() <= next_count {
             sleep(CHECK_INTERVAL).await;
@@ -30,7 +46,8 @@ pub async fn prune_repeatedly(state: SharedState, max_closed_count: usize) {
 }
 
 impl OrderStore {
-    pub(super) fn prune_records(&self, max_closed_count: usize, now_us: u64) -> ApiResult<()> {
+    /// Returns the number of excess records that are still too recent to delete.
+    pub(super) fn prune_records(&self, max_closed_count: usize, now_us: u64) -> ApiResult<usize> {
         let mut closed = Vec::new();
         for record in self.database.iter_all_records() {
             let record = record?;
@@ -38,7 +55,10 @@ impl OrderStore {
         }
         closed.sort_unstable();
         closed.truncate(closed.len().saturating_sub(max_closed_count));
-        (closed.into_iter().take_while(|(updated_us, _)| updated_us + MIN_AGE_US < now_us))
-            .try_for_each(|(updated_us, key)| self.delete_record(key, updated_us))
+        let old_count = closed.partition_point(|(updated_us, _)| updated_us + MIN_AGE_US < now_us);
+        closed
+            .drain(..old_count)
+            .try_for_each(|(time_us, key)| self.delete_record(key, time_us))?;
+        Ok(closed.len())
     }
 }

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{broadcast, watch};
 
 use super::{
-    BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
-    database::Database, events::list_events,
+    BLOCK_END_INDEX, BookState, NativeKey, OrderEvent, OrderKey, OrderRecord, OrderTerms, OwnFill,
+    ViewPosition, database::Database, events::list_events,
 };
 use crate::{
     error::{ApiError, ApiResult, Code},
@@ -49,6 +49,16 @@ pub struct Placement {
     pub replaced_key: Option<OrderKey>,
 }
 
+/// What is known of the order change in which a fill matched.
+#[derive(Debug, PartialEq)]
+pub(super) enum FillOrigin {
+    Known,
+    /// The order stream has not reached it.
+    InTransit,
+    /// The order stream has passed it, and its order has no record.
+    Missed,
+}
+
 #[derive(Default)]
 struct Summary {
     /// The native key and the order ID of each open record.
@@ -56,6 +66,8 @@ struct Summary {
     fill_cursor: Option<FillCursor>,
     last_order_id: u64,
     last_change_us: u64,
+    /// The log time up to which the order changes were applied, since the start.
+    order_time_us: u64,
     own_quote_keys: BTreeSet<OrderKey>,
     /// The records created since the start.
     created_count: usize,
@@ -121,10 +133,10 @@ impl OrderStore {
         self.database.find_metadata(name)
     }
 
-    pub fn set_metadata(&self, name: &str, value: &impl Serialize) -> ApiResult<()> {
+    pub fn set_metadata(&self, name: &str, value: &impl Serialize) {
         let mut batch = self.database.start_batch();
         batch.set_metadata(name, value);
-        batch.commit()
+        batch.commit();
     }
 
     /// Returns a recent record and, if it is open, a signal of its next change.
@@ -151,7 +163,8 @@ impl OrderStore {
         if !record.is_open() && record.updated_us == updated_us {
             batch.remove_record(&record)?;
         }
-        batch.commit()
+        batch.commit();
+        Ok(())
     }
 
     /// Also finds another client's order by its native ID.
@@ -217,8 +230,19 @@ impl OrderStore {
         self.commit_change(&mut summary, None, &record, None).map(|()| record)
     }
 
-    pub async fn sync_to_disk(&self) -> ApiResult<()> {
+    /// Puts the open orders that have an adapter's ID behind the dead-man's switch.
+    pub fn adopt_recovered_orders(&self) -> ApiResult<()> {
+        let mut records = self.list_open_records()?;
+        records.retain(|record| !record.is_own && record.native_id == record.key.1);
+        records.iter().try_for_each(|it| self.update_record(it.key, |it| it.is_recovered = true))
+    }
+
+    pub async fn sync_to_disk(&self) {
         self.database.sync_to_disk().await
+    }
+
+    pub(super) async fn record_synced_batches(&self) {
+        self.database.record_synced_batches().await
     }
 
     pub fn update_record(
@@ -230,17 +254,31 @@ impl OrderStore {
         let previous = self.get_recent_record(key)?;
         let mut record = previous.clone();
         update(&mut record);
+        if record == previous {
+            return Ok(());
+        }
         self.commit_change(&mut summary, Some(&previous), &record, None)
     }
 
     /// `is_snapshot` means that the orders changed at unknown times before `list.time_us`.
     pub fn apply_orders(&self, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
-        list.orders.iter().try_for_each(|view| self.apply_view(view, list, is_snapshot))?;
-        self.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0)
+        for (index, view) in (0..).zip(&list.orders) {
+            let index = if is_snapshot { BLOCK_END_INDEX } else { index };
+            self.apply_view(view, (list.sequence.0, index), list.time_us.0)?;
+        }
+        self.summary.lock().order_time_us = list.time_us.0;
+        self.set_metadata(ORDER_CURSOR_KEY, &list.sequence.0);
+        Ok(())
     }
 
-    fn apply_view(&self, view: &Order, list: &OrderList, is_snapshot: bool) -> ApiResult<()> {
-        let (key, log_height) = ((view.market, view.client_order_id.0), list.sequence.0);
+    /// `time_us` is the log time at `position`.
+    pub(super) fn apply_view(
+        &self,
+        view: &Order,
+        position: ViewPosition,
+        time_us: u64,
+    ) -> ApiResult<()> {
+        let key = (view.market, view.client_order_id.0);
         let mut summary = self.summary.lock();
         let mut previous = self.database.find_last_native(key)?;
         if BookState::from(view.status) == BookState::Rejected
@@ -248,27 +286,57 @@ impl OrderStore {
         {
             return Ok(());
         }
-        previous.take_if(|record| record.is_superseded_by(view, log_height));
+        previous.take_if(|record| record.is_superseded_by(view, position));
         let mut record = match previous.clone() {
             Some(record) => record,
-            None => self.create_native_record(&mut summary, key, list.time_us.0)?,
+            None => self.create_native_record(&mut summary, key, time_us)?,
         };
-        record.apply_view(view, log_height);
-        if !is_snapshot {
-            record.updated_us = record.updated_us.max(list.time_us.0);
+        record.apply_view(view, position);
+        if position.1 != BLOCK_END_INDEX {
+            record.updated_us = record.updated_us.max(time_us);
         }
         self.commit_change(&mut summary, previous.as_ref(), &record, None)
+    }
+
+    /// Returns the open records that `fill` may belong to, oldest first.
+    fn list_candidates(&self, summary: &Summary, fill: &Fill) -> ApiResult<Vec<OrderRecord>> {
+        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        let mut records = Vec::new();
+        for (_, order_id) in summary.open_ids.range((key, 0)..=(key, u64::MAX)) {
+            records.extend(self.database.find_record((key.0, *order_id))?);
+        }
+        let generation = fill.id.0.book_generation;
+        records.retain(|record| record.is_own || record.get_generation() == generation);
+        Ok(records)
+    }
+
+    /// Tells whether the change that matched `fill` was applied, which must precede the fill.
+    pub(super) fn find_fill_origin(&self, fill: &Fill) -> ApiResult<FillOrigin> {
+        let key = (fill.market, OwnFill::new(fill, self.account).native_id);
+        let summary = self.summary.lock();
+        if self.list_candidates(&summary, fill)?.iter().any(OrderRecord::expects_fill) {
+            return Ok(FillOrigin::Known);
+        }
+        Ok(match self.database.find_last_native(key)? {
+            Some(record) if record.is_own => FillOrigin::Known,
+            _ if fill.time_us.0 > summary.order_time_us => FillOrigin::InTransit,
+            Some(_) => FillOrigin::Known,
+            None => FillOrigin::Missed,
+        })
     }
 
     /// `fill` must be the account's next final fill after the cursor.
     pub fn apply_final_fill(&self, fill: &Fill) -> ApiResult<()> {
         let key = (fill.market, OwnFill::new(fill, self.account).native_id);
         let mut summary = self.summary.lock();
-        // Fills become final in match order, so the oldest open order with that ID gets this one.
-        let previous = match summary.open_ids.range((key, 0)..=(key, u64::MAX)).next() {
-            Some((_, order_id)) => self.database.find_record((key.0, *order_id))?,
-            None => (self.database.find_last_native(key)?)
-                .filter(|record| record.is_own || record.terms.is_none()),
+        // Fills become final in match order, so the oldest order that expects one gets it.
+        let records = self.list_candidates(&summary, fill)?;
+        let previous = match records.iter().find(|it| it.expects_fill()).or(records.last()) {
+            Some(record) => Some(record.clone()),
+            None => self.database.find_last_native(key)?.filter(|record| {
+                let is_of_generation = record.get_generation() == fill.id.0.book_generation;
+                record.is_own || record.terms.is_none() && is_of_generation
+            }),
         };
         let mut record = match previous.clone() {
             Some(record) => record,
@@ -309,7 +377,7 @@ impl OrderStore {
         fill: Option<&Fill>,
     ) -> ApiResult<()> {
         let mut batch = self.database.start_batch();
-        batch.set_record(previous, record);
+        batch.set_record(previous, record)?;
         let cursor = fill.map(|fill| {
             let height = fill.height.unwrap_or_default().0;
             let cursor = FillCursor { id: fill.id, height, time_us: fill.time_us.0 };
@@ -319,7 +387,7 @@ impl OrderStore {
             }
             cursor
         });
-        batch.commit()?;
+        batch.commit();
         summary.fill_cursor = cursor.or(summary.fill_cursor);
         let ids = (record.get_native_key(), record.key.1);
         _ = if record.is_open() {

@@ -1,11 +1,11 @@
 //! The order store under outcomes that a healthy cluster does not produce.
 
-use bexley_api::{Fill, Order, OrderList, Uint64};
+use bexley_api::{Account, Fill, Order, OrderList, OrderLookup, Uint64};
 use bexley_types::BookGeneration;
 use serde_json::{from_value, json};
 use tokio::sync::broadcast::Receiver;
 
-use super::{OrderStatus::*, *};
+use super::{OrderStatus::*, store::FillOrigin, *};
 
 const ACCOUNT: u32 = 1;
 /// An ID that JavaScript cannot represent.
@@ -49,6 +49,19 @@ fn create_view(native_id: u64, status: &str, filled_lots: u64) -> Order {
     .unwrap()
 }
 
+pub fn create_account(log_height: u64, log_time_us: u64, pending: u64) -> Account {
+    let balance = json!({
+        "asset": 0, "available": "0", "locked": "9", "reserved": "0", "pending": pending.to_string(),
+    });
+    from_value(json!({
+        "account": ACCOUNT, "height": "9", "log_height": log_height.to_string(), "owner_key": "",
+        "log_time_us": log_time_us.to_string(), "log_settlement_height": "9", "next_nonce": "0",
+        "lock_deadline_ledger_us": "0", "lock_deadline_us": "0", "trading_keys": [],
+        "balances": [balance],
+    }))
+    .unwrap()
+}
+
 struct Fixture {
     store: OrderStore,
     /// The native key of the order under test.
@@ -74,6 +87,17 @@ impl Fixture {
         let [sequence, time_us] = [log_height, 1000 * log_height].map(Uint64);
         let list = OrderList { account: ACCOUNT, sequence, time_us, orders };
         self.store.apply_orders(&list, false).unwrap();
+    }
+
+    fn update_record(&self, update: impl FnOnce(&mut OrderRecord)) -> OrderRecord {
+        self.store.update_record(self.key, update).unwrap();
+        self.store.find_record(self.key).unwrap().unwrap()
+    }
+
+    /// The retention is 100.
+    fn apply_lookup(&self, order: Option<Order>, log_height: u64, time_us: u64) -> OrderRecord {
+        let lookup = OrderLookup { sequence: Uint64(log_height), time_us: Uint64(time_us), order };
+        self.update_record(|record| record.apply_lookup(&lookup, 100))
     }
 
     fn apply_fill(&self, sequence: u64, lots: u64, status: &str) {
@@ -141,7 +165,7 @@ fn missing_order_stays_open_until_it_is_drained() {
         .unwrap();
     fixture.apply_fill(1, 2, "settled");
     assert_eq!(fixture.take_events(), [(New, 0), (PartiallyFilled, 2)]);
-    fixture.store.update_record(fixture.key, |record| record.is_drained = true).unwrap();
+    fixture.store.update_record(fixture.key, OrderRecord::mark_drained).unwrap();
     assert_eq!(fixture.take_events(), [(Expired, 2)]);
 }
 
@@ -188,8 +212,11 @@ fn missing_order_without_an_ack_expires_only_in_a_later_generation() {
     for (generation, expected_events) in [(0, vec![]), (1, vec![(New, 0), (Expired, 0)])] {
         let mut fixture = Fixture::with_order();
         let log_height = BookGeneration(generation).get_anchor_height().0 + 5;
-        fixture.store.update_record(fixture.key, |record| record.mark_missing(log_height)).unwrap();
-        fixture.store.update_record(fixture.key, |record| record.is_drained = true).unwrap();
+        fixture
+            .store
+            .update_record(fixture.key, |record| record.mark_missing(log_height, false))
+            .unwrap();
+        fixture.store.update_record(fixture.key, OrderRecord::mark_drained).unwrap();
         assert_eq!(fixture.take_events(), expected_events);
     }
 }
@@ -241,7 +268,7 @@ fn times_are_those_of_the_order_log() {
     fixture.apply_view("resting", 0, 3);
     fixture.apply_view("cancelled", 0, 5);
     let key = fixture.store.find_record(fixture.key).unwrap().unwrap().key;
-    fixture.store.update_record(key, |record| record.is_drained = true).unwrap();
+    fixture.store.update_record(key, OrderRecord::mark_drained).unwrap();
     let record = fixture.store.find_record(key).unwrap().unwrap();
     assert_eq!((record.created_us, record.updated_us), (3000, 5000));
 }
@@ -293,10 +320,130 @@ fn pruning_removes_the_oldest_closed_orders_with_their_index_entries() {
     });
     assert_eq!(store.database.count_entries(), [4, 2, 1, 1]);
     // Only the other client's order is old enough.
-    store.prune_records(0, crate::time::get_time_us()).unwrap();
+    assert_eq!(store.prune_records(0, crate::time::get_time_us()).unwrap(), 2);
     assert_eq!(store.database.count_entries(), [3, 1, 0, 0]);
     store.prune_records(1, u64::MAX).unwrap();
     assert_eq!(keys.map(|key| store.find_record(key).unwrap().is_some()), [false, true, true]);
     store.prune_records(0, u64::MAX).unwrap();
     assert_eq!(store.find_named_record(0, "a").unwrap().unwrap().key, keys[2]);
+}
+
+fn get_second_generation_height() -> u64 {
+    BookGeneration(1).get_anchor_height().0 + 5
+}
+
+#[test]
+fn matched_order_stays_open_within_its_generation() {
+    let mut fixture = Fixture::with_order();
+    fixture.apply_view("filled", 5, 1);
+    fixture.update_record(|record| record.drain_fills(&create_account(2, 9, 0), 0));
+    assert_eq!(fixture.take_events(), [(New, 0)]);
+    let account = create_account(get_second_generation_height(), 10, 1);
+    fixture.update_record(|record| record.drain_fills(&account, 0));
+    assert_eq!(fixture.take_events(), [(Expired, 0)]);
+}
+
+#[test]
+fn order_without_an_ack_is_never_reported_as_open_after_a_forced_rotation() {
+    let (fixture, log_height) = (Fixture::with_order(), get_second_generation_height());
+    assert!(!fixture.apply_lookup(None, log_height, 2).is_accepted);
+    let account = create_account(log_height, 2, 1);
+    let record = fixture.update_record(|record| record.drain_fills(&account, 0));
+    assert_eq!((record.is_accepted, record.get_status()), (true, Expired));
+}
+
+#[test]
+fn order_that_the_old_matchers_acked_ends_with_its_generation() {
+    let fixture = Fixture::with_order();
+    fixture.update_record(|record| record.advance_state(BookState::Resting, 0, 1));
+    let record = fixture.apply_lookup(None, get_second_generation_height(), 2);
+    assert_eq!((record.book_state, record.get_generation().0), (BookState::Missing, 0));
+}
+
+#[test]
+fn absence_proves_nothing_after_the_retention() {
+    for (time_us, expected_events) in [(101, vec![]), (102, vec![(New, 0), (Expired, 0)])] {
+        let mut fixture = Fixture::with_order();
+        fixture.apply_lookup(None, 1, time_us);
+        fixture.update_record(|record| record.drain_fills(&create_account(1, time_us, 0), 0));
+        assert_eq!(fixture.take_events(), expected_events);
+    }
+}
+
+#[test]
+fn other_clients_fill_waits_for_the_change_that_matched_it() {
+    let fixture = Fixture::new();
+    let fill = Fill { time_us: Uint64(2000), ..create_fill(NATIVE_ID, 1, 5, "settled") };
+    let find_origin = |fill| fixture.store.find_fill_origin(fill).unwrap();
+    assert_eq!(find_origin(&fill), FillOrigin::InTransit);
+    fixture.apply_view("resting", 0, 1);
+    assert_eq!(find_origin(&fill), FillOrigin::InTransit);
+    fixture.apply_view("filled", 5, 2);
+    assert_eq!(find_origin(&fill), FillOrigin::Known);
+    assert_eq!(find_origin(&create_fill(3, 2, 5, "settled")), FillOrigin::Missed);
+}
+
+#[test]
+fn id_reused_within_a_block_gives_two_orders_even_after_a_replay() {
+    let fixture = Fixture::new();
+    let orders = vec![create_view(NATIVE_ID, "cancelled", 2), create_view(NATIVE_ID, "filled", 5)];
+    let list = OrderList { account: ACCOUNT, sequence: Uint64(1), time_us: Uint64(1), orders };
+    for _ in 0..2 {
+        fixture.store.apply_orders(&list, false).unwrap();
+    }
+    fixture.apply_fill(1, 2, "settled");
+    fixture.apply_fill(2, 5, "settled");
+    let records = fixture.store.iter_records(0, 0..=1 << 53).flatten();
+    let summaries = records.map(|record| (record.get_status(), record.totals.settled_lots));
+    assert_eq!(Vec::from_iter(summaries), [(Canceled, 2), (Filled, 5)]);
+}
+
+#[test]
+fn amend_without_an_ack_is_resolved_by_a_lookup() {
+    for (lots, expected_name) in [(5, "a"), (3, "b")] {
+        let fixture = Fixture::with_order();
+        fixture.apply_view("resting", 0, 1);
+        let amend = PendingAmend { quantity_lots: 3, name: Some("b".into()), expires_at_us: 7 };
+        fixture.update_record(|record| record.pending_amends.push(amend));
+        let view = create_view(fixture.key.1, "resting", 0);
+        assert_eq!(fixture.apply_lookup(Some(view.clone()), 2, 7).pending_amends.len(), 1);
+        let record =
+            fixture.apply_lookup(Some(Order { quantity_lots: Uint64(lots), ..view }), 3, 8);
+        assert_eq!(record.pending_amends, []);
+        assert_eq!(fixture.store.find_named_record(0, expected_name).unwrap(), Some(record));
+    }
+}
+
+#[tokio::test]
+async fn damaged_journal_is_reported() {
+    let Fixture { store, directory, .. } = Fixture::new();
+    for index in 0..40 {
+        let terms = OrderTerms { name: index.to_string(), ..create_terms() };
+        store.insert_order(Placement { terms, ..create_placement() }).unwrap();
+    }
+    store.record_synced_batches().await;
+    drop(store);
+    let journal = std::fs::File::options().write(true).open(directory.path().join("0.jnl"));
+    std::os::unix::fs::FileExt::write_all_at(&journal.unwrap(), &[0; 4096], 8192).unwrap();
+    let error = OrderStore::open(directory.path(), "chain", ACCOUNT).err().unwrap();
+    assert!(error.to_string().contains("damaged"), "{error}");
+}
+
+#[test]
+fn fill_of_an_earlier_generation_does_not_count_for_a_reused_id() {
+    let mut fixture = Fixture::new();
+    fixture.apply_view("resting", 0, get_second_generation_height());
+    fixture.apply_fill(1, 2, "settled");
+    fixture.apply_view("cancelled", 0, get_second_generation_height() + 1);
+    assert_eq!(fixture.take_events(), [(New, 0), (Canceled, 0)]);
+}
+
+#[test]
+fn interrupted_creation_is_discarded() {
+    let directory = tempfile::tempdir().unwrap();
+    let temporary_path = directory.path().join("orders.tmp");
+    std::fs::create_dir(&temporary_path).unwrap();
+    std::fs::write(temporary_path.join("0.jnl"), []).unwrap();
+    OrderStore::open(&directory.path().join("orders"), "chain", ACCOUNT).unwrap();
+    assert!(!temporary_path.exists());
 }

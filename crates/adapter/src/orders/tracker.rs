@@ -3,26 +3,25 @@
 //! Order changes come from the WebSocket. Fills come only from the REST pages after the stored
 //! cursor; a `fill` message merely triggers that read.
 
-use std::{
-    collections::BTreeSet, convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
-use bexley_api::{FillPage, FillStatus, MessageBody, OrderList, OrderLookup, Status};
+use bexley_api::{FillStatus, MessageBody, OrderList, OrderLookup, Status};
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{BookState, OrderRecord};
+use super::{BLOCK_END_INDEX, BookState, OrderRecord, fills::read_new_fills, get_generation};
 use crate::{
+    cancel_switch::observe_switch,
     error::ApiResult,
     gateway::GatewayStream,
-    parameters::MAX_LIMIT,
     state::{AdapterState, SharedState},
-    time::get_time_us,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// How soon a fill that could not be counted is read again.
+const FILL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const RECONCILE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn follow_account(state: SharedState) {
@@ -48,6 +47,7 @@ async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
     if let Some(cursor) = state.orders.get_order_cursor()? {
         stream.subscribe_topic(&format!("orders:{}", state.account), Some(cursor)).await?;
         while !matches!(stream.receive_message().await?.1, MessageBody::Subscribed) {}
+        state.fill_reader.lock().await.allow_lookups();
     }
     for topic in ["fills", "orders"] {
         stream.subscribe_topic(&format!("{topic}:{}", state.account), None).await?;
@@ -55,6 +55,7 @@ async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
     let (snapshot_signal, fill_signal) = (Notify::new(), Notify::new());
     tokio::select! {
         result = read_messages(state, &mut stream, &snapshot_signal, &fill_signal) => result,
+        result = observe_switch(state) => result,
         result = async {
             snapshot_signal.notified().await;
             reconcile_repeatedly(state, &fill_signal).await
@@ -98,114 +99,103 @@ fn mark_absent_orders(state: &AdapterState, snapshot: &OrderList) -> ApiResult<(
 
 async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> ApiResult<Infallible> {
     loop {
-        read_new_fills(state).await?;
-        look_up_orders(state).await?;
-        follow_book_generation(state).await?;
+        let mut has_all_fills = read_new_fills(state).await?;
+        let status = state.gateway.check_health().await?;
+        look_up_orders(state, &status).await?;
+        follow_book_generation(state, &status).await?;
         drain_closed_orders(state).await?;
         state.is_synced.send_if_modified(|is_synced| !std::mem::replace(is_synced, true));
         let deadline = Instant::now() + RECONCILE_INTERVAL;
         while Instant::now() < deadline {
-            if timeout(RECONCILE_INTERVAL, fill_signal.notified()).await.is_ok() {
-                read_new_fills(state).await?;
+            let wake_at = if has_all_fills { deadline } else { Instant::now() + FILL_RETRY_DELAY };
+            if timeout_at(wake_at, fill_signal.notified()).await.is_ok() || !has_all_fills {
+                has_all_fills = read_new_fills(state).await?;
             }
-        }
-    }
-}
-
-/// Counts a fill only once the order log has reached its block, so its proceeds can be spent.
-pub async fn read_new_fills(state: &AdapterState) -> ApiResult<()> {
-    let _guard = state.fill_reader.lock().await;
-    loop {
-        let cursor =
-            state.orders.get_fill_cursor().map_or("start".into(), |cursor| cursor.id.to_string());
-        let path = format!("/accounts/{}/fills?after={cursor}&limit={MAX_LIMIT}", state.account);
-        let page: FillPage = state.gateway.get_json(&path).await?;
-        // The gateway refuses any other cursor that precedes a deleted fill.
-        if cursor == "start" {
-            state.gateway.check_retention().await?;
-        }
-        if let Some(height) = page.fills.last().and_then(|fill| fill.height) {
-            let has_reached = |status: &Status| status.log_settlement_height.0 >= height.0;
-            let status = state.gateway.wait_for_status(has_reached).await?;
-            state.raise_min_log_height(status.log_height.0);
-        }
-        page.fills.iter().try_for_each(|fill| state.orders.apply_final_fill(fill))?;
-        if page.next_cursor.is_none() {
-            return Ok(());
         }
     }
 }
 
 /// The SDK adopts a new generation when it reads the ledger. Otherwise it would learn of one only
 /// from the ambiguous failure of the next order.
-async fn follow_book_generation(state: &AdapterState) -> ApiResult<()> {
-    let status = state.gateway.check_health().await?;
-    state.log_time_us.fetch_max(status.log_time_us.0, Relaxed);
+async fn follow_book_generation(state: &AdapterState, status: &Status) -> ApiResult<()> {
     if status.book_generation > state.client.get_book_generation().0 {
         state.refresh_catalog().await?;
     }
     Ok(())
 }
 
-async fn look_up_order(
-    state: &AdapterState,
-    native_id: u64,
-    min_log_height: u64,
-) -> ApiResult<OrderLookup> {
-    let path =
-        format!("/accounts/{}/orders/{native_id}?min_log_height={min_log_height}", state.account);
-    state.gateway.get_json(&path).await
-}
-
-/// Resolves the orders that got no ack, or that closed while the stream was down.
-async fn look_up_orders(state: &AdapterState) -> ApiResult<()> {
-    let now_us = get_time_us();
-    let is_due =
-        |record: &OrderRecord| record.lookup_time_us.is_some_and(|time_us| time_us < now_us);
-    let records = state.orders.list_open_records()?;
-    for OrderRecord { key, native_id, .. } in records.into_iter().filter(is_due) {
-        let OrderLookup { sequence, time_us, order } = look_up_order(state, native_id, 0).await?;
-        state.orders.update_record(key, |record| {
-            let Some(lookup_time_us) = record.lookup_time_us else { return };
-            if let Some(view) = order.filter(|view| view.market == key.0) {
-                record.apply_view(&view, sequence.0);
-            } else if time_us.0 > lookup_time_us && sequence.0 >= record.log_height {
-                record.mark_missing(sequence.0);
-            }
-            // The time at which it was cancelled or expired is lost, so this is an upper bound.
-            let lots = record.terms.as_ref().map(|terms| terms.quantity_lots);
-            if record.is_off_book() && lots != Some(record.matched_lots) {
-                record.updated_us = record.updated_us.max(time_us.0);
-            }
-        })?;
+/// Resolves the orders and amends that got no ack, and the orders that closed while the stream was
+/// down or with their generation.
+async fn look_up_orders(state: &AdapterState, status: &Status) -> ApiResult<()> {
+    let (log_height, log_time_us) = (status.log_height.0, status.log_time_us.0);
+    let retention_us = state.get_catalog().result_retention_us;
+    for record in state.orders.list_open_records()? {
+        let expiries = record.pending_amends.iter().map(|amend| amend.expires_at_us);
+        let is_due = expiries.chain(record.lookup_time_us).any(|time_us| time_us < log_time_us);
+        let is_void = record.book_state == BookState::Resting
+            && record.get_generation() < get_generation(log_height);
+        let lookup = if is_void {
+            OrderLookup { sequence: status.log_height, time_us: status.log_time_us, order: None }
+        } else if is_due {
+            state.look_up_order(record.native_id, log_height).await?
+        } else {
+            continue;
+        };
+        state.orders.update_record(record.key, |it| it.apply_lookup(&lookup, retention_us))?;
     }
     Ok(())
 }
 
+impl OrderRecord {
+    /// `retention_us` is the chain's `result_retention_us`.
+    pub(super) fn apply_lookup(&mut self, lookup: &OrderLookup, retention_us: u64) {
+        let (log_height, time_us) = (lookup.sequence.0, lookup.time_us.0);
+        if log_height < self.log_height {
+            return;
+        }
+        let was_off_book = self.is_off_book();
+        let is_of_generation = self.is_own || get_generation(log_height) == self.get_generation();
+        let view = lookup.order.as_ref().filter(|it| it.market == self.key.0 && is_of_generation);
+        if let Some(view) = view.filter(|_| !was_off_book) {
+            self.apply_view(view, (log_height, BLOCK_END_INDEX));
+        }
+        // A resting order would have been found, whenever it was placed.
+        let is_definite = self.book_state == BookState::Resting
+            || self.lookup_time_us.is_some_and(|expiry_us| expiry_us < time_us);
+        // Only the rejection of a later order with its ID remains of an accepted order.
+        let is_absent = view.is_none_or(|it| BookState::from(it.status) == BookState::Rejected);
+        if is_absent && is_definite && !self.is_off_book() {
+            let retained_until_us = self.lookup_time_us.unwrap_or(0).saturating_add(retention_us);
+            self.mark_missing(log_height, time_us > retained_until_us);
+        }
+        self.pending_amends.retain(|amend| amend.expires_at_us >= time_us);
+        // The time at which it was cancelled or expired is lost, so this is an upper bound.
+        let lots = self.terms.as_ref().map(|terms| terms.quantity_lots);
+        if !was_off_book && self.is_off_book() && lots != Some(self.matched_lots) {
+            self.updated_us = self.updated_us.max(time_us);
+        }
+    }
+}
+
 /// Finalizes the closed orders whose matched quantity is unknown, or includes void fills.
-///
-/// Their fills are all final once the account has no pending debit. A busy account always has one,
-/// but fills become final in match order, so a final fill later than `closed_by_us` also shows it.
 async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     let mut records = state.orders.list_open_records()?;
     records.retain(OrderRecord::is_off_book);
     let Some(log_height) = records.iter().map(|record| record.log_height).max() else {
         return Ok(());
     };
-    let first_id = records[0].native_id;
     let account = state.get_account(log_height).await?;
-    let has_pending_debit = account.balances.iter().any(|balance| balance.pending.0 > 0);
-    let fill_time_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);
-    let log_time_us = look_up_order(state, first_id, log_height).await?.time_us.0;
+    let last_fill_us = state.orders.get_fill_cursor().map_or(0, |cursor| cursor.time_us);
     // `pending` omits the fills up to this height, which the gateway's index may not have reached.
     let height = account.log_settlement_height.0;
     state.gateway.wait_for_status(|status| status.indexed_height.0 >= height).await?;
-    read_new_fills(state).await?;
+    if !read_new_fills(state).await? {
+        return Ok(());
+    }
     records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {
         state.orders.update_record(*key, |record| {
-            if record.log_height == *log_height {
-                let closed_by_us = *record.closed_by_us.get_or_insert(log_time_us);
-                record.is_drained = !has_pending_debit || fill_time_us > closed_by_us;
+            if record.log_height == *log_height && record.is_off_book() {
+                record.drain_fills(&account, last_fill_us);
             }
         })
     })

@@ -14,7 +14,7 @@ use crate::{
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
     lock::can_trade,
-    orders::{OrderRecord, OwnFill, check_order_name, read_new_fills},
+    orders::{OrderRecord, OwnFill, check_order_name, wait_for_fills},
     parameters::{Parameters, Signed},
     state::{AdapterState, SharedState},
     time::TimeUnit,
@@ -179,7 +179,7 @@ pub async fn list_own_trades(
     }
     let fills = query.list_fills(&state.gateway).await?;
     // This assigns each of those fills to its order, and waits until its proceeds can be spent.
-    read_new_fills(&state).await?;
+    wait_for_fills(&state).await?;
     let trades = fills.iter().map(|fill| {
         let order_id = state.orders.get_fill_order_id(fill)?;
         Ok(OwnFill::new(fill, state.account).format_trade(&listing, order_id, unit))

@@ -7,13 +7,15 @@ use serde_json::{Value, json};
 use super::{
     JsonResult,
     account::{OrderSelector, take_order_name},
+    run_detached,
 };
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    orders::{BookState, OrderRecord, OrderStatus, OrderTerms},
+    orders::{BookState, OrderKey, OrderRecord, OrderStatus, OrderTerms, PendingAmend},
     parameters::Signed,
-    state::{AdapterState, SharedState, compute_expiry_us},
+    sequencer::Slot,
+    state::{AdapterState, SharedState},
     time::TimeUnit,
 };
 
@@ -29,35 +31,21 @@ pub async fn amend_order(
     let name = take_order_name(&mut parameters, "newClientOrderId")?;
     let lots = listing.parse_quantity(&parameters.require::<String>("newQty")?)?;
     parameters.finish()?;
-    let slot = state.sequencer.reserve_slot(None)?;
+    let (slot, expires_at_us) =
+        (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.wait_for_predecessors().await;
     let record = selector.find_record(&state)?.filter(|it| it.is_open() && !it.is_off_book());
     let record = record.ok_or_else(ApiError::for_unknown_order)?;
     let terms = check_amend(&state, &record, lots, name.as_deref())?;
-    state.orders.update_record(record.key, |record| record.amended_lots = Some(lots))?;
     let action = Action::AmendTotal {
         client_order_id: ClientOrderId(record.native_id),
         market: MarketId(listing.id),
         price_ticks: terms.price_ticks,
         total_quantity_lots: lots,
     };
-    let outcome = state.submit_action(action, compute_expiry_us(deadline_us));
-    drop(slot);
-    let outcome = outcome.await;
-    state.orders.update_record(record.key, |record| {
-        record.amended_lots.take_if(|pending_lots| *pending_lots == lots);
-        if let (Ok((log_height, ActionEffect::Order(effect))), Some(terms)) =
-            (&outcome, &mut record.terms)
-            && effect.resting_lots > 0
-        {
-            terms.name = name.unwrap_or(terms.name.clone());
-            if *log_height >= record.log_height {
-                terms.quantity_lots = terms.quantity_lots.min(lots);
-                record.advance_state(BookState::Resting, lots - effect.resting_lots, *log_height);
-            }
-        }
-    })?;
-    let (log_height, ActionEffect::Order(effect)) = outcome? else {
+    let amend = PendingAmend { quantity_lots: lots, name, expires_at_us };
+    let submission = submit_amend(state.clone(), slot, record.key, amend, action);
+    let (log_height, ActionEffect::Order(effect)) = run_detached(submission).await? else {
         return Err(ApiError::new(Code::Unknown, "The amend has an unexpected result."));
     };
     let (record, _) = state.orders.watch_record(record.key)?;
@@ -71,6 +59,39 @@ pub async fn amend_order(
     ))
 }
 
+/// After an ambiguous failure or a crash, the amend stays pending until the tracker resolves it.
+async fn submit_amend(
+    state: SharedState,
+    slot: Slot,
+    key: OrderKey,
+    amend: PendingAmend,
+    action: Action,
+) -> ApiResult<(u64, ActionEffect)> {
+    state.orders.update_record(key, |record| record.pending_amends.push(amend.clone()))?;
+    if amend.name.is_some() {
+        state.orders.sync_to_disk().await;
+    }
+    let outcome = state.submit_action(action, amend.expires_at_us);
+    drop(slot);
+    let outcome = outcome.await.map_err(ApiError::from);
+    if outcome.as_ref().is_err_and(ApiError::is_ambiguous) {
+        return outcome;
+    }
+    state.orders.update_record(key, |record| {
+        if let Ok((log_height, ActionEffect::Order(effect))) = outcome
+            && effect.resting_lots > 0
+            && log_height >= record.log_height
+            && let Some(terms) = &record.terms
+        {
+            let lots = amend.quantity_lots;
+            record.apply_quantity(terms.quantity_lots.min(lots));
+            record.advance_state(BookState::Resting, lots - effect.resting_lots, log_height);
+        }
+        record.pending_amends.retain(|pending| *pending != amend);
+    })?;
+    outcome
+}
+
 fn check_amend<'a>(
     state: &AdapterState,
     record: &'a OrderRecord,
@@ -78,7 +99,7 @@ fn check_amend<'a>(
     name: Option<&str>,
 ) -> ApiResult<&'a OrderTerms> {
     let terms = record.terms.as_ref().expect("an open order has terms");
-    let current_lots = record.amended_lots.unwrap_or(u64::MAX).min(terms.quantity_lots);
+    let current_lots = terms.quantity_lots;
     let namesake =
         name.map(|name| state.orders.find_named_record(record.key.0, name)).transpose()?;
     let message = if lots > current_lots {
@@ -87,6 +108,10 @@ fn check_amend<'a>(
         "The requested action would change no state; rejecting"
     } else if namesake.flatten().is_some_and(|other| other.is_open() && other.key != record.key) {
         "Duplicate order sent."
+    } else if record.pending_amends.iter().any(|amend| amend.quantity_lots <= lots) {
+        // If the earlier amend executes, this one would raise the quantity or lose the priority.
+        let message = "The outcome of an earlier amend to at most newQty is not known yet.";
+        return Err(ApiError::new(Code::ServerBusy, message));
     } else {
         return Ok(terms);
     };

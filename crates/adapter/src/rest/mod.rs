@@ -20,7 +20,11 @@ pub use market_data::format_aggregate_trade;
 use serde_json::{Value, json};
 pub use tickers::format_day_ticker;
 
-use crate::{error::ApiResult, state::SharedState, time::TimeUnit};
+use crate::{
+    error::{ApiError, ApiResult, Code},
+    state::SharedState,
+    time::TimeUnit,
+};
 
 type JsonResult = ApiResult<Json<Value>>;
 
@@ -62,6 +66,13 @@ fn create_spot_router() -> Router<SharedState> {
         .route("/order/amend/keepPriority", put(amend::amend_order))
         .route("/order/test", post(trading::test_order))
         .route("/order/cancelReplace", post(trading::replace_order))
+}
+
+/// Runs `call` to its end even if the client disconnects, which drops the handler.
+async fn run_detached<T: Send + 'static>(
+    call: impl Future<Output = ApiResult<T>> + Send + 'static,
+) -> ApiResult<T> {
+    tokio::spawn(call).await.map_err(|error| ApiError::new(Code::Unknown, error))?
 }
 
 async fn get_server_time(unit: TimeUnit) -> Json<Value> {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{account::take_order_name, market_order::resolve_market_order};
 use crate::{
-    cancel_switch::renew_switch,
+    cancel_switch::wait_for_switch,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
@@ -17,7 +17,7 @@ use crate::{
     parameters::Parameters,
     sequencer::Slot,
     state::{AdapterState, SharedState},
-    time::{TimeUnit, get_time_us},
+    time::TimeUnit,
 };
 
 /// How long a response waits for fills to become final.
@@ -91,7 +91,8 @@ impl OrderRequest {
         state.check_synced()?;
         let mut terms = self.terms.clone();
         if terms.order_type == OrderType::Market {
-            let lifetime = Duration::from_micros(expires_at_us.saturating_sub(get_time_us()));
+            let lifetime =
+                Duration::from_micros(expires_at_us.saturating_sub(state.client.get_log_time().0));
             let resolve =
                 resolve_market_order(state, &self.listing, &mut terms, self.quote_tick_lots);
             timeout(lifetime, resolve).await.map_err(|_| ApiError::for_receive_window())??;
@@ -104,11 +105,22 @@ impl OrderRequest {
             book_generation,
             replaced_key,
         };
-        let key = state.orders.insert_order(placement)?.key;
-        state.orders.sync_to_disk().await?;
+        let record = state.orders.insert_order(placement)?;
+        let key = record.key;
+        state.orders.sync_to_disk().await;
         slot.wait_for_predecessors().await;
-        renew_switch(state)?;
-        let outcome = state.submit_action(Action::Place(terms.to_new_order(key)), expires_at_us);
+        let mut expires_at_us = expires_at_us;
+        if !record.is_immediate() {
+            let trigger_us = wait_for_switch(state, expires_at_us).await;
+            let trigger_us = trigger_us.map_err(|error| record_failure(state, key, error))?;
+            // The order must not execute after its switch has fired.
+            if let Some(trigger_us) = trigger_us.filter(|time_us| *time_us < expires_at_us) {
+                expires_at_us = trigger_us;
+                state.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
+            }
+        }
+        let action = Action::Place(terms.to_new_order(key));
+        let outcome = state.submit_in_generation(action, expires_at_us, book_generation);
         drop(slot);
         let (book_state, matched_lots, log_height) = match outcome.await {
             Ok((log_height, ActionEffect::Order(effect))) => {

@@ -14,6 +14,7 @@ use super::{
     JsonResult,
     account::{OrderSelector, take_order_name},
     new_order::{OrderRequest, SETTLEMENT_TIMEOUT, wait_for_record},
+    run_detached,
 };
 use crate::{
     cancel_switch::set_countdown,
@@ -22,8 +23,8 @@ use crate::{
     orders::{BookState, OrderKey, OrderRecord, OrderStatus, ReplaceMode},
     parameters::{Parameters, Signed},
     sequencer::Slot,
-    state::{AdapterState, SharedState, compute_expiry_us},
-    time::TimeUnit,
+    state::{AdapterState, SharedState},
+    time::{TimeUnit, get_time_us},
 };
 
 pub async fn create_order(
@@ -33,8 +34,10 @@ pub async fn create_order(
 ) -> JsonResult {
     let request = OrderRequest::take_parameters(&state, &mut parameters)?;
     parameters.finish()?;
-    let (slot, expires_at_us) =
-        (state.sequencer.reserve_slot(Some(request.get_name()))?, compute_expiry_us(deadline_us));
+    let (slot, expires_at_us) = (
+        state.sequencer.reserve_slot(Some(request.get_name()))?,
+        state.compute_expiry_us(deadline_us),
+    );
     let placement = request.place_order(&state, slot, expires_at_us, None).await?;
     request.create_response(&state, placement, unit).await.map(Json)
 }
@@ -57,7 +60,7 @@ pub async fn cancel_order(
     let request = CancelRequest::take_parameters(listing.id, &mut parameters, keys)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
-        (state.sequencer.reserve_slot(None)?, compute_expiry_us(deadline_us));
+        (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.wait_for_predecessors().await;
     let (key, action) = request.prepare_action(&state)?;
     let outcome = state.submit_action(action, expires_at_us);
@@ -69,12 +72,14 @@ pub async fn cancel_order(
 /// Like the call of Binance's futures, but for every symbol.
 pub async fn set_cancel_countdown(
     State(state): State<SharedState>,
-    Signed { mut parameters, .. }: Signed,
+    Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
     let duration_ms: u32 = parameters.require("countdownTime")?;
     parameters.finish()?;
-    set_countdown(&state, (duration_ms > 0).then(|| u64::from(duration_ms) * MILLISECOND_US))
-        .await?;
+    let end_us = get_time_us() + u64::from(duration_ms) * MILLISECOND_US;
+    let end_us = (duration_ms > 0).then(|| state.compute_log_time_us(end_us));
+    let expires_at_us = state.compute_expiry_us(deadline_us);
+    run_detached(set_countdown(state, end_us, expires_at_us)).await?;
     Ok(Json(json!({ "countdownTime": duration_ms.to_string() })))
 }
 
@@ -86,7 +91,7 @@ pub async fn cancel_open_orders(
     let listing = state.take_listing(&mut parameters)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
-        (state.sequencer.reserve_slot(None)?, compute_expiry_us(deadline_us));
+        (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.wait_for_predecessors().await;
     // Each earlier call has stored its order by now. So may a later one, whose order is not sent.
     let mut records = state.orders.list_open_records()?;
@@ -131,11 +136,11 @@ pub async fn replace_order(
     let cancel = CancelRequest::take_parameters(order.listing.id, &mut parameters, keys)?;
     parameters.finish()?;
     let slot = state.sequencer.reserve_slot(Some(order.get_name()))?;
-    let expires_at_us = compute_expiry_us(deadline_us);
-    let task = tokio::spawn(async move {
+    let expires_at_us = state.compute_expiry_us(deadline_us);
+    run_detached(async move {
         run_replacement(&state, slot, unit, (cancel, order, mode), expires_at_us).await
-    });
-    task.await.map_err(|error| ApiError::new(Code::Unknown, error))?
+    })
+    .await
 }
 
 /// The actions of one request succeed or fail separately, so this sends two requests.
