@@ -7,6 +7,7 @@
 - **Fix:** Verified data counts however late it is, and timeouts follow the latency. A download that makes progress continues, and its
   peers keep the snapshot. Afterwards the node replays, since it may again be over 90 s behind. The simulator can now deliver a snapshot
   one delayed chunk at a time.
+- **Result:** Through a 3 MB/s proxy, a validator with 2 million accounts voted after 76 s, and had received 222 MB for a snapshot of 203 MB.
 - **Cost:** A node stores up to two more snapshots for up to 15 minutes, and an archive moves its blocks that much later.
 - **Test:** Simulator `a_download_that_outlasts_its_timeouts_and_several_checkpoints_ends`;
   `accepts_a_late_response_once_and_then_waits_longer`; `bounds_the_number_and_the_duration_of_leases`.

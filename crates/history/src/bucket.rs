@@ -13,6 +13,7 @@ use object_store::{
     ClientOptions, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt,
     RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
 };
+use rangemap::RangeSet;
 use serde::Deserialize;
 
 use crate::{
@@ -30,6 +31,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 struct Credentials {
     access_key_id: String,
     secret_access_key: String,
+}
+
+#[derive(Default)]
+pub(crate) struct ObjectCheck {
+    pub byte_count: u64,
+    /// The entries that the store cannot supply.
+    pub damaged_keys: RangeSet<u64>,
 }
 
 pub(crate) struct Bucket {
@@ -123,19 +131,36 @@ impl Bucket {
         frame.decode_entries(name, &self.read_range(name, frame.offsets.clone()).await?)
     }
 
-    /// Like `verify_object`, but returns `None` if the store works and cannot supply the object. A
-    /// server reports the damage that it finds itself as an internal error.
-    pub async fn check_object(&self, name: &ObjectName) -> Result<Option<u64>> {
-        let error = match self.verify_object(name).await {
-            Ok(byte_count) => return Ok(Some(byte_count)),
-            Err(error) => error,
+    /// Like `verify_object`, but fails only if the store does not work.
+    pub async fn check_object(&self, name: &ObjectName) -> Result<ObjectCheck> {
+        let mut check = ObjectCheck::default();
+        let frames = match self.read_index(name).await {
+            Ok(frames) => frames,
+            Err(error) => {
+                self.confirm_damage(error).await?;
+                check.damaged_keys.insert(name.get_keys());
+                return Ok(check);
+            }
         };
+        for frame in frames {
+            check.byte_count = frame.offsets.end;
+            if let Err(error) = self.read_frame(name, &frame).await {
+                self.confirm_damage(error).await?;
+                check.damaged_keys.insert(frame.keys);
+            }
+        }
+        Ok(check)
+    }
+
+    /// Returns `error` unless the store answers another request. A server reports the damage that it
+    /// finds itself as an internal error.
+    async fn confirm_damage(&self, error: HistoryError) -> Result<()> {
         let answer = self.store.head(&"absent".into()).await;
         if !matches!(answer, Err(object_store::Error::NotFound { .. })) {
             return Err(error);
         }
         tracing::warn!(%error, "a history object is damaged");
-        Ok(None)
+        Ok(())
     }
 
     /// Reads and decodes the whole object. Returns its length.

@@ -4,6 +4,7 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Write},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -27,10 +28,10 @@ pub(crate) struct TierCatalog {
 #[derive(Default)]
 pub(crate) struct Catalog {
     tiers: [TierCatalog; 2],
-    /// Absent or wrong at their last read. The file still lists them.
+    /// Absent or partly wrong at their last read. The file still lists them.
     pub damaged_objects: Vec<ObjectName>,
-    /// Its last read failed for another reason. The mover checks it next.
-    pub suspected_object: Option<ObjectName>,
+    /// The mover checks these next: a read failed, or an earlier process found damage.
+    pub suspected_objects: Vec<ObjectName>,
 }
 
 pub(crate) fn get_catalog_path(data_directory: &Path) -> PathBuf {
@@ -72,28 +73,44 @@ impl Catalog {
             if self.get_tier(tier).heights.gaps(&name.get_keys()).next().is_some())
     }
 
-    /// Returns the object of a random height.
-    pub fn choose_object(&self, tier: Tier) -> Option<ObjectName> {
-        let TierCatalog { objects, heights } = self.get_tier(tier);
-        let height_count = heights.iter().map(|range| range.end - range.start).sum::<u64>();
-        let mut offset = rand::random_range(0..height_count.max(1));
-        let range = heights.iter().find(|range| {
-            offset.checked_sub(range.end - range.start).inspect(|rest| offset = *rest).is_none()
-        })?;
-        objects.get(&(range.start + offset)).map(|name| **name)
+    /// Returns the first run of heights from `height` on that one object supplies, or else the lowest.
+    pub fn find_next_object(&self, tier: Tier, height: u64) -> Option<(Range<u64>, ObjectName)> {
+        let objects = &self.get_tier(tier).objects;
+        let next = objects.overlapping(height..u64::MAX).next().or(objects.first_range_value());
+        next.map(|(heights, name)| (heights.clone(), **name))
     }
 
-    /// The blocks that are read from `name` become absent, so that the archive fetches them again.
-    pub fn mark_damaged(&mut self, name: &ObjectName) {
+    pub fn mark_suspected(&mut self, name: ObjectName) {
+        if !self.suspected_objects.contains(&name) {
+            self.suspected_objects.push(name);
+        }
+    }
+
+    /// The blocks of `keys` that are read from `name` become absent, so that the archive fetches
+    /// them again.
+    pub fn mark_damaged(&mut self, name: &ObjectName, keys: &Range<u64>) {
         let Content::Blocks(tier) = name.content else { return };
         let TierCatalog { objects, heights } = &mut self.tiers[tier as usize];
-        let keys = name.get_keys();
-        let own_entries = objects.overlapping(&keys).filter(|(_, other)| ***other == *name);
-        let ranges: Vec<_> = own_entries.map(|(range, _)| range.clone()).collect();
-        self.damaged_objects.extend((!ranges.is_empty()).then_some(*name));
+        let own_entries = objects.overlapping(keys).filter(|(_, other)| ***other == *name);
+        let ranges: Vec<_> =
+            own_entries.map(|(it, _)| it.start.max(keys.start)..it.end.min(keys.end)).collect();
+        if !ranges.is_empty() && !self.damaged_objects.contains(name) {
+            self.damaged_objects.push(*name);
+        }
         for range in ranges {
             objects.remove(range.clone());
             heights.remove(range);
+        }
+    }
+
+    /// Hides the `damaged_keys` of `name`, and lists its other blocks unless another object has them.
+    pub fn record_check(&mut self, name: ObjectName, damaged_keys: &RangeSet<u64>) {
+        let Content::Blocks(tier) = name.content else { return };
+        damaged_keys.iter().for_each(|keys| self.mark_damaged(&name, keys));
+        let TierCatalog { objects, heights } = &mut self.tiers[tier as usize];
+        for keys in (&*heights | damaged_keys).gaps(&name.get_keys()) {
+            objects.insert(keys.clone(), Arc::new(name));
+            heights.insert(keys);
         }
     }
 }

@@ -28,6 +28,7 @@ use crate::{
     name::{Content, NameKey, ObjectName, get_block_directory},
     object::ObjectBuilder,
     reader::{SharedState, lower_priority},
+    scrub_state::{ScrubFile, ScrubState},
 };
 
 /// Above a segment's 64 MiB, so that a segment is one object.
@@ -37,13 +38,15 @@ const BLOCK_BYTES_PER_CHECKPOINT_BYTE: u64 = 4;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const LOST_BLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval between two listings of the store doubles from 16 rounds up to this.
+const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(3_600);
 const ADOPTED_NAMES_PER_SYNC: usize = 4_096;
 
 #[derive(Clone, Copy)]
 pub struct MoverOptions {
     /// The time between two searches for sealed blocks.
     pub poll_interval: Duration,
-    /// The least time in which as many objects are read as the store has.
+    /// The least duration of a pass over a chain's objects.
     pub scrub_interval: Duration,
 }
 
@@ -72,10 +75,12 @@ struct Worker {
     sealed: SealedBlocks,
     options: MoverOptions,
     statistics: Arc<MoverStatistics>,
-    has_listed_store: bool,
+    next_listing_at: Instant,
+    listing_interval: Duration,
     /// The settlement blocks that have moved since the last copy of a checkpoint.
     uncheckpointed_bytes: u64,
     has_copied_checkpoint: bool,
+    scrub_file: ScrubFile,
     next_scrub_at: Instant,
     next_retry_at: Instant,
 }
@@ -89,16 +94,23 @@ impl Mover {
         statistics: Arc<MoverStatistics>,
     ) -> Result<Self> {
         let (history, (stop_sender, stop_receiver)) = (store.history.clone(), oneshot::channel());
+        let scrub_file = ScrubFile::load(history.catalog_path.with_extension("scrub"));
+        let names = scrub_file.get_state().damaged_objects.iter();
+        let name_key = history.name_key.expect("the archive opened the history");
+        (names.filter_map(|name| ObjectName::parse(name)).filter(|it| name_key.has_valid_tag(it)))
+            .for_each(|name| history.shared.catalog.lock().mark_suspected(name));
         let worker = Worker {
             shared: history.shared.clone(),
-            name_key: history.name_key.expect("the archive opened the history"),
+            name_key,
             store,
             sealed,
             options,
             statistics,
-            has_listed_store: false,
+            next_listing_at: Instant::now(),
+            listing_interval: 16 * options.poll_interval,
             uncheckpointed_bytes: 0,
             has_copied_checkpoint: false,
+            scrub_file,
             next_scrub_at: Instant::now(),
             next_retry_at: Instant::now(),
         };
@@ -152,11 +164,13 @@ impl Worker {
             tiers.iter().for_each(|tier| self.sealed.retry_lost_blocks(*tier));
             self.next_retry_at = Instant::now() + LOST_BLOCK_RETRY_INTERVAL;
         }
-        if !self.has_listed_store {
+        // A directory that is not mounted yet lists as empty.
+        if Instant::now() >= self.next_listing_at {
             for tier in &tiers {
                 self.adopt_objects(*tier).await?;
             }
-            self.has_listed_store = true;
+            self.next_listing_at = Instant::now() + self.listing_interval;
+            self.listing_interval = MAX_LISTING_INTERVAL.min(2 * self.listing_interval);
         }
         for tier in &tiers {
             while let Some(heights) = self.find_movable_heights(*tier)
@@ -175,8 +189,10 @@ impl Worker {
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
         while let Some(mut names) = pages.try_next().await.map_err(|error| error.1)? {
             names.retain(|name| {
-                self.name_key.has_valid_tag(name)
-                    && self.shared.catalog.lock().lacks_blocks_of(name)
+                let catalog = self.shared.catalog.lock();
+                catalog.lacks_blocks_of(name)
+                    && !catalog.damaged_objects.contains(name)
+                    && self.name_key.has_valid_tag(name)
             });
             if !names.is_empty() {
                 tracing::info!(?tier, object_count = names.len(), "found history objects");
@@ -280,31 +296,41 @@ impl Worker {
             candidate
         };
         let Some(name) = candidate else { return Ok(()) };
-        match self.shared.bucket.check_object(&name).await? {
-            Some(_) => self.record_objects(&[name]),
-            None => Ok(()),
-        }
+        self.check_object(name).await.map(drop)
     }
 
-    /// Reads a random object, so that a restart does not favor the oldest ones.
+    /// Updates the catalog, and returns the object's length.
+    async fn check_object(&self, name: ObjectName) -> Result<u64> {
+        let check = self.shared.bucket.check_object(&name).await?;
+        self.shared.catalog.lock().record_check(name, &check.damaged_keys);
+        Ok(check.byte_count)
+    }
+
+    /// Reads a suspected object, or else the next one in height order.
     async fn scrub_object(&mut self, tier: Tier) -> Result<()> {
-        let (name, object_count) = {
-            let mut catalog = self.shared.catalog.lock();
-            let is_due = Instant::now() >= self.next_scrub_at;
-            let name = catalog.suspected_object.take();
-            let name = name.or_else(|| is_due.then(|| catalog.choose_object(tier))?);
-            (name, catalog.get_tier(tier).objects.len().max(1))
+        let mut next_heights = self.scrub_file.get_state().next_heights;
+        let (suspected, next, object_count) = {
+            let catalog = self.shared.catalog.lock();
+            let next = catalog.find_next_object(tier, next_heights[tier as usize]);
+            (catalog.suspected_objects.first().copied(), next, catalog.get_tier(tier).objects.len())
         };
-        let Some(name) = name else { return Ok(()) };
-        match self.shared.bucket.check_object(&name).await? {
-            Some(byte_count) => {
-                let delay = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
-                let min_delay = self.options.scrub_interval.div_f64(object_count as f64);
-                self.next_scrub_at = Instant::now() + delay.max(min_delay);
-            }
-            None => self.shared.catalog.lock().mark_damaged(&name),
+        if let Some(name) = suspected {
+            self.check_object(name).await?;
+            self.shared.catalog.lock().suspected_objects.retain(|other| *other != name);
+        } else if let Some((heights, name)) = next.filter(|_| Instant::now() >= self.next_scrub_at)
+        {
+            let byte_count = self.check_object(name).await?;
+            let delay = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
+            let min_delay = self.options.scrub_interval.div_f64(object_count as f64);
+            self.next_scrub_at = Instant::now() + delay.max(min_delay);
+            next_heights[tier as usize] = heights.end;
         }
-        Ok(())
+        let damaged_objects = {
+            let catalog = self.shared.catalog.lock();
+            let names = catalog.damaged_objects.iter().chain(&catalog.suspected_objects);
+            names.map(ObjectName::to_string).collect()
+        };
+        self.scrub_file.store_state(ScrubState { next_heights, damaged_objects })
     }
 }
 

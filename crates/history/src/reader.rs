@@ -94,7 +94,7 @@ impl History {
         ranges.map(|range| BlockHeight(range.start)..BlockHeight(range.end)).collect()
     }
 
-    /// Returns `None` for a block that has not moved. A damaged object's blocks are no longer listed.
+    /// Returns `None` for a block that has not moved. A damaged frame's blocks are no longer listed.
     pub fn read_block(
         &self,
         tier: Tier,
@@ -124,10 +124,8 @@ impl History {
         let result = receiver.recv_timeout(timeout).unwrap_or(Err(HistoryError::Timeout(timeout)));
         if let Err(error) = &result {
             tracing::warn!(?tier, height, %error, "cannot read a moved block");
-            if error.is_data_loss() {
-                self.shared.catalog.lock().mark_damaged(&name);
-            } else {
-                self.shared.catalog.lock().suspected_object = Some(name);
+            self.shared.catalog.lock().mark_suspected(name);
+            if !error.is_data_loss() {
                 *self.shared.failed_at.lock() = Some(Instant::now());
             }
         }
@@ -152,11 +150,17 @@ impl SharedState {
     }
 
     async fn load_frame(&self, name: &ObjectName, tier: Tier, height: u64) -> Result<Arc<Frame>> {
-        let mut locations = self.bucket.read_index(name).await?.into_iter();
-        let location = locations
+        let record_error = |error: &HistoryError, keys: &Range<u64>| {
+            if error.is_data_loss() {
+                self.catalog.lock().mark_damaged(name, keys);
+            }
+        };
+        let index = self.bucket.read_index(name).await;
+        let location = (index.inspect_err(|it| record_error(it, &name.get_keys()))?.into_iter())
             .find(|it| it.keys.contains(&height))
             .expect("an index covers its name's keys");
-        let blocks = self.bucket.read_frame(name, &location).await?;
+        let blocks = self.bucket.read_frame(name, &location).await;
+        let blocks = blocks.inspect_err(|error| record_error(error, &location.keys))?;
         let frame = Arc::new(Frame { tier, heights: location.keys, blocks });
         let mut frames = self.frames.lock();
         let evicted = (frames.len() == CACHED_FRAME_COUNT).then(|| frames.pop_front());

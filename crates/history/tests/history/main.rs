@@ -71,6 +71,10 @@ impl Fixture {
     }
 
     fn start_archive(&self, seed: [u8; 32]) -> Archive {
+        self.start_scrubbing_archive(seed, Duration::from_millis(10))
+    }
+
+    fn start_scrubbing_archive(&self, seed: [u8; 32], scrub_interval: Duration) -> Archive {
         let directory = self.open_directory();
         let settings =
             HistorySettings { directory: Some(self.get_path("data/../a store")), s3: None };
@@ -80,7 +84,7 @@ impl Fixture {
         let store = Arc::new(TieredStore { local, history, tiers: vec![TIER] });
         let (writer, statistics) = (directory.start_writer(Box::new(|_| {})), Arc::default());
         let poll_interval = Duration::from_millis(10);
-        let options = MoverOptions { poll_interval, scrub_interval: poll_interval };
+        let options = MoverOptions { poll_interval, scrub_interval };
         let mover = Mover::start(
             store.clone(),
             writer.get_sealed_blocks(),
@@ -167,11 +171,17 @@ fn finds_a_damaged_object_and_accepts_its_return_or_its_replacement() {
         bytes
     };
     let last = original.len() - 1;
-    for damaged in
-        [flip_bit(5), flip_bit(last), original[..last].to_vec(), original[..200].to_vec(), vec![]]
-    {
+    // The last frame holds blocks 9 and 10.
+    let (without_object, without_frame) = (&[(11, 13)][..], &[(1, 9), (11, 13)][..]);
+    for (damaged, expected) in [
+        (flip_bit(5), without_object),
+        (flip_bit(last), without_frame),
+        (original[..last].to_vec(), without_frame),
+        (original[..200].to_vec(), without_object),
+        (vec![], without_object),
+    ] {
         fs::write(&path, damaged).unwrap();
-        archive.wait_for_ranges(&[(11, 13)]);
+        archive.wait_for_ranges(expected);
         fs::write(&path, &original).unwrap();
         archive.wait_for_ranges(&[(1, 13)]);
     }
@@ -197,4 +207,49 @@ fn recovers_a_lost_or_damaged_catalog_from_names_with_its_own_tag() {
         archive.assert_blocks(1..13);
     }
     assert_eq!(list_ranges(&*fixture.start_archive([8; 32]).store), [(11, 13)]);
+}
+
+#[test]
+fn finds_the_objects_of_a_store_that_is_mounted_after_the_start() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fs::remove_file(fixture.get_path("data/history.catalog")).unwrap();
+    fs::rename(fixture.get_path("a store"), fixture.get_path("unmounted")).unwrap();
+    // A round ends by rewriting this file, without the name that it cannot parse.
+    let scrub_path = fixture.get_path("data/history.scrub");
+    fs::write(&scrub_path, "next_heights = [0, 0]\ndamaged_objects = ['marker']").unwrap();
+    let archive = fixture.start_archive(SEED);
+    wait_until("a round has ended", || {
+        !fs::read_to_string(&scrub_path).unwrap().contains("marker")
+    });
+    fs::rename(fixture.get_path("unmounted"), fixture.get_path("a store")).unwrap();
+    archive.wait_for_ranges(&[(1, 13)]);
+}
+
+#[test]
+fn a_restart_continues_the_scrub_and_remembers_the_damage() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    let first_object = fixture.find_object();
+    let store = fixture.open_directory().get_store();
+    store.write_snapshot(
+        SnapshotId { tier: TIER, height: BlockHeight(13) },
+        &mut [vec![1]].into_iter(),
+    );
+    store.delete_snapshot(SnapshotId { tier: TIER, height: BlockHeight(11) });
+    drop(store);
+    let archive = fixture.start_archive(SEED);
+    wait_until("both segments have moved", || list_ranges(&*archive.store.local).is_empty());
+    drop(archive);
+    let scrub_path = fixture.get_path("data/history.scrub");
+    fs::write(&scrub_path, "next_heights = [11, 0]\ndamaged_objects = []").unwrap();
+    fs::write(&first_object, []).unwrap();
+    // Each process reads one object in turn: the second, the first, and the second again.
+    for (next_height, expected) in [(13, (1, 13)), (11, (11, 13)), (13, (11, 13))] {
+        let archive = fixture.start_scrubbing_archive(SEED, Duration::from_secs(86_400));
+        wait_until("an object is read", || {
+            fs::read_to_string(&scrub_path).unwrap().contains(&format!("[{next_height}, 0]"))
+        });
+        assert_eq!(list_ranges(&*archive.store), [expected]);
+    }
 }

@@ -126,7 +126,7 @@ impl<A: Application> Chain<A> {
             pacer: Pacer::default(),
             synchronizer: Synchronizer::new(),
             checkpoints: Checkpoints::load(context, A::TIER, &config),
-            history: History::load(context),
+            history: History::new(),
             server: Server::new(),
             executed_height: snapshot_height,
             resumes_replay: false,

@@ -48,6 +48,8 @@ fn a_lagging_archive_takes_a_snapshot_if_no_peer_has_its_next_block() {
         simulation.archives.insert(TIER, vec![0]);
         simulation.advance_time(2 * SECOND_US);
         simulation.retire_node(1);
+        // Peers keep their last blocks in memory too.
+        simulation.advance_time(60 * SECOND_US);
         simulation.wait_for_ledger_pruning(2);
         simulation.wait_for_ledger_pruning(3);
         simulation.retire_node(0);

@@ -214,3 +214,24 @@ fn archives_that_start_during_an_outage_of_their_stores_list_the_blocks_afterwar
         simulation.wait_until(|it| !it.has_block(FIRST_SET[0], tier, BlockHeight(1)));
     });
 }
+
+#[test]
+fn an_archive_confirms_no_adopted_block_without_reading_it() {
+    run_script(false, |simulation| {
+        let (tier, height) = (Tier::OrderLog, BlockHeight(1));
+        simulation.wait_for_pruning();
+        let disk = simulation.nodes[ARCHIVE].disk.clone();
+        let blocks = [disk.read_block(tier, height).unwrap()];
+        disk.lock_contents().prune_blocks(tier, height..height.next());
+        simulation.restart_nodes(&[ARCHIVE]);
+        simulation.advance_time(SECOND_US);
+        // Its history store lists the block after the start, but cannot supply it.
+        disk.insert_blocks(tier, height, &blocks);
+        let mut contents = disk.lock_contents();
+        (contents.moved_end, contents.is_history_store_down) = (height.next(), true);
+        drop(contents);
+        simulation.nodes[FIRST_SET[0]].disk.insert_blocks(tier, height, &blocks);
+        simulation.wait_until(|it| it.coverage.get_count("damaged_blocks_total") > 0);
+        disk.lock_contents().is_history_store_down = false;
+    });
+}

@@ -39,11 +39,11 @@ pub(super) struct History<A> {
 }
 
 impl<A: Application> History<A> {
-    pub fn load(context: &Context<'_>) -> Self {
+    pub fn new() -> Self {
         Self {
             pruner: Pruner::default(),
             repairer: Repairer::default(),
-            scrubber: Scrubber::new(&*context.environment.store, A::TIER),
+            scrubber: Scrubber::new(A::TIER),
             stored_end: BlockHeight(0),
             retained_height: None,
             application: PhantomData,
@@ -114,6 +114,7 @@ impl<A: Application> History<A> {
             return false;
         }
         self.stored_end = BlockHeight(0);
+        self.scrubber.mark_readable(height..height.next());
         let encoded_block = encode_value(finalized);
         context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
         true

@@ -26,8 +26,8 @@ const RETRY_INTERVAL_US: u64 = 5 * SECOND_US;
 
 pub(super) struct Scrubber {
     tier: Tier,
-    /// Stored by an earlier process, and not read since.
-    unchecked: RangeSet<BlockHeight>,
+    /// Written or read by this process. A history store can list further blocks at any time.
+    checked: RangeSet<BlockHeight>,
     unreadable: RangeSet<BlockHeight>,
     /// The part of `unreadable` that the current retry has yet to read.
     retried: RangeSet<BlockHeight>,
@@ -44,6 +44,7 @@ pub(super) struct Scrubber {
 pub(crate) struct BlocksRead {
     /// The heights that the job covered. It skips those that are not stored.
     heights: Range<BlockHeight>,
+    readable_heights: RangeSet<BlockHeight>,
     unreadable_heights: Vec<BlockHeight>,
 }
 
@@ -51,24 +52,28 @@ pub(crate) struct BlocksRead {
 fn read_blocks(store: &dyn Store, tier: Tier, mut heights: Range<BlockHeight>) -> BlocksRead {
     let (Range { start, end }, runs) = (heights.clone(), store.list_block_ranges(tier));
     let stored = runs.into_iter().flat_map(|run| run.start.max(start).0..run.end.min(end).0);
-    let (mut unreadable_heights, mut byte_count) = (Vec::new(), 0);
+    let (mut readable_heights, mut unreadable_heights) = (RangeSet::new(), Vec::new());
+    let mut byte_count = 0;
     for height in stored.map(BlockHeight) {
         if byte_count >= BYTES_PER_JOB {
             heights.end = height;
             break;
         }
         let block = store.read_block(tier, height);
-        unreadable_heights.extend(block.is_none().then_some(height));
+        match block {
+            Some(_) => readable_heights.insert(height..height.next()),
+            None => unreadable_heights.push(height),
+        }
         byte_count += block.map_or(0, |block| block.len()).max(MIN_BLOCK_COST_BYTES);
     }
-    BlocksRead { heights, unreadable_heights }
+    BlocksRead { heights, readable_heights, unreadable_heights }
 }
 
 impl Scrubber {
-    pub fn new(store: &dyn Store, tier: Tier) -> Self {
+    pub fn new(tier: Tier) -> Self {
         Self {
             tier,
-            unchecked: store.list_block_ranges(tier).into_iter().collect(),
+            checked: RangeSet::new(),
             unreadable: RangeSet::new(),
             retried: RangeSet::new(),
             next_retry_at: MonotonicTime(0),
@@ -82,7 +87,7 @@ impl Scrubber {
 
     /// `heights` is not empty.
     pub fn mark_readable(&mut self, heights: Range<BlockHeight>) {
-        self.unchecked.remove(heights.clone());
+        self.checked.insert(heights.clone());
         self.retried.remove(heights.clone());
         self.unreadable.remove(heights);
     }
@@ -105,10 +110,8 @@ impl Scrubber {
     ) -> Option<Range<BlockHeight>> {
         let durable_end = context.environment.store.get_durable_end(self.tier);
         let mut end = heights.end.min(held_end).min(durable_end);
-        let unchecked = self.unchecked.overlapping(&heights).next();
-        if let Some(start) =
-            unchecked.map(|run| run.start.max(heights.start)).filter(|it| *it < end)
-        {
+        let start = self.checked.get(&heights.start).map_or(heights.start, |run| run.end);
+        if start < end {
             self.requested.get_or_insert(start..end);
             end = start;
         }
@@ -147,7 +150,7 @@ impl Scrubber {
 
     /// Returns whether a block has become unreadable.
     pub fn handle_read_blocks(&mut self, context: &mut Context<'_>, read: BlocksRead) -> bool {
-        let BlocksRead { heights, unreadable_heights } = read;
+        let BlocksRead { heights, readable_heights, unreadable_heights } = read;
         self.is_reading = false;
         for pending in self.requested.iter_mut().chain([&mut self.remaining]) {
             if heights.contains(&pending.start) {
@@ -157,7 +160,9 @@ impl Scrubber {
         self.requested.take_if(|requested| requested.is_empty());
         let mut new_heights = unreadable_heights.clone();
         new_heights.retain(|height| !self.unreadable.contains(height));
-        self.mark_readable(heights);
+        self.retried.remove(heights.clone());
+        self.unreadable.remove(heights);
+        self.checked.extend(readable_heights);
         context.increment_counter("damaged_blocks_total", new_heights.len() as u64);
         if let Some(first_height) = new_heights.first() {
             let block_count = new_heights.len();

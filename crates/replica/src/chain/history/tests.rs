@@ -96,7 +96,7 @@ fn a_successor_fetches_the_blocks_below_those_that_the_archives_confirm() {
     let (context, mut pruner) = (&mut fixture.create_context(), Pruner::default());
     pruner.request_confirmation::<Settlement>(context, &state, last_heights.clone());
     pruner.handle_durable_heights::<Settlement>(context, &state, archive, last_heights);
-    let scrubber = &Scrubber::new(&*context.environment.store, Tier::Settlement);
+    let scrubber = &Scrubber::new(Tier::Settlement);
     let inputs = RepairInputs { state: &state, scrubber, pruner: &pruner };
     for (runs, expected) in [(&[(1, 40), (60, 100)][..], Some(40)), (&[(1, 100)], None)] {
         let runs = runs.iter().map(|(start, end)| BlockHeight(*start)..BlockHeight(*end)).collect();
