@@ -19,13 +19,17 @@ from cluster_support import TIMEOUT_S, run_cluster, wait_until
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
 from bexley import (
     ActionError,
     Client,
+    Gtc,
     KeyLimit,
+    Place,
     ScheduleCancelAll,
+    SelfTradeMode,
     Side,
     SigningKey,
     Trader,
@@ -86,6 +90,13 @@ def test_price_band_minimum_notional_and_key_limits(cluster, adapter):
     for quantity, expected in [(0.499, "NOTIONAL"), (2.001, "LOT_SIZE"), (2, "orderId")]:
         query = f"{LIMIT_BUY}&price=10&quantity={quantity}"
         assert expected in adapter.call_signed("POST", "order", query).text
+    for terms, expected in [
+        ("price=10&quantity=0.499", "NOTIONAL"),
+        ("price=10&quantity=2.001", "LOT_SIZE"),
+        ("price=99&quantity=1", "PERCENT_PRICE_BY_SIDE"),
+        ("price=10&quantity=2", "{}"),
+    ]:
+        assert expected in adapter.call_signed("POST", "order/test", f"{LIMIT_BUY}&{terms}").text
 
     key = SigningKey.generate()
     adapter.owner.execute_operation(TradingKey(key.public_key, limits=[KeyLimit(market + 1, 1)]))
@@ -146,6 +157,63 @@ def test_order_by_quote_quantity_and_average_price(adapter):
     wait_until(lambda: adapter.fetch_order(sell)["cost"] == 9.999)
     path = f"avgPrice?symbol={adapter.symbol_id}"
     wait_until(lambda: adapter.call_public(path)["price"] == f"{24.9436 / 2.502:.8f}")
+
+
+def test_market_order_is_valued_at_the_best_price(cluster, adapter):
+    cluster.execute_proposal(f"set-market-limits --market {adapter.market} --min-notional 10000000")
+    adapter.exchange.load_markets()
+    adapter.place_native_order(Side.BUY, 20, 5)
+    adapter.place_native_order(Side.SELL, 20.001, 5)
+    for terms, expected in [("SELL&quantity=0.503", "orderId"), ("BUY&quantity=0.496", "NOTIONAL")]:
+        assert expected in adapter.call_signed("POST", "order", f"type=MARKET&side={terms}").text
+    ticker = adapter.call_public(f"ticker/24hr?symbol={adapter.symbol_id}")
+    assert ticker["openTime"] % 300_000 == 0
+
+
+def test_buys_by_quote_quantity_reach_every_level_that_they_need(cluster, adapter):
+    cluster.execute_proposal(
+        "set-limits --max-open-orders-per-account 10000 --max-unresolved-receipts 1000000"
+    )
+    terms = (adapter.market, Side.SELL, Gtc(), SelfTradeMode.CANCEL_MAKER)
+    asks = [Place(index, *terms, 400_000 + index, 1) for index in range(2000)]
+    for start in range(0, len(asks), 250):
+        adapter.counterparty.submit_actions(asks[start : start + 250])
+
+    def buy_amount(amount):
+        query = f"side=BUY&type=MARKET&quoteOrderQty={amount}"
+        order_id = adapter.call_signed("POST", "order", query).json()["orderId"]
+        return cluster.client.get_order(adapter.market, order_id).order.filled_lots
+
+    with ThreadPoolExecutor(5) as executor:
+        assert list(executor.map(buy_amount, [40] * 5)) == [99] * 5
+    assert buy_amount(500) > 1200
+
+
+def test_symbol_moves_to_the_relisted_market(cluster, adapter):
+    make_trade(adapter, 10, 1)
+    [old_order] = adapter.exchange.fetch_orders(adapter.symbol)
+    with connect(f"ws://{adapter.address}/ws/{adapter.symbol_id.lower()}@depth") as socket:
+        cluster.execute_proposal(f"delist-market --market {adapter.market}")
+        cluster.execute_proposal(
+            f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
+            " --base-atoms-per-lot 1000 --quote-atoms-per-tick-lot 10 --max-price-ticks 1000000"
+            " --max-quantity-lots 1000000 --maker-ppm 200 --taker-ppm 500"
+        )
+        with pytest.raises(ConnectionClosed):
+            list(iter(lambda: socket.recv(TIMEOUT_S), None))
+    exchange, symbol = adapter.exchange, adapter.symbol
+    assert exchange.load_markets(reload=True)[symbol]["precision"]["price"] == 0.01
+    new_market = len(cluster.client.list_markets()) - 1
+    adapter.counterparty.place_order(new_market, Side.SELL, price_ticks=1100, quantity_lots=1000)
+    order = exchange.create_order(symbol, "limit", "buy", 1, 11)
+    wait_until(lambda: adapter.fetch_order(order)["status"] == "closed")
+    assert adapter.fetch_order(old_order) == old_order
+    assert [order["price"] for order in exchange.fetch_orders(symbol)] == [10, 11]
+    trades = [(1, 10), (2**48 + 1, 11)]
+    for parameters, expected in [({}, trades), ({"fromId": 2}, trades[1:])]:
+        for fetch_trades in (exchange.fetch_my_trades, exchange.fetch_trades):
+            rows = fetch_trades(symbol, params=parameters)
+            assert [(int(row["id"]), row["price"]) for row in rows] == expected
 
 
 def test_concurrent_replacements_and_cancels_keep_their_order(adapter):
@@ -325,21 +393,36 @@ def test_adapter_and_client_fail_over(cluster, tmp_path):
             cluster.start()
 
 
-def write_certificate(path):
-    """Writes a self-signed certificate for 127.0.0.1, and its key."""
+def write_certificate(path, *, is_authority=False, address="127.0.0.1", validity_days=1):
+    """Writes a self-signed certificate and its key."""
     key, now = Ed25519PrivateKey.generate(), datetime.datetime.now(datetime.UTC)
     name = x509.Name.from_rfc4514_string("CN=test")
-    addresses = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
-    times = [now + datetime.timedelta(days=days) for days in (-1, 1)]
+    addresses = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(address))])
+    times = [now + datetime.timedelta(days=days) for days in (-2, validity_days)]
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *times)
+    builder = builder.add_extension(x509.BasicConstraints(is_authority, None), critical=True)
     certificate = builder.add_extension(addresses, critical=False).sign(key, None)
     pem, pkcs8 = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     key_bytes = key.private_bytes(pem, pkcs8, serialization.NoEncryption())
     path.write_bytes(certificate.public_bytes(pem) + key_bytes)
 
 
-def test_gateway_behind_tls(cluster, tmp_path, monkeypatch):
-    write_certificate(certificate_file := tmp_path / "gateway.pem")
+def test_trusted_certificate_needs_the_name_and_validity(cluster, tmp_path, monkeypatch):
+    adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_file := tmp_path / "gateway.pem"))
+    for options in [{"address": "127.0.0.2"}, {"validity_days": -1}]:
+        write_certificate(certificate_file, is_authority=True, **options)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(certificate_file)
+        with run_proxy(cluster.gateway_url, bytes, context) as adapter.gateway_url:
+            command = adapter.get_command()
+            result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+            assert (result.returncode, "certificate" in result.stderr) == (1, True), result.stderr
+
+
+@pytest.mark.parametrize("is_authority", [False, True])
+def test_gateway_behind_tls(cluster, tmp_path, monkeypatch, is_authority):
+    write_certificate(certificate_file := tmp_path / "gateway.pem", is_authority=is_authority)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate_file)
     adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))

@@ -3,17 +3,25 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_api::{self as api, UnitSize};
-use bexley_types::{Asset, Market, MarketLimits, client_protocol::LedgerView};
+use bexley_types::{
+    ActionError, Asset, Market, MarketId, MarketLimits, MarketStatus, client_protocol::LedgerView,
+};
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
 
 use crate::{
     error::{ApiError, ApiResult, Code},
+    history::get_trade_id,
     parameters::describe_malformed,
 };
+
+/// It leaves 256 book generations to each market, and 31 relistings below 2^53.
+const RELISTING_SHIFT: u32 = 48;
 
 pub struct Listing {
     pub id: u16,
     pub symbol: String,
+    /// Added to its trade IDs, so that they differ from those of the pair's earlier markets.
+    pub trade_id_offset: u64,
     pub market: Market,
     /// `None` under rules version 1.
     pub limits: Option<MarketLimits>,
@@ -25,38 +33,87 @@ pub struct Listing {
     unit_sizes: (UnitSize, UnitSize),
 }
 
+/// The markets of one symbol. Governance changes a tick or a lot by halting one and listing another.
+struct Pair {
+    /// The market of new orders and of market data.
+    current: Arc<Listing>,
+    /// By ascending ID. Queries of orders and trades cover all of them.
+    listings: Vec<Arc<Listing>>,
+}
+
 pub struct Catalog {
     pub assets: Vec<Asset>,
     /// It includes the omitted markets.
     pub market_count: usize,
     pub max_open_order_count: u32,
     pub result_retention_us: u64,
+    /// It includes the markets that have lost their symbol to another market of the pair.
     pub listings: BTreeMap<u16, Arc<Listing>>,
-    symbols: BTreeMap<String, Arc<Listing>>,
+    symbols: BTreeMap<String, Pair>,
 }
 
 impl Catalog {
-    /// Omits a market whose tick is not a finite decimal, or whose symbol an earlier one has.
+    /// Omits a market whose tick is not a finite decimal, or whose symbol is that of other assets.
     pub fn new(ledger: &LedgerView) -> Self {
-        let mut symbols = BTreeMap::new();
+        let get_assets = |market: &Market| (market.base_asset, market.quote_asset);
+        let mut symbols = BTreeMap::<String, Pair>::new();
         for (id, market) in (0..=u16::MAX).zip(&ledger.markets) {
-            if let Some(listing) = Listing::new(id, market, ledger) {
-                symbols.entry(listing.symbol.clone()).or_insert(Arc::new(listing));
+            let Some(mut listing) = Listing::new(id, market, ledger) else { continue };
+            let Some(pair) = symbols.get_mut(&listing.symbol) else {
+                let current = Arc::new(listing);
+                symbols.insert(
+                    current.symbol.clone(),
+                    Pair { listings: vec![current.clone()], current },
+                );
+                continue;
+            };
+            if get_assets(&pair.current.market) != get_assets(market) {
+                continue;
             }
+            listing.trade_id_offset = (pair.listings.len() as u64) << RELISTING_SHIFT;
+            let listing = Arc::new(listing);
+            let is_delisted = ledger.delisted_markets.contains(&MarketId(id));
+            if pair.current.market.status == MarketStatus::Halted && !is_delisted {
+                pair.current = listing.clone();
+            }
+            pair.listings.push(listing);
         }
+        let listings = symbols.values().flat_map(|pair| &pair.listings);
         Self {
             assets: ledger.assets.iter().map(|view| view.asset.clone()).collect(),
             market_count: ledger.markets.len(),
             max_open_order_count: ledger.parameters.max_open_orders_per_account,
             result_retention_us: ledger.parameters.result_retention_us,
-            listings: symbols.values().map(|listing| (listing.id, listing.clone())).collect(),
+            listings: listings.map(|listing| (listing.id, listing.clone())).collect(),
             symbols,
         }
     }
 
+    /// Returns the market of each symbol, by ascending ID.
+    pub fn list_current_listings(&self) -> Vec<Arc<Listing>> {
+        let mut listings = Vec::from_iter(self.symbols.values().map(|pair| pair.current.clone()));
+        listings.sort_by_key(|listing| listing.id);
+        listings
+    }
+
+    /// Whether a symbol of `previous` now names another market.
+    pub fn has_moved_symbol(&self, previous: &Self) -> bool {
+        previous.symbols.iter().any(|(symbol, pair)| {
+            self.symbols.get(symbol).is_some_and(|it| it.current.id != pair.current.id)
+        })
+    }
+
     pub fn find_listing(&self, symbol: &str) -> ApiResult<Arc<Listing>> {
-        let listing = self.symbols.get(symbol).cloned();
-        listing.ok_or_else(|| ApiError::new(Code::BadSymbol, "Invalid symbol."))
+        Ok(self.find_pair(symbol)?.current.clone())
+    }
+
+    /// Returns every market that `symbol` has named or may name, by ascending ID.
+    pub fn find_pair_listings(&self, symbol: &str) -> ApiResult<Vec<Arc<Listing>>> {
+        Ok(self.find_pair(symbol)?.listings.clone())
+    }
+
+    fn find_pair(&self, symbol: &str) -> ApiResult<&Pair> {
+        self.symbols.get(symbol).ok_or_else(|| ApiError::new(Code::BadSymbol, "Invalid symbol."))
     }
 }
 
@@ -71,6 +128,7 @@ impl Listing {
         Some(Self {
             id,
             symbol: format!("{}{}", base.symbol, quote.symbol),
+            trade_id_offset: 0,
             market: *market,
             limits: ledger.market_limits.get(usize::from(id)).copied(),
             base,
@@ -79,6 +137,27 @@ impl Listing {
             lot_size: unit_sizes.1.format_decimal()?.parse().ok()?,
             unit_sizes,
         })
+    }
+
+    /// Returns the trade ID that clients see.
+    pub fn get_trade_id(&self, fill: &api::Fill) -> u64 {
+        self.trade_id_offset.saturating_add(get_trade_id(fill))
+    }
+
+    /// Returns the least `price_ticks * quantity_lots` of an order.
+    pub fn get_min_tick_lots(&self) -> u128 {
+        let min_notional = self.limits.map_or(0, |limits| limits.min_notional.0);
+        min_notional.div_ceil(self.market.quote_atoms_per_tick_lot).into()
+    }
+
+    pub fn check_notional(&self, price_ticks: u64, quantity_lots: u64) -> ApiResult<()> {
+        let tick_lots = u128::from(price_ticks) * u128::from(quantity_lots);
+        match self.limits.filter(|_| tick_lots < self.get_min_tick_lots()) {
+            Some(MarketLimits { min_notional, .. }) => {
+                Err(ActionError::BelowMinNotional { min_notional }.into())
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn parse_price(&self, text: &str) -> ApiResult<u64> {

@@ -15,7 +15,7 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use parking_lot::Mutex;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::ClientConfig;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 use tokio::{
@@ -24,10 +24,14 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_tungstenite::{
-    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config, tungstenite::Message,
+    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
+    tungstenite::{Message, protocol::WebSocketConfig},
 };
 
-use crate::error::{ApiError, ApiResult, BoxedError, StartError};
+use crate::{
+    error::{ApiError, ApiResult, BoxedError, StartError},
+    tls::create_tls_config,
+};
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A stream fails after 8 s of silence, like a call.
@@ -38,6 +42,8 @@ const PROBE_CALL: &str = r#"{"op":"unsubscribe","topic":"blocks"}"#;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_RETRY_COUNT: usize = 16;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A snapshot of a million orders is one frame.
+const MAX_MESSAGE_BYTES: usize = 512 << 20;
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
 
 type HttpClient = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
@@ -66,15 +72,7 @@ impl GatewayClient {
             let reason = format!("{url} does not start with http:// or https://");
             return Err(StartError::Gateway { reason });
         }
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        #[allow(deprecated, reason = "the ring provider has no post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls_config = (ClientConfig::builder_with_provider(provider))
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let tls_config = create_tls_config();
         Ok(Self {
             urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             selection: watch::Sender::new(urls.len() - 1),
@@ -222,7 +220,9 @@ impl GatewayClient {
     pub async fn open_stream(&self) -> ApiResult<GatewayStream> {
         let url = format!("{}/v1/stream", self.get_url().replacen("http", "ws", 1));
         let connector = Some(Connector::Rustls(self.tls_config.clone()));
-        let connect = connect_async_tls_with_config(url, None, true, connector);
+        let limit = Some(MAX_MESSAGE_BYTES);
+        let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
+        let connect = connect_async_tls_with_config(url, Some(config), true, connector);
         let (socket, _) = run_with_timeout(async { Ok(connect.await?) }).await?;
         let next_probe_at = Instant::now() + PROBE_INTERVAL;
         Ok(GatewayStream { socket, next_probe_at, unanswered_probe_count: 0 })

@@ -3,10 +3,13 @@
 //! Within a market, trade IDs and fill times both ascend in match order, so each bound is found by
 //! binary search.
 
+use std::sync::Arc;
+
 use bexley_api::{Fill, FillId, FillPage, FillStatus};
 use bexley_types::{BookGeneration, MarketId};
 
 use crate::{
+    catalog::Listing,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayClient,
     orders::OrderRecord,
@@ -29,12 +32,21 @@ fn get_fill_id(market: u16, trade_id: u64) -> FillId {
     })
 }
 
+/// Keeps the first `limit` items, or else the last.
+pub fn limit_items<T>(mut items: Vec<T>, limit: usize, is_forward: bool) -> Vec<T> {
+    if !is_forward {
+        items.drain(..items.len().saturating_sub(limit));
+    }
+    items.truncate(limit);
+    items
+}
+
 pub fn is_settled(fill: &Fill) -> bool {
     matches!(fill.status, FillStatus::Settled)
 }
 
 /// All bounds are inclusive. It selects the oldest fills with a lower bound, else the newest.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct TradeQuery {
     pub market: u16,
     pub account: Option<u32>,
@@ -49,10 +61,10 @@ pub struct TradeQuery {
 }
 
 impl TradeQuery {
-    pub fn take_parameters(market: u16, parameters: &mut Parameters) -> ApiResult<Self> {
+    pub fn take_parameters(parameters: &mut Parameters) -> ApiResult<Self> {
         let (start_time_us, end_time_us) = parameters.take_times()?;
         let (first_trade_id, limit) = (parameters.take("fromId")?, parameters.take_limit()?);
-        Ok(Self { market, first_trade_id, start_time_us, end_time_us, limit, ..Self::default() })
+        Ok(Self { first_trade_id, start_time_us, end_time_us, limit, ..Self::default() })
     }
 
     /// Restricts the query to `record`'s settled fills. Returns `None` if it has none.
@@ -65,6 +77,35 @@ impl TradeQuery {
             is_first_known: self.first_trade_id <= Some(first_id),
             ..self
         })
+    }
+
+    /// Runs the query in each market of a pair, or only for the fills of `record`. Its
+    /// `first_trade_id` is one that clients see.
+    pub async fn list_pair_fills<'a>(
+        self,
+        gateway: &GatewayClient,
+        listings: &'a [Arc<Listing>],
+        record: Option<&OrderRecord>,
+    ) -> ApiResult<Vec<(Fill, &'a Listing)>> {
+        let mut fills = Vec::new();
+        for listing in listings {
+            let first_trade_id =
+                self.first_trade_id.map(|id| id.saturating_sub(listing.trade_id_offset));
+            let query = Self { market: listing.id, first_trade_id, ..self };
+            let query = match record {
+                Some(record) => query.select_order(record).filter(|_| record.key.0 == listing.id),
+                None => Some(query),
+            };
+            let Some(query) = query else { continue };
+            let market_fills = query.list_fills(gateway).await?;
+            fills.extend(market_fills.into_iter().map(|fill| (fill, &**listing)));
+        }
+        let is_forward = record.is_some() || self.is_forward();
+        Ok(limit_items(fills, self.limit, is_forward))
+    }
+
+    fn is_forward(&self) -> bool {
+        self.first_trade_id.or(self.start_time_us).is_some()
     }
 
     /// Returns settled fills in match order.
@@ -94,7 +135,7 @@ impl TradeQuery {
         fills: &mut Vec<Fill>,
     ) -> ApiResult<()> {
         let search = MarketSearch { gateway, market: self.market };
-        let is_forward = self.first_trade_id.or(self.start_time_us).is_some();
+        let is_forward = self.is_forward();
         let mut cursor = match cursor {
             Some(cursor) => cursor,
             None => self.find_first_cursor(gateway, is_forward).await?,

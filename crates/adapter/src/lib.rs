@@ -21,6 +21,7 @@ mod server;
 mod state;
 mod streams;
 mod time;
+mod tls;
 
 pub use error::StartError;
 pub use server::{AccountKeys, Adapter, AdapterOptions};

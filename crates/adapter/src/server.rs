@@ -130,6 +130,8 @@ impl Adapter {
             fill_reader: Default::default(),
             balance_sheet: Default::default(),
             catalog: Arc::new(Catalog::new(&*client.get_ledger().await?)).into(),
+            symbol_changes: Default::default(),
+            unanswered_orders: Default::default(),
             max_slippage_bps: options.max_slippage_bps,
             is_synced: watch::Sender::new(false),
             min_log_height: Default::default(),

@@ -9,7 +9,8 @@ use bexley_api::{Account, OrderLookup};
 use bexley_client::{Client, ClientError, sign_request};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    AccountId, Action, ActionEffect, BookGeneration, Request, SECOND_US, Timestamp,
+    AccountId, Action, ActionEffect, BookGeneration, MarketId, Request, SECOND_US, Timestamp,
+    client_protocol::AccountSelector,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -49,6 +50,10 @@ pub struct AdapterState {
     /// The result of the last read.
     pub balance_sheet: Mutex<BalanceSheet>,
     pub catalog: RwLock<Arc<Catalog>>,
+    /// Signals that a symbol now names another market.
+    pub symbol_changes: watch::Sender<()>,
+    /// Each order holds a read lock from its submission to its outcome.
+    pub unanswered_orders: tokio::sync::RwLock<()>,
     pub max_slippage_bps: u16,
     /// Whether `orders` follows the gateway.
     pub is_synced: watch::Sender<bool>,
@@ -74,12 +79,30 @@ impl AdapterState {
 
     pub async fn refresh_catalog(&self) -> ApiResult<Arc<Catalog>> {
         let catalog = Arc::new(Catalog::new(&*self.client.get_ledger().await?));
-        *self.catalog.write() = catalog.clone();
+        let previous = std::mem::replace(&mut *self.catalog.write(), catalog.clone());
+        if catalog.has_moved_symbol(&previous) {
+            self.symbol_changes.send_replace(());
+        }
         Ok(catalog)
     }
 
     pub fn take_listing(&self, parameters: &mut Parameters) -> ApiResult<Arc<Listing>> {
         self.get_catalog().find_listing(&parameters.require::<String>("symbol")?)
+    }
+
+    /// Like `take_listing`, but returns every market of the pair.
+    pub fn take_pair_listings(&self, parameters: &mut Parameters) -> ApiResult<Vec<Arc<Listing>>> {
+        self.get_catalog().find_pair_listings(&parameters.require::<String>("symbol")?)
+    }
+
+    /// Returns the most lots that the adapter's key may order, by market.
+    pub async fn read_key_limits(&self) -> ApiResult<impl Fn(u16) -> u64 + use<>> {
+        let account = self.client.get_account(AccountSelector::Id(AccountId(self.account))).await?;
+        let mut keys = account.into_iter().flat_map(|account| account.trading_keys);
+        let key = keys.find(|key| key.public_key == self.signer.get_public_key());
+        Ok(move |market| {
+            key.as_ref().map_or(u64::MAX, |key| key.get_max_quantity_lots(MarketId(market)))
+        })
     }
 
     pub fn get_min_log_height(&self) -> u64 {

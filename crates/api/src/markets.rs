@@ -8,6 +8,14 @@ use bexley_types::{
 use super::{MarketStatus, Uint64, json_types};
 use crate::units::UnitSize;
 
+pub const TICKER_STEP_S: u32 = 300;
+const DAY_S: u64 = 86_400;
+
+/// Returns the start of the `day` of a `Ticker` at `time_s`.
+pub fn compute_day_start_s(time_s: u64) -> u64 {
+    time_s.saturating_sub(DAY_S).next_multiple_of(TICKER_STEP_S.into())
+}
+
 json_types! {
     pub struct Asset {
         pub asset: u16,

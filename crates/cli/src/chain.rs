@@ -120,6 +120,8 @@ impl ChainOptions {
     pub async fn connect_client(&self) -> Result<Client> {
         let options = ClientOptions {
             requires_ack_quorum: true,
+            // The adapter promises the order of arrival.
+            permits_cancel_overtaking: false,
             max_anchor_age: DAY * self.max_anchor_age_days,
             ..ClientOptions::default()
         };

@@ -12,6 +12,9 @@ pub struct ClientOptions {
     /// off because it multiplies each request's load by f + 1; turn it on to act on an ack without
     /// waiting for the fill stream (journal/client-failover.md).
     pub requires_ack_quorum: bool,
+    /// Lets a cancel run ahead of earlier requests for other orders. An earlier order may then rest
+    /// although it would have crossed the cancelled one, or lacked its funds.
+    pub permits_cancel_overtaking: bool,
     /// Further requests are refused with `QueueFull`.
     pub max_pending_request_count: usize,
     /// Orders queue in the client while their matcher is at its limit. If that lasts longer than
@@ -40,6 +43,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             requires_ack_quorum: false,
+            permits_cancel_overtaking: true,
             // About 4 s of the 60,000/s peak.
             max_pending_request_count: 1 << 18,
             max_burst_duration: Duration::from_secs(4),

@@ -179,3 +179,16 @@ async fn trades_are_refused_once_the_gateway_has_deleted_fills() {
     assert!(query.list_fills(&gateway).await.unwrap_err().to_string().contains("below height 3"));
     assert!(gateway.check_health().await.is_err());
 }
+
+#[tokio::test]
+async fn stream_accepts_a_large_frame() {
+    let send_frame = async |upgrade: WebSocketUpgrade| {
+        upgrade.on_upgrade(async |mut socket| {
+            let text = format!("{}{}", json!({ "type": "subscribed" }), " ".repeat(17 << 20));
+            socket.send(text.into()).await.unwrap();
+            while socket.recv().await.is_some() {}
+        })
+    };
+    let gateway = serve_routes(Router::new().route("/v1/stream", get(send_frame))).await;
+    gateway.open_stream().await.unwrap().receive_message().await.unwrap();
+}

@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
 use crate::{
     catalog::{Listing, format_atoms},
-    history::get_trade_id,
     time::TimeUnit,
 };
 
@@ -53,7 +52,7 @@ impl<'a> OwnFill<'a> {
         json!({
             "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
-            "commission": commission, "commissionAsset": asset, "tradeId": get_trade_id(self.fill),
+            "commission": commission, "commissionAsset": asset, "tradeId": listing.get_trade_id(self.fill),
         })
     }
 
@@ -61,7 +60,7 @@ impl<'a> OwnFill<'a> {
     pub fn format_trade(&self, listing: &Listing, order_id: u64, unit: TimeUnit) -> Value {
         let (commission, asset) = self.format_commission(listing);
         json!({
-            "symbol": listing.symbol, "id": get_trade_id(self.fill), "orderId": order_id,
+            "symbol": listing.symbol, "id": listing.get_trade_id(self.fill), "orderId": order_id,
             "orderListId": -1, "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(self.fill)),

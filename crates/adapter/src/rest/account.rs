@@ -1,5 +1,7 @@
 //! Signed reads: balances, orders and the account's trades.
 
+use std::sync::Arc;
+
 use axum::{Json, extract::State};
 use bexley_types::FeeRates;
 use serde_json::json;
@@ -11,8 +13,9 @@ use super::{
 };
 use crate::{
     balances::BalanceSheet,
+    catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    history::TradeQuery,
+    history::{TradeQuery, limit_items},
     lock::can_trade,
     orders::{OrderRecord, OwnFill, check_order_name, wait_for_fills},
     parameters::{Parameters, Signed},
@@ -35,7 +38,8 @@ pub async fn get_account(
     let is_zero = |text: &str| text.trim_matches(['0', '.']).is_empty();
     balances.retain(|balance| !(omits_zeros && is_zero(&balance.free) && is_zero(&balance.locked)));
     let catalog = state.get_catalog();
-    let rates = catalog.listings.values().map(|listing| get_account_rates(listing, &account));
+    let rates =
+        catalog.list_current_listings().into_iter().map(|it| get_account_rates(&it, &account));
     let highest = rates.reduce(|left, right| FeeRates {
         maker_ppm: left.maker_ppm.max(right.maker_ppm),
         taker_ppm: left.taker_ppm.max(right.taker_ppm),
@@ -55,14 +59,14 @@ pub async fn get_account(
 
 /// An order's ID, its name, or both.
 pub struct OrderSelector {
-    market: u16,
+    listings: Vec<Arc<Listing>>,
     order_id: Option<u64>,
     pub name: Option<String>,
 }
 
 impl OrderSelector {
     pub fn take_parameters(
-        market: u16,
+        listings: Vec<Arc<Listing>>,
         parameters: &mut Parameters,
         [id_key, name_key]: [&str; 2],
     ) -> ApiResult<Self> {
@@ -72,17 +76,29 @@ impl OrderSelector {
                 format!("Param '{name_key}' or '{id_key}' must be sent, but both were empty/null!");
             return Err(ApiError::new(Code::MalformedParameter, message));
         }
-        Ok(Self { market, order_id, name })
+        Ok(Self { listings, order_id, name })
     }
 
     /// Returns `None` if the order with the ID does not have the name.
-    pub fn find_record(&self, state: &AdapterState) -> ApiResult<Option<OrderRecord>> {
+    pub fn find_record(
+        &self,
+        state: &AdapterState,
+    ) -> ApiResult<Option<(OrderRecord, Arc<Listing>)>> {
+        let mut orders = Vec::new();
+        for listing in &self.listings {
+            orders.extend(self.find_in_market(state, listing.id)?.map(|it| (it, listing.clone())));
+        }
+        // A rejected retry does not hide the order that executed in an earlier market.
+        Ok(orders.into_iter().max_by_key(|(it, _)| (it.is_accepted || it.is_open(), it.key.1)))
+    }
+
+    fn find_in_market(&self, state: &AdapterState, market: u16) -> ApiResult<Option<OrderRecord>> {
         let Some(order_id) = self.order_id else {
             return state
                 .orders
-                .find_named_record(self.market, self.name.as_deref().unwrap_or_default());
+                .find_named_record(market, self.name.as_deref().unwrap_or_default());
         };
-        Ok(state.orders.find_record((self.market, order_id))?.filter(|record| {
+        Ok(state.orders.find_record((market, order_id))?.filter(|record| {
             self.name.is_none()
                 || record.terms.as_ref().map(|terms| &terms.name) == self.name.as_ref()
         }))
@@ -101,13 +117,15 @@ pub async fn get_order(
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
     state.check_synced()?;
-    let listing = state.take_listing(&mut parameters)?;
+    let listings = state.take_pair_listings(&mut parameters)?;
     let keys = ["orderId", "origClientOrderId"];
-    let selector = OrderSelector::take_parameters(listing.id, &mut parameters, keys)?;
+    let selector = OrderSelector::take_parameters(listings, &mut parameters, keys)?;
     parameters.finish()?;
     match selector.find_record(&state)? {
-        Some(record) if record.is_accepted => Ok(Json(record.format_query_result(&listing, unit))),
-        Some(record) if record.is_open() => {
+        Some((record, listing)) if record.is_accepted => {
+            Ok(Json(record.format_query_result(&listing, unit)))
+        }
+        Some((record, _)) if record.is_open() => {
             Err(ApiError::new(Code::Timeout, "The order's execution status is not known yet."))
         }
         None if selector.order_id.is_some() && selector.name.is_some() => Err(ApiError::new(
@@ -124,12 +142,14 @@ pub async fn list_open_orders(
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
     state.check_synced()?;
-    let listings = select_listings(&state.get_catalog(), &mut parameters)?;
+    let catalog = state.get_catalog();
+    let listings = select_listings(&catalog, &mut parameters)?;
     parameters.finish()?;
     let records = state.orders.list_open_records()?;
     let orders = records.iter().filter(|record| record.is_accepted).filter_map(|record| {
-        let listing = listings.iter().find(|listing| listing.id == record.key.0)?;
-        Some(record.format_query_result(listing, unit))
+        let listing = catalog.listings.get(&record.key.0)?;
+        let is_selected = listings.iter().any(|selected| selected.symbol == listing.symbol);
+        is_selected.then(|| record.format_query_result(listing, unit))
     });
     Ok(Json(orders.collect()))
 }
@@ -141,22 +161,28 @@ pub async fn list_all_orders(
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
     state.check_synced()?;
-    let (listing, first_id) = (state.take_listing(&mut parameters)?, parameters.take("orderId")?);
+    let (listings, first_id) =
+        (state.take_pair_listings(&mut parameters)?, parameters.take("orderId")?);
     let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()?);
     parameters.finish()?;
     let times_us = start_us.unwrap_or(0)..=end_us.unwrap_or(u64::MAX);
     let is_selected =
         |record: &OrderRecord| record.is_accepted && times_us.contains(&record.created_us);
-    let mut records: Vec<OrderRecord> = tokio::task::block_in_place(|| {
-        let records = state.orders.iter_records(listing.id, first_id.unwrap_or(0)..=u64::MAX);
-        let records = records.filter(|record| record.as_ref().map_or(true, is_selected));
-        match first_id.or(start_us) {
-            Some(_) => records.take(limit).collect::<ApiResult<_>>(),
-            None => records.rev().take(limit).collect(),
-        }
-    })?;
-    records.sort_by_key(|record| record.key);
-    Ok(Json(records.iter().map(|record| record.format_query_result(&listing, unit)).collect()))
+    let (is_forward, mut orders) = (first_id.or(start_us).is_some(), Vec::new());
+    for listing in &listings {
+        let records: Vec<OrderRecord> = tokio::task::block_in_place(|| {
+            let records = state.orders.iter_records(listing.id, first_id.unwrap_or(0)..=u64::MAX);
+            let records = records.filter(|record| record.as_ref().map_or(true, is_selected));
+            match is_forward {
+                true => records.take(limit).collect::<ApiResult<_>>(),
+                false => records.rev().take(limit).collect(),
+            }
+        })?;
+        orders.extend(records.into_iter().map(|record| (record, listing)));
+    }
+    orders.sort_by_key(|(record, _)| record.key.1);
+    let orders = limit_items(orders, limit, is_forward).into_iter();
+    Ok(Json(orders.map(|(record, listing)| record.format_query_result(listing, unit)).collect()))
 }
 
 pub async fn list_own_trades(
@@ -164,25 +190,23 @@ pub async fn list_own_trades(
     unit: TimeUnit,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    let listing = state.take_listing(&mut parameters)?;
-    let mut query = TradeQuery::take_parameters(listing.id, &mut parameters)?;
-    let order_id = parameters.take("orderId")?;
+    let listings = state.take_pair_listings(&mut parameters)?;
+    let mut query = TradeQuery::take_parameters(&mut parameters)?;
+    let (order_id, mut record) = (parameters.take("orderId")?, None);
     parameters.finish()?;
     query.account = Some(state.account);
-    if let Some(order_id) = order_id {
+    if order_id.is_some() {
         state.check_synced()?;
-        let record = state.orders.find_record((listing.id, order_id))?;
-        let Some(narrowed) = record.and_then(|record| query.select_order(&record)) else {
-            return Ok(Json(json!([])));
-        };
-        query = narrowed;
+        let selector = OrderSelector { listings: listings.clone(), order_id, name: None };
+        let Some((order, _)) = selector.find_record(&state)? else { return Ok(Json(json!([]))) };
+        record = Some(order);
     }
-    let fills = query.list_fills(&state.gateway).await?;
+    let fills = query.list_pair_fills(&state.gateway, &listings, record.as_ref()).await?;
     // This assigns each of those fills to its order, and waits until its proceeds can be spent.
     wait_for_fills(&state).await?;
-    let trades = fills.iter().map(|fill| {
+    let trades = fills.iter().map(|(fill, listing)| {
         let order_id = state.orders.get_fill_order_id(fill)?;
-        Ok(OwnFill::new(fill, state.account).format_trade(&listing, order_id, unit))
+        Ok(OwnFill::new(fill, state.account).format_trade(listing, order_id, unit))
     });
     trades.collect::<ApiResult<_>>().map(Json)
 }

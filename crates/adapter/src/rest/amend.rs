@@ -27,15 +27,15 @@ pub async fn amend_order(
     state.check_synced()?;
     let listing = state.take_listing(&mut parameters)?;
     let keys = ["orderId", "origClientOrderId"];
-    let selector = OrderSelector::take_parameters(listing.id, &mut parameters, keys)?;
+    let selector = OrderSelector::take_parameters(vec![listing.clone()], &mut parameters, keys)?;
     let name = take_order_name(&mut parameters, "newClientOrderId")?;
     let lots = listing.parse_quantity(&parameters.require::<String>("newQty")?)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
     slot.wait_for_predecessors().await;
-    let record = selector.find_record(&state)?.filter(|it| it.is_open() && !it.is_off_book());
-    let record = record.ok_or_else(ApiError::for_unknown_order)?;
+    let record = selector.find_record(&state)?.filter(|(it, _)| it.is_open() && !it.is_off_book());
+    let (record, _) = record.ok_or_else(ApiError::for_unknown_order)?;
     let terms = check_amend(&state, &record, lots, name.as_deref())?;
     let action = Action::AmendTotal {
         client_order_id: ClientOrderId(record.native_id),

@@ -4,16 +4,14 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Json, extract::State};
 use bexley_api::{BookSnapshot, Fill, PriceBands, Side};
-use bexley_types::{
-    AccountId, FEE_RATE_DENOMINATOR, MarketId, MarketStatus, client_protocol::AccountSelector,
-};
+use bexley_types::{FEE_RATE_DENOMINATOR, MarketStatus};
 use serde_json::{Value, json};
 
 use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES};
 use crate::{
     catalog::{Catalog, Listing, format_atoms, format_ratio},
     error::{ApiError, ApiResult, Code},
-    history::{TradeQuery, get_trade_id},
+    history::TradeQuery,
     orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
     parameters::Parameters,
     state::SharedState,
@@ -36,7 +34,7 @@ pub fn select_listings(
         return Ok(vec![catalog.find_listing(&symbol)?]);
     }
     let Some(text) = parameters.take::<String>("symbols")? else {
-        return Ok(catalog.listings.values().cloned().collect());
+        return Ok(catalog.list_current_listings());
     };
     let symbols: Vec<String> = serde_json::from_str(&text).map_err(|_| {
         ApiError::new(Code::InvalidJson, "JSON sent for parameter 'symbols' is not valid.")
@@ -65,11 +63,9 @@ pub async fn get_exchange_info(
     }
     let shows_permission_sets = parameters.take("showPermissionSets")?.unwrap_or(true);
     parameters.finish()?;
-    let account = state.client.get_account(AccountSelector::Id(AccountId(state.account))).await?;
-    let mut keys = account.iter().flat_map(|account| &account.trading_keys);
-    let key = keys.find(|key| key.public_key == state.signer.get_public_key());
+    let get_key_lots = state.read_key_limits().await?;
     let symbols = listings.iter().map(|listing| {
-        let key_lots = key.map_or(u64::MAX, |key| key.get_max_quantity_lots(MarketId(listing.id)));
+        let key_lots = get_key_lots(listing.id);
         let filters = format_filters(listing, key_lots, listing.get_band_ppm(state.is_owner_key));
         format_symbol(listing, filters, shows_permission_sets)
     });
@@ -182,7 +178,7 @@ pub async fn list_trades(
 ) -> JsonResult {
     list_fills(&state, parameters, |fill, listing| {
         json!({
-            "id": get_trade_id(fill), "price": listing.format_price(fill.price_ticks.0),
+            "id": listing.get_trade_id(fill), "price": listing.format_price(fill.price_ticks.0),
             "qty": listing.format_quantity(fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(fill)),
             "time": unit.convert_time(fill.time_us.0), "isBuyerMaker": is_buyer_maker(fill), "isBestMatch": true,
@@ -205,16 +201,16 @@ async fn list_fills(
     mut parameters: Parameters,
     format_fill: impl Fn(&Fill, &Listing) -> Value,
 ) -> JsonResult {
-    let listing = state.take_listing(&mut parameters)?;
-    let query = TradeQuery::take_parameters(listing.id, &mut parameters)?;
+    let listings = state.take_pair_listings(&mut parameters)?;
+    let query = TradeQuery::take_parameters(&mut parameters)?;
     parameters.finish()?;
-    let fills = query.list_fills(&state.gateway).await?;
-    Ok(Json(fills.iter().map(|fill| format_fill(fill, &listing)).collect()))
+    let fills = query.list_pair_fills(&state.gateway, &listings, None).await?;
+    Ok(Json(fills.iter().map(|(fill, listing)| format_fill(fill, listing)).collect()))
 }
 
 /// Each aggregate holds one fill, so that it has the fill's trade ID.
 pub fn format_aggregate_trade(fill: &Fill, listing: &Listing, unit: TimeUnit) -> Value {
-    let id = get_trade_id(fill);
+    let id = listing.get_trade_id(fill);
     json!({
         "a": id, "f": id, "l": id, "p": listing.format_price(fill.price_ticks.0),
         "q": listing.format_quantity(fill.quantity_lots.0), "T": unit.convert_time(fill.time_us.0),

@@ -1,6 +1,10 @@
 //! Turns a `MARKET` order into an `ioc` with a price cap and a quantity.
 
-use bexley_types::{MarketId, Side, client_protocol::PriceLevelView, compute_band_edge};
+use bexley_types::{
+    MarketId, Side,
+    client_protocol::{OrderBookView, PriceLevelView},
+    compute_band_edge,
+};
 
 use crate::{
     catalog::Listing,
@@ -10,7 +14,7 @@ use crate::{
 };
 
 const BASIS_POINTS_PER_UNIT: u128 = 10_000;
-/// The depth that an order by `quoteOrderQty` can reach.
+/// An order by `quoteOrderQty` that needs more levels is sized at the slippage cap.
 const MAX_LEVEL_COUNT: u32 = 1_000;
 
 /// Sets the price of `terms`, and with `quote_tick_lots` its quantity.
@@ -33,8 +37,7 @@ pub async fn resolve_market_order(
         u128::from(best_ticks) * u128::from(state.max_slippage_bps) / BASIS_POINTS_PER_UNIT;
     let slippage_ticks = u64::try_from(slippage).unwrap_or(u64::MAX);
     // A best price past the band stays the cap, so that the matchers name the band as the cause.
-    let edge_ticks = (book.reference_price_ticks.zip(listing.get_band_ppm(state.is_owner_key)))
-        .map(|(reference_ticks, band_ppm)| compute_band_edge(reference_ticks, band_ppm, side));
+    let edge_ticks = find_band_edge(state, listing, &book, side);
     terms.price_ticks = match side {
         Side::Buy => (best_ticks.saturating_add(slippage_ticks)).min(
             edge_ticks.unwrap_or(u64::MAX).min(listing.market.max_price_ticks).max(best_ticks),
@@ -43,9 +46,9 @@ pub async fn resolve_market_order(
             best_ticks.saturating_sub(slippage_ticks).max(edge_ticks.unwrap_or(1).min(best_ticks))
         }
     };
+    let cap_ticks = terms.price_ticks;
     if let Some(tick_lots) = quote_tick_lots {
-        (terms.price_ticks, terms.quantity_lots) =
-            size_order(side, levels, terms.price_ticks, tick_lots);
+        (terms.price_ticks, terms.quantity_lots) = size_order(side, levels, cap_ticks, tick_lots);
         if !(1..=listing.market.max_quantity_lots).contains(&terms.quantity_lots) {
             let quantity = listing.format_quantity(terms.quantity_lots);
             return Err(ApiError::for_filter(
@@ -54,7 +57,34 @@ pub async fn resolve_market_order(
             ));
         }
     }
+    // The matchers value an order at its cap, but `NOTIONAL` applies at the market price.
+    let lots = u128::from(terms.quantity_lots);
+    let min_ticks = u64::try_from(listing.get_min_tick_lots().div_ceil(lots)).unwrap_or(u64::MAX);
+    let max_ticks = match (side, quote_tick_lots) {
+        (Side::Buy, Some(tick_lots)) => (tick_lots / lots).min(cap_ticks.into()) as u64,
+        _ => best_ticks,
+    };
+    listing.check_notional(max_ticks, terms.quantity_lots)?;
+    terms.price_ticks = terms.price_ticks.max(min_ticks);
     Ok(())
+}
+
+/// Returns the edge of the price band of the adapter's key.
+pub fn find_band_edge(
+    state: &AdapterState,
+    listing: &Listing,
+    book: &OrderBookView,
+    side: Side,
+) -> Option<u64> {
+    let band_ppm = listing.get_band_ppm(state.is_owner_key)?;
+    Some(compute_band_edge(book.reference_price_ticks?, band_ppm, side))
+}
+
+pub fn is_within_cap(side: Side, price_ticks: u64, cap_ticks: u64) -> bool {
+    match side {
+        Side::Buy => price_ticks <= cap_ticks,
+        Side::Sell => price_ticks >= cap_ticks,
+    }
 }
 
 /// Returns the cap and the lots of an order worth `tick_lots`. A buy is sized at its cap, which is
@@ -65,12 +95,9 @@ fn size_order(
     cap_ticks: u64,
     tick_lots: u128,
 ) -> (u64, u64) {
-    let is_reachable = |level: &&PriceLevelView| match side {
-        Side::Buy => level.price_ticks <= cap_ticks,
-        Side::Sell => level.price_ticks >= cap_ticks,
-    };
+    let is_reachable = |level: &&PriceLevelView| is_within_cap(side, level.price_ticks, cap_ticks);
     let (mut last_ticks, mut lots, mut remainder) = (cap_ticks, 0, tick_lots);
-    for level in levels.iter().take_while(is_reachable) {
+    for (count, level) in (1..).zip(levels.iter().take_while(is_reachable)) {
         let price_ticks = u128::from(level.price_ticks);
         if remainder < price_ticks {
             break;
@@ -80,6 +107,8 @@ fn size_order(
         remainder -= level_lots * price_ticks;
         if level_lots < u128::from(level.quantity_lots) {
             break;
+        } else if count == MAX_LEVEL_COUNT && remainder >= price_ticks {
+            last_ticks = cap_ticks;
         }
     }
     let (price_ticks, lots) = match side {

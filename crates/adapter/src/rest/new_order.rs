@@ -3,11 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_client::ClientError;
-use bexley_types::{Action, ActionEffect, ActionError, OrderEffect};
+use bexley_types::{
+    Action, ActionEffect, ActionError, MarketId, MarketStatus, NewOrder, OrderEffect,
+};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{account::take_order_name, market_order::resolve_market_order};
+use super::{
+    account::take_order_name,
+    market_order::{find_band_edge, is_within_cap, resolve_market_order},
+};
 use crate::{
     cancel_switch::wait_for_switch,
     catalog::Listing,
@@ -80,6 +85,31 @@ impl OrderRequest {
         &self.terms.name
     }
 
+    /// Applies the filters of `exchangeInfo` that the matchers would, to the current state.
+    pub async fn check_filters(&self, state: &AdapterState) -> ApiResult<()> {
+        let catalog = state.refresh_catalog().await?;
+        let (listing, mut terms) = (&catalog.listings[&self.listing.id], self.terms.clone());
+        let market = MarketId(listing.id);
+        if listing.market.status != MarketStatus::Open {
+            return Err(ActionError::MarketNotOpen { market }.into());
+        } else if terms.order_type == OrderType::Market {
+            resolve_market_order(state, listing, &mut terms, self.quote_tick_lots).await?;
+        }
+        let NewOrder { side, price_ticks, quantity_lots, .. } = terms.to_new_order((market.0, 0));
+        listing.check_notional(price_ticks, quantity_lots)?;
+        let max_quantity_lots = state.read_key_limits().await?(market.0);
+        if quantity_lots > max_quantity_lots {
+            return Err(ActionError::KeyLimitExceeded { market, max_quantity_lots }.into());
+        }
+        let (_, book) = state.client.get_order_book(market, 1).await?;
+        match book.and_then(|book| find_band_edge(state, listing, &book, side)) {
+            Some(edge_ticks) if !is_within_cap(side, price_ticks, edge_ticks) => {
+                Err(ActionError::OutsidePriceBand { edge_ticks }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the order's key and the lots that it matched at once.
     pub async fn place_order(
         &self,
@@ -93,8 +123,14 @@ impl OrderRequest {
         if terms.order_type == OrderType::Market {
             let lifetime =
                 Duration::from_micros(expires_at_us.saturating_sub(state.client.get_log_time().0));
-            let resolve =
-                resolve_market_order(state, &self.listing, &mut terms, self.quote_tick_lots);
+            let resolve = async {
+                // Its cap is the last level that it needs, so the book must reflect earlier orders.
+                if self.quote_tick_lots.is_some() {
+                    slot.wait_for_predecessors().await;
+                    drop(state.unanswered_orders.write().await);
+                }
+                resolve_market_order(state, &self.listing, &mut terms, self.quote_tick_lots).await
+            };
             timeout(lifetime, resolve).await.map_err(|_| ApiError::for_receive_window())??;
         }
         let (market, book_generation) = (self.listing.id, state.client.get_book_generation());
@@ -119,6 +155,7 @@ impl OrderRequest {
                 state.orders.update_record(key, |it| it.lookup_time_us = Some(trigger_us))?;
             }
         }
+        let _guard = state.unanswered_orders.read().await;
         let action = Action::Place(terms.to_new_order(key));
         let outcome = state.submit_in_generation(action, expires_at_us, book_generation);
         drop(slot);

@@ -1,7 +1,7 @@
 //! The three ticker calls.
 
 use axum::{Json, extract::State};
-use bexley_api::{Level, Ticker};
+use bexley_api::{Level, Ticker, compute_day_start_s};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
@@ -15,7 +15,6 @@ use crate::{
     time::TimeUnit,
 };
 
-const DAY_US: u64 = 86_400 * SECOND_US;
 /// The fields of the type `FULL` that the type `MINI` lacks.
 const FULL_FIELDS: [&str; 7] = [
     "priceChange",
@@ -93,8 +92,8 @@ pub fn format_day_ticker(ticker: &Ticker, listing: &Listing, unit: TimeUnit) -> 
     let [open, high, low, close] = day.prices_ticks.map(|ticks| listing.format_price(ticks));
     let change_ticks = i128::from(day.prices_ticks[3]) - i128::from(day.prices_ticks[0]);
     let book = format_book_ticker(ticker, listing);
-    let [open_time, close_time] =
-        [DAY_US, 0].map(|age_us| unit.convert_time(ticker.time_us.0.saturating_sub(age_us)));
+    let open_us = compute_day_start_s(ticker.time_us.0 / SECOND_US) * SECOND_US;
+    let [open_time, close_time] = [open_us, ticker.time_us.0].map(|us| unit.convert_time(us));
     json!({
         "symbol": listing.symbol, "priceChange": listing.format_price(change_ticks),
         "priceChangePercent": format_ratio((change_ticks * 100).into(), day.prices_ticks[0].into(), 3),

@@ -1,5 +1,7 @@
 //! The calls that place and cancel orders. A cancel needs no gateway.
 
+use std::sync::Arc;
+
 use axum::{
     Json,
     extract::State,
@@ -46,8 +48,9 @@ pub async fn test_order(
     State(state): State<SharedState>,
     Signed { mut parameters, .. }: Signed,
 ) -> JsonResult {
-    OrderRequest::take_parameters(&state, &mut parameters)?;
-    parameters.finish().map(|()| Json(json!({})))
+    let request = OrderRequest::take_parameters(&state, &mut parameters)?;
+    parameters.finish()?;
+    request.check_filters(&state).await.map(|()| Json(json!({})))
 }
 
 pub async fn cancel_order(
@@ -55,9 +58,9 @@ pub async fn cancel_order(
     unit: TimeUnit,
     Signed { mut parameters, deadline_us }: Signed,
 ) -> JsonResult {
-    let listing = state.take_listing(&mut parameters)?;
+    let listings = state.take_pair_listings(&mut parameters)?;
     let keys = ["orderId", "origClientOrderId", "newClientOrderId"];
-    let request = CancelRequest::take_parameters(listing.id, &mut parameters, keys)?;
+    let request = CancelRequest::take_parameters(listings, &mut parameters, keys)?;
     parameters.finish()?;
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
@@ -66,7 +69,7 @@ pub async fn cancel_order(
     let outcome = state.submit_action(action, expires_at_us);
     drop(slot);
     outcome.await?;
-    report_cancel(&state, &listing, key, unit).await.map(Json)
+    report_cancel(&state, key, unit).await.map(Json)
 }
 
 /// Like the call of Binance's futures, but for every symbol.
@@ -133,7 +136,8 @@ pub async fn replace_order(
     let order = OrderRequest::take_parameters(&state, &mut parameters)?;
     let mode = parameters.require_enum("cancelReplaceMode", Code::InvalidParameter)?;
     let keys = ["cancelOrderId", "cancelOrigClientOrderId", "cancelNewClientOrderId"];
-    let cancel = CancelRequest::take_parameters(order.listing.id, &mut parameters, keys)?;
+    let listings = state.get_catalog().find_pair_listings(&order.listing.symbol)?;
+    let cancel = CancelRequest::take_parameters(listings, &mut parameters, keys)?;
     parameters.finish()?;
     let slot = state.sequencer.reserve_slot(Some(order.get_name()))?;
     let expires_at_us = state.compute_expiry_us(deadline_us);
@@ -170,7 +174,7 @@ async fn run_replacement(
         });
     }
     let cancellation = match cancelled_key {
-        Ok(key) => Ok(report_cancel(state, &order.listing, key, unit).await?),
+        Ok(key) => Ok(report_cancel(state, key, unit).await?),
         Err(error) => Err(error),
     };
     Ok(format_replacement(cancellation, placement))
@@ -215,18 +219,18 @@ struct CancelRequest {
 
 impl CancelRequest {
     fn take_parameters(
-        market: u16,
+        listings: Vec<Arc<Listing>>,
         parameters: &mut Parameters,
         [id_key, order_name_key, cancel_name_key]: [&str; 3],
     ) -> ApiResult<Self> {
         let selector =
-            OrderSelector::take_parameters(market, parameters, [id_key, order_name_key])?;
+            OrderSelector::take_parameters(listings, parameters, [id_key, order_name_key])?;
         Ok(Self { selector, name: take_order_name(parameters, cancel_name_key)? })
     }
 
     /// Call it after any earlier call that may place the order has submitted.
     fn prepare_action(self, state: &AdapterState) -> ApiResult<(OrderKey, Action)> {
-        let record = self.selector.find_record(state)?;
+        let record = self.selector.find_record(state)?.map(|(record, _)| record);
         // Another client may have reused the native ID of an order that is off the book.
         let record = record.filter(|record| record.is_open() && !record.is_off_book());
         let OrderRecord { key, native_id, cancel_name, .. } =
@@ -240,13 +244,8 @@ impl CancelRequest {
 }
 
 /// Waits for the order's earlier fills, so that `executedQty` is final.
-async fn report_cancel(
-    state: &AdapterState,
-    listing: &Listing,
-    key: OrderKey,
-    unit: TimeUnit,
-) -> ApiResult<Value> {
+async fn report_cancel(state: &AdapterState, key: OrderKey, unit: TimeUnit) -> ApiResult<Value> {
     let record =
         wait_for_record(state, key, Instant::now() + SETTLEMENT_TIMEOUT, |_| false).await?;
-    Ok(record.format_cancellation(listing, unit))
+    Ok(record.format_cancellation(&state.get_catalog().listings[&key.0], unit))
 }

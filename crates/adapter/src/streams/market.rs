@@ -33,7 +33,7 @@ use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     gateway::GatewayStream,
-    history::{get_trade_id, is_settled},
+    history::is_settled,
     parameters::Parameters,
     rest::{format_aggregate_trade, parse_interval_us},
     state::SharedState,
@@ -71,6 +71,7 @@ struct Session {
     events: SelectAll<BoxStream<'static, (String, ApiResult<Value>)>>,
     /// It changes when the adapter selects a gateway, which may be behind `upstream`.
     gateway_selection: watch::Receiver<usize>,
+    symbol_changes: watch::Receiver<()>,
     is_combined: bool,
     unit: TimeUnit,
     /// Messages for the client. It is emptied after each call or gateway message.
@@ -108,6 +109,7 @@ async fn open_session(
     let unit = parameters.take_time_unit()?;
     parameters.finish()?;
     let gateway_selection = state.gateway.selection.subscribe();
+    let symbol_changes = state.symbol_changes.subscribe();
     let upstream = state.gateway.open_stream().await?;
     let mut session = Session {
         state,
@@ -116,6 +118,7 @@ async fn open_session(
         handles: BTreeMap::new(),
         events: SelectAll::new(),
         gateway_selection,
+        symbol_changes,
         is_combined,
         unit,
         output: Vec::new(),
@@ -139,6 +142,7 @@ impl Session {
             tokio::select! {
                 biased;
                 _ = self.gateway_selection.changed() => return Err(ApiError::for_gateway("it was replaced")),
+                _ = self.symbol_changes.changed() => return Err(ApiError::new(Code::BadSymbol, "A symbol names another market.")),
                 // A hung gateway sends nothing, like a quiet market. The tracker's calls detect it.
                 _ = is_synced.changed() => self.state.check_synced()?,
                 Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
@@ -338,7 +342,7 @@ impl Topic {
                     trade
                 } else {
                     json!({
-                        "e": "trade", "t": get_trade_id(fill), "p": trade["p"], "q": trade["q"],
+                        "e": "trade", "t": listing.get_trade_id(fill), "p": trade["p"], "q": trade["q"],
                         "E": trade["E"], "T": trade["T"], "m": trade["m"], "M": true,
                     })
                 })

@@ -139,7 +139,9 @@ impl<'a> Dispatcher<'a> {
     /// Sends a request that has had no attempt, or appends it to its link's backlog.
     fn route_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
         let account = pending.get_account();
-        if !self.backlogs.permits_overtaking(&pending.request.request) {
+        if !self.router.directory.options.permits_cancel_overtaking
+            || !self.backlogs.permits_overtaking(&pending.request.request)
+        {
             let index = (self.backlogs.find_link_index(account))
                 .or_else(|| self.router.select_link(account))
                 .unwrap_or(account.0 as usize % self.router.links.len());
@@ -169,7 +171,8 @@ impl<'a> Dispatcher<'a> {
     fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
         self.last_call_id += 1;
         pending.started_at = now;
-        self.sequencer.add_request(self.last_call_id, &mut pending);
+        let permits_overtaking = self.router.directory.options.permits_cancel_overtaking;
+        self.sequencer.add_request(self.last_call_id, &mut pending, permits_overtaking);
         self.router.offer_request(&mut self.sequencer, self.last_call_id, &mut pending, now);
         self.requests.insert(self.last_call_id, pending);
     }

@@ -43,12 +43,18 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// Sets `pending.may_run_ahead`.
-    pub fn add_request(&mut self, call_id: u64, pending: &mut PendingRequest) {
+    pub fn add_request(
+        &mut self,
+        call_id: u64,
+        pending: &mut PendingRequest,
+        permits_overtaking: bool,
+    ) {
         let request = &pending.request.request;
         // A schedule replaces the previous one, so schedules keep their order.
         let is_schedule = |action: &Action| matches!(action, Action::ScheduleCancelAll { .. });
-        let may_run_ahead =
-            self.ordered.permits_overtaking(request) && !request.actions.iter().any(is_schedule);
+        let may_run_ahead = permits_overtaking
+            && self.ordered.permits_overtaking(request)
+            && !request.actions.iter().any(is_schedule);
         if !may_run_ahead {
             self.ordered.add_request(request);
         }

@@ -83,6 +83,23 @@ async fn cancel_in_a_burst_passes_only_orders_that_it_cannot_remove() {
 }
 
 #[tokio::test]
+async fn cancel_keeps_its_position_if_overtaking_is_off() {
+    const ORDER_COUNT: u64 = 20_000;
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions {
+        permits_cancel_overtaking: false,
+        max_burst_duration: Duration::MAX,
+        ..create_long_timeout_options()
+    };
+    let client = cluster.connect_with(options).await;
+    let actions = (0..ORDER_COUNT).map(create_place).chain([create_cancel(ORDER_COUNT)]);
+    for outcome in submit_actions(&client, actions) {
+        outcome.await.unwrap();
+    }
+    assert!(list_executed_ids(&cluster).is_sorted());
+}
+
+#[tokio::test]
 async fn no_request_overtakes_one_that_is_retried() {
     use RequestError::{InvalidSignature, Overloaded, SettlementBacklog, Syncing};
     for error in [Overloaded, SettlementBacklog, Syncing, InvalidSignature] {

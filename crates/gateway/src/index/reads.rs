@@ -2,6 +2,7 @@
 
 use std::ops::{Bound, Range, RangeInclusive};
 
+use bexley_api::{TICKER_STEP_S, compute_day_start_s};
 use bexley_types::{BlockHeight, MarketId};
 use fjall::Keyspace;
 use serde::de::DeserializeOwned;
@@ -13,9 +14,7 @@ use super::{
 
 /// The most fills of one account that a page with a market filter examines.
 const MAX_SCAN_COUNT: usize = 2_000;
-const DAY_S: u64 = 86_400;
 const HOUR_S: u32 = 3_600;
-const TICKER_STEP_S: u32 = 300;
 
 /// Both cursors are exclusive.
 #[derive(Clone, Copy, Debug)]
@@ -177,7 +176,7 @@ impl Index {
         market: MarketId,
         now_s: u64,
     ) -> Result<Option<CandleRecord>, IndexError> {
-        let start_s = now_s.saturating_sub(DAY_S).next_multiple_of(TICKER_STEP_S.into());
+        let start_s = compute_day_start_s(now_s);
         let first_hour_s = start_s.next_multiple_of(HOUR_S.into());
         let open = self.state.lock().written.open_candles.find_candle(market, HOUR_S);
         let Some(open) = open.filter(|open| open.start_s >= first_hour_s) else {
