@@ -43,5 +43,6 @@ so rules version 2 records a request that meets a settlement backlog in the log.
 
 - A Byzantine matcher can reorder requests that it takes or proposes. The signed sequence would close that.
 - A request that is signed with a key which is not valid yet, and that is left unanswered in a failover, ends as
-  `Timeout` after at most 10 s. If the key becomes valid before it expires, it can execute after a later request. Holding the
-  account until then would let anyone stall an account on a shared gateway.
+  `Timeout` after at most 10 s, and can execute until it expires. The client refuses that key's later requests until then
+  (`refuses_a_keys_requests_while_its_unanswered_one_can_become_valid`). It can still follow a request of another key, or one
+  that was already in flight. Holding the account would let anyone stall it on a shared gateway.

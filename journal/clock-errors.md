@@ -59,5 +59,5 @@ and the backlog rule compares the two chains, which are ahead together.
 - The SDK still waits for an ack by the local clock, for up to two minutes, so a `Timeout` is still after the expiry.
 - The adapter is unchanged. Binance defines `recvWindow` by the caller's clock, and at half speed the matchers would enforce twice that.
 
-With the same procedure, the commands and Python traded and withdrew at once after the restart. If only the order log is ahead, nothing
-prompts a client to read its header, and the remedy is still a forced closure.
+With the same procedure, the commands and Python traded and withdrew at once after the restart. If only the order log is ahead, an
+`Expired` answer prompts the SDK to read its header, and the order commands read it first (`follows_an_order_log_that_alone_is_ahead`).

@@ -191,9 +191,11 @@ impl AccountOptions {
     }
 
     pub async fn find_account_id(&self, client: &Client) -> Result<AccountId> {
-        match self.account {
-            Some(account) => Ok(account),
-            None => Ok(self.read_credentials(client).await?.account),
+        match self.select_account()? {
+            (AccountSelector::Id(account), _) => Ok(account),
+            (AccountSelector::OwnerKey(key), description) => {
+                client.find_account_id(key).await?.context(description)
+            }
         }
     }
 

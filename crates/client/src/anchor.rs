@@ -40,15 +40,19 @@ impl Anchor {
 impl Client {
     /// Returns the value for `ClientOptions::anchor` in a later run.
     pub fn get_anchor(&self) -> Anchor {
-        Anchor {
-            verified_at: self.directory.get_cached_ledger().timestamp,
-            handovers: self.get_verifier().get_handovers(),
-            address_records: self.directory.addresses.read().iter_records().cloned().collect(),
-        }
+        self.directory.get_anchor()
     }
 }
 
 impl Directory {
+    pub fn get_anchor(&self) -> Anchor {
+        Anchor {
+            verified_at: self.get_cached_ledger().timestamp,
+            handovers: self.verifier.get_handovers(),
+            address_records: self.addresses.read().iter_records().cloned().collect(),
+        }
+    }
+
     /// Adds the client address that the node has announced, if any.
     pub fn locate_node(&self, endpoint: NodeEndpoint) -> NodeEndpoint {
         let addresses = self.addresses.read();

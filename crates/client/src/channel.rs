@@ -7,7 +7,7 @@ use std::convert::Infallible;
 
 use bexley_network::{FrameReader, FrameWriter, connect_to_node};
 use bexley_types::{
-    ChainId, Member, NodeKey,
+    ArchiveNode, ChainId, Member, NodeKey,
     client_protocol::{ClientFrame, ServerFrame},
     decode_value,
 };
@@ -38,6 +38,12 @@ impl NodeEndpoint {
 impl From<&Member> for NodeEndpoint {
     fn from(member: &Member) -> Self {
         Self::new(member.client_address.clone(), member.node_key)
+    }
+}
+
+impl From<&ArchiveNode> for NodeEndpoint {
+    fn from(archive: &ArchiveNode) -> Self {
+        Self::new(archive.client_address.clone(), archive.node_key)
     }
 }
 

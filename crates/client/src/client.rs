@@ -86,7 +86,7 @@ impl Client {
     }
 
     /// Returns the time from which to compute a request's or an order's expiry: this machine's, or
-    /// the order log's if both chains are ahead of that.
+    /// the order log's if that is ahead.
     pub fn get_log_time(&self) -> Timestamp {
         self.directory.log_clock.get_time()
     }

@@ -4,8 +4,9 @@
 use std::pin::pin;
 
 use bexley_types::{
-    AccountId, AssetId, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, RulesVersion, Tier,
-    client_protocol::{AccountSelector, AccountView, CallError, Query, Response},
+    AccountId, AssetId, BlockHeight, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, RulesVersion,
+    Tier,
+    client_protocol::{AccountSelector, AccountView, CallError, LedgerView, Query, Response},
     compute_fault_limit,
 };
 use futures_util::{StreamExt, stream};
@@ -48,11 +49,29 @@ impl Client {
         selector: AccountSelector,
     ) -> Result<Option<AccountCredentials>, ClientError> {
         let min_height = self.directory.settlement_height.get();
-        self.read_from_validators(Query::GetAccount { selector, min_height }, |response| {
-            let view = match_response!(response, Response::Account { account, .. } => account)?;
-            Ok(view.map(|view| (*view).into()))
-        })
-        .await
+        self.read_from_validators(Query::GetAccount { selector, min_height }, parse_credentials)
+            .await
+    }
+
+    /// Returns the account of `owner_key`. If the validators do not answer, it takes that of f + 1
+    /// matchers, so that a cancel needs no validator.
+    pub async fn find_account_id(
+        &self,
+        owner_key: Ed25519PublicKey,
+    ) -> Result<Option<AccountId>, ClientError> {
+        let selector = AccountSelector::OwnerKey(owner_key);
+        let read_from_matchers = async {
+            sleep(self.directory.options.silence_timeout).await;
+            let query = Query::GetAccount { selector, min_height: BlockHeight(0) };
+            let parse = |response| Ok(parse_credentials(response)?.1.map(|it| it.account));
+            let answers =
+                self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
+            answers.await.ok()?[0]
+        };
+        tokio::select! {
+            result = self.get_account_credentials(selector) => Ok(result?.map(|it| it.account)),
+            Some(account) = read_from_matchers => Ok(Some(account)),
+        }
     }
 
     /// Returns what f + 1 validators report, or `None` if they report that `asset` is not listed.
@@ -63,10 +82,12 @@ impl Client {
         let min_height = self.directory.settlement_height.get();
         self.read_from_validators(Query::GetLedger { min_height }, |response| {
             let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
-            Ok(ledger.assets.get(usize::from(asset.0)).map(|view| IssuerCredentials {
-                issuer_key: view.asset.issuer_key,
-                next_deposit_sequence: view.next_deposit_sequence,
-            }))
+            let credentials =
+                ledger.assets.get(usize::from(asset.0)).map(|view| IssuerCredentials {
+                    issuer_key: view.asset.issuer_key,
+                    next_deposit_sequence: view.next_deposit_sequence,
+                });
+            Ok((ledger.height, credentials))
         })
         .await
     }
@@ -80,21 +101,40 @@ impl Client {
         if self.directory.get_cached_ledger().rules_version >= version {
             return Ok(true);
         }
+        self.check_ledger_condition(|ledger| ledger.rules_version >= version).await
+    }
+
+    /// Returns the value that `condition` has on the ledgers of f + 1 validators.
+    pub(crate) async fn check_ledger_condition(
+        &self,
+        condition: impl Fn(&LedgerView) -> bool,
+    ) -> Result<bool, ClientError> {
         let min_height = self.directory.settlement_height.get();
         self.read_from_validators(Query::GetLedger { min_height }, |response| {
-            match_response!(response, Response::Ledger(ledger) => ledger.rules_version >= version)
+            match_response!(response, Response::Ledger(ledger) => (ledger.height, condition(&ledger)))
         })
         .await
     }
 
+    /// Later reads start at the lowest of the answers' heights, which an honest validator has reached.
     async fn read_from_validators<T: PartialEq>(
         &self,
         query: Query,
-        parse: impl Fn(Response) -> Result<T, ClientError>,
+        parse: impl Fn(Response) -> Result<(BlockHeight, T), ClientError>,
     ) -> Result<T, ClientError> {
-        let answers = self.directory.read_confirmed(Tier::Settlement, query, parse, T::eq).await?;
-        Ok(answers.into_iter().next().expect("f + 1 is at least 1"))
+        let answers =
+            self.directory.read_confirmed(Tier::Settlement, query, parse, |a, b| a.1 == b.1);
+        let lowest = answers.await?.into_iter().min_by_key(|(height, _)| *height);
+        let (height, value) = lowest.expect("f + 1 is at least 1");
+        self.directory.settlement_height.raise_to(height);
+        Ok(value)
     }
+}
+
+fn parse_credentials(
+    response: Response,
+) -> Result<(BlockHeight, Option<AccountCredentials>), ClientError> {
+    match_response!(response, Response::Account { height, account } => (height, account.map(|view| (*view).into())))
 }
 
 impl Directory {

@@ -26,6 +26,7 @@ use crate::{
     heights::{AckedHeights, SeenHeight},
     log_clock::LogClock,
     options::compute_failover_delay,
+    order_lookup::OrderLookups,
 };
 
 /// The nodes that can serve a call, in order of preference.
@@ -45,6 +46,7 @@ pub(crate) struct Directory {
     pub log_height: SeenHeight,
     pub acked_heights: AckedHeights,
     pub log_clock: LogClock,
+    pub order_lookups: OrderLookups,
     pub verifier: Arc<Verifier>,
     pub addresses: RwLock<AddressBook>,
     pub matcher_set: watch::Sender<Arc<MatcherSet>>,
@@ -73,6 +75,7 @@ impl Directory {
             log_height: SeenHeight::default(),
             acked_heights: AckedHeights::default(),
             log_clock: LogClock::default(),
+            order_lookups: OrderLookups::default(),
             verifier: Arc::new(verifier),
             ledger_timestamp: AtomicU64::new(0),
             refresh_signal: Notify::new(),

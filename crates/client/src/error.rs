@@ -60,6 +60,13 @@ pub enum ClientError {
         "the matcher's last order log block is {age:?} old: it is cut off, trading is halted, or this machine's clock is ahead"
     )]
     StaleOrderLog { age: Duration },
+    #[error(
+        "the matcher has the books of generation {book_generation}, which a forced closure has discarded"
+    )]
+    BooksDiscarded { book_generation: BookGeneration },
+    /// The matchers have no such order, but it may have executed. Read the fill stream.
+    #[error("the order's outcome is unknown: {reason}")]
+    OrderOutcomeUnknown { reason: &'static str },
     #[error("timed out after {timeout:?} waiting for {condition}")]
     WaitTimeout { timeout: Duration, condition: String },
     #[error(transparent)]

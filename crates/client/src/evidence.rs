@@ -215,6 +215,9 @@ impl Directory {
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot refresh the matcher set"),
             }
+            if let Some(observe_anchor) = &self.options.anchor_observer {
+                observe_anchor(self.get_anchor());
+            }
             self.refresh_log_clock().await;
         }
     }

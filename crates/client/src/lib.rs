@@ -14,6 +14,7 @@ mod evidence;
 mod heights;
 mod log_clock;
 mod options;
+mod order_lookup;
 mod queries;
 mod signing;
 mod streams;

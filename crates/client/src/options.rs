@@ -25,7 +25,8 @@ pub struct ClientOptions {
     /// A live node gets this long to answer a call or to send the next block. It doubles with
     /// each retry of a request or a transaction.
     pub attempt_timeout: Duration,
-    /// The limit on a query, a transaction or a proof, with all its retries.
+    /// The limit on a query, a transaction or a proof, with all its retries. A search of old blocks
+    /// continues until none has arrived for this long.
     pub operation_timeout: Duration,
     /// How often the client reads the ledger when no node reports a change. It bounds the time for
     /// which one node can hide a rotation.
@@ -35,6 +36,9 @@ pub struct ClientOptions {
     /// The result of an earlier `Client::get_anchor`. With `None`, the client trusts the validators
     /// of genesis, whatever their age.
     pub anchor: Option<Anchor>,
+    /// Gets the anchor after each periodic read of the ledger, so that a long-running program can
+    /// store it. It runs on the submission task, so it must not block.
+    pub anchor_observer: Option<Arc<dyn Fn(Anchor) + Send + Sync>>,
     /// An older `anchor` is refused, because its validators may have retired and lost their keys.
     pub max_anchor_age: Duration,
 }
@@ -53,6 +57,7 @@ impl Default for ClientOptions {
             ledger_refresh_interval: Duration::from_secs(5),
             attempt_observer: None,
             anchor: None,
+            anchor_observer: None,
             max_anchor_age: DAY * DEFAULT_MAX_ANCHOR_AGE_DAYS,
         }
     }

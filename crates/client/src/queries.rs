@@ -4,10 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
-    AccountId, BalanceProof, BlockHeight, ClientOrderId, MarketId, SECOND_US, Tier,
+    AccountId, BalanceProof, BlockHeight, MarketId, SECOND_US, Tier,
     client_protocol::{
         AccountSelector, AccountView, LedgerView, LogPosition, MAX_BLOCK_AGE_US, OrderBookView,
-        OrderView, Query, Response, TradingAccountView,
+        Query, Response, TradingAccountView,
     },
     compute_quorum_size,
 };
@@ -23,11 +23,9 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Each lookup reads from every matcher.
-const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A view of the matching state, or `None` if its subject does not exist at the position.
-type LogRead<T> = Result<(LogPosition, Option<T>), ClientError>;
+pub(crate) type LogRead<T> = Result<(LogPosition, Option<T>), ClientError>;
 
 /// A matcher that is cut off keeps answering, because it cannot tell that from a halted log.
 fn check_log_age(position: &LogPosition) -> Result<(), ClientError> {
@@ -75,46 +73,6 @@ impl Client {
         .await
     }
 
-    /// Returns what f + 1 matchers report. `None` is definite for a request once the position's
-    /// `log_time` is past its `expires_at`, and until `result_retention_us` after that.
-    pub async fn get_order(
-        &self,
-        account: AccountId,
-        client_order_id: ClientOrderId,
-    ) -> LogRead<OrderView> {
-        let create_query =
-            |min_log_height| Query::GetOrder { account, client_order_id, min_log_height };
-        let parse = |response| match_response!(response, Response::Order { position, order } => (position, order));
-        let (position, _) = self.read_log(create_query, parse).await?;
-        let query = create_query(position.log_height);
-        let answers =
-            self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a.1 == b.1).await?;
-        // The earliest time is at most that of the honest answer.
-        let log_time = answers.iter().fold(position.log_time, |time, it| time.min(it.0.log_time));
-        Ok((LogPosition { log_time, ..position }, answers[0].1.as_deref().copied()))
-    }
-
-    /// Like [`Self::get_order`], but returns `None` only once the log's time has reached that of the
-    /// call. So it is definite for each request that had expired by then, within its retention.
-    pub async fn find_order(
-        &self,
-        account: AccountId,
-        client_order_id: ClientOrderId,
-    ) -> Result<Option<OrderView>, ClientError> {
-        let called_at = get_wall_time();
-        let poll = async {
-            loop {
-                let (position, order) = self.get_order(account, client_order_id).await?;
-                if order.is_some() || position.log_time >= called_at {
-                    return Ok(order);
-                }
-                sleep(ORDER_POLL_INTERVAL).await;
-            }
-        };
-        let condition = "the order log, which is halted or cut off, to reach this machine's time";
-        self.run_with_timeout(condition.into(), poll).await?
-    }
-
     pub async fn get_order_book(
         &self,
         market: MarketId,
@@ -130,7 +88,7 @@ impl Client {
     }
 
     /// Waits only for a while for the height of an ack that has no proof.
-    async fn read_log<T>(
+    pub(crate) async fn read_log<T>(
         &self,
         create_query: impl Fn(BlockHeight) -> Query,
         parse: impl Fn(Response) -> LogRead<Box<T>>,
@@ -142,6 +100,11 @@ impl Client {
                 let (position, view) = parse(response)?;
                 check_min_height(position.log_height, min_height)?;
                 check_log_age(&position)?;
+                if position.book_generation < self.get_book_generation() {
+                    return Err(ClientError::BooksDiscarded {
+                        book_generation: position.book_generation,
+                    });
+                }
                 tokio::try_join!(
                     directory.confirm_height(&node, Tier::OrderLog, position.log_height),
                     directory.confirm_height(&node, Tier::Settlement, position.settlement_height),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_crypto::Committee;
 use bexley_types::{
-    DEFAULT_ARCHIVE_VALIDATOR_COUNT, Epoch,
+    DEFAULT_ARCHIVE_VALIDATOR_COUNT, Epoch, MAX_ARCHIVE_COUNT,
     client_protocol::{Query, Response},
 };
 
@@ -40,13 +40,16 @@ impl Directory {
         }
     }
 
-    /// Returns the validators in the order in which they are asked for old blocks, and the count of
-    /// those that are archives by default. A retired archive may still run, as a follower.
+    /// Returns the nodes in the order in which they are asked for old blocks, and the count of those
+    /// that are archives by default or by the ledger. A retired archive may still run, as a follower.
     pub fn list_archive_candidates(&self) -> (Vec<NodeEndpoint>, usize) {
-        let current = self.get_validators();
+        let (current, ledger) = (self.get_validators(), self.get_cached_ledger());
+        // No header covers this list, so it only adds candidates.
+        let listed = ledger.settlement_archives.iter().take(MAX_ARCHIVE_COUNT);
         let retired = (self.genesis.validators.iter().take(DEFAULT_ARCHIVE_VALIDATOR_COUNT))
             .filter(|member| !current.get_members().contains(member));
-        let mut candidates: Vec<NodeEndpoint> = retired.map(Into::into).collect();
+        let mut candidates: Vec<NodeEndpoint> = listed.map(Into::into).collect();
+        candidates.extend(retired.map(NodeEndpoint::from));
         let default_count = candidates.len() + DEFAULT_ARCHIVE_VALIDATOR_COUNT;
         candidates.extend(current.get_members().iter().map(NodeEndpoint::from));
         (candidates, default_count)

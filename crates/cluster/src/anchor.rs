@@ -6,6 +6,7 @@
 use std::{
     io::{Write, stderr},
     path::{Path, PathBuf},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -19,6 +20,7 @@ use crate::manifest::MANIFEST_FILE;
 /// The least advance of `verified_at` for which the file is rewritten.
 const RENEWAL_INTERVAL_US: u64 = 3_600 * SECOND_US;
 
+#[derive(Clone)]
 pub struct AnchorFile {
     pub path: PathBuf,
     genesis: GenesisHeader,
@@ -44,9 +46,18 @@ impl AnchorFile {
         Ok(verifier)
     }
 
-    /// Starts from the stored anchor, and stores the newer one that the nodes prove.
+    /// Starts from the stored anchor, and stores each newer one that the nodes prove.
     pub async fn connect_client(&self, mut options: ClientOptions) -> Result<Client> {
         options.anchor = self.read_anchor()?;
+        let (file, last_anchor) = (Arc::new(self.clone()), Mutex::new(options.anchor.clone()));
+        options.anchor_observer = Some(Arc::new(move |anchor| {
+            let mut last_anchor = last_anchor.lock().expect("no holder panics");
+            if is_newer(&anchor, last_anchor.as_ref()) {
+                *last_anchor = Some(anchor.clone());
+                let file = file.clone();
+                tokio::task::spawn_blocking(move || file.write_anchor(&anchor));
+            }
+        }));
         // A generated cluster's directory holds every validator's key.
         if self.path.with_file_name(MANIFEST_FILE).exists() {
             options.max_anchor_age = Duration::MAX;
@@ -63,10 +74,13 @@ impl AnchorFile {
 
     /// Does nothing unless `client` knows more than the file. A failure only prints a warning.
     pub fn store_anchor(&self, client: &Client) {
-        let anchor = client.get_anchor();
+        self.write_anchor(&client.get_anchor());
+    }
+
+    fn write_anchor(&self, anchor: &Anchor) {
         let write_file = || -> Result<()> {
-            if is_newer(&anchor, self.read_anchor()?.as_ref()) {
-                replace_json_file(&self.path, &add_version(&anchor)?)?;
+            if is_newer(anchor, self.read_anchor()?.as_ref()) {
+                replace_json_file(&self.path, &add_version(anchor)?)?;
             }
             Ok(())
         };

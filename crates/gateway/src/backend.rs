@@ -26,6 +26,8 @@ use crate::{
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// Ends the SDK's search for the outcome of an old transaction, which can read the whole chain.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long a relayed call waits for the first connection to the cluster.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -234,7 +236,12 @@ impl Backend for NodeBackend {
     ) -> BoxFuture<'_, Result<FinalTransaction, ClientError>> {
         let submit = async {
             verify_transaction(&self.chain_id, &transaction)?;
-            self.get_client()?.submit_transaction(transaction).await
+            let (client, digest) = (self.get_client()?, transaction.compute_digest());
+            let submission = client.submit_transaction(transaction);
+            let from_height = BlockHeight(1);
+            (tokio::time::timeout(TRANSACTION_TIMEOUT, submission).await).unwrap_or(Err(
+                ClientError::TransactionOutcomeUnknown { digest, from_height, refusal: None },
+            ))
         };
         submit.boxed()
     }

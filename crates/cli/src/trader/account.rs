@@ -3,12 +3,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use bexley_client::{Client, Trader, get_wall_time};
+use bexley_client::{Client, Trader};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_terminal::output::Output;
 use bexley_types::{
-    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerOperation, SECOND_US,
-    TradingKey,
+    AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, OwnerOperation, SECOND_US, TradingKey,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
@@ -152,6 +151,7 @@ impl AccountCommand {
         let report = match self.action {
             AccountAction::Show => return show_account(options, client, output).await,
             AccountAction::Unlock { funds, repeat } => {
+                client.read_log_time().await;
                 let trader = options.create_trader(client).await?;
                 let (payer, command) = (json!(trader.get_account_id()), json!({ "unlock": funds }));
                 let journal = repeat.open_journal(client.get_chain_id(), payer, command, None)?;
@@ -163,8 +163,16 @@ impl AccountCommand {
                 );
             }
             AccountAction::SetOwnerKey { new_key } => {
-                let (new_owner, trader) =
-                    (load_signer(&new_key)?, options.create_trader(client).await?);
+                let new_owner = load_signer(&new_key)?;
+                let account = match options.find_account_id(client).await {
+                    Ok(account) => account,
+                    // An earlier run may have replaced --key.
+                    Err(error) => {
+                        client.find_account_id(new_owner.get_public_key()).await?.ok_or(error)?
+                    }
+                };
+                let trader =
+                    Trader::new(client.clone(), account, options.load_account_signer(account)?);
                 let result = trader.replace_owner_key(&*new_owner).await?;
                 return output.print_result(&result, format_transaction(&result));
             }
@@ -183,7 +191,7 @@ impl OwnerAction {
         client: &Client,
     ) -> Result<TransactionReport> {
         let trader = options.create_trader(client).await?;
-        let operation = self.create_operation(client.get_ledger_time());
+        let operation = self.create_operation(client);
         let report = match &self {
             Self::Withdraw { payment, .. }
             | Self::Transfer { payment, .. }
@@ -212,7 +220,8 @@ impl OwnerAction {
         Ok(report)
     }
 
-    fn create_operation(&self, clock: LedgerTime) -> OwnerOperation {
+    fn create_operation(&self, client: &Client) -> OwnerOperation {
+        let clock = client.get_ledger_time();
         let convert_to_us = |duration_s: u32| u64::from(duration_s) * SECOND_US;
         match *self {
             Self::Withdraw { funds: Funds { asset, amount }, ref destination, .. } => {
@@ -230,7 +239,7 @@ impl OwnerAction {
                 lock_deadline: clock.add_us(convert_to_us(duration_s)),
             },
             Self::AddKey { public_key, lifetime_s, no_expiry, ref limits } => {
-                let expires_at = get_wall_time().add_us(convert_to_us(lifetime_s));
+                let expires_at = client.get_log_time().add_us(convert_to_us(lifetime_s));
                 let expires_at = (!no_expiry).then_some(expires_at);
                 OwnerOperation::AddTradingKey(TradingKey {
                     public_key,

@@ -3,7 +3,10 @@
 use anyhow::{Context, Result};
 use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
-use bexley_types::{BookGeneration, FillId, MarketId, client_protocol::OrderBookView};
+use bexley_types::{
+    BookGeneration, FillId, MarketId,
+    client_protocol::{LogPosition, OrderBookView},
+};
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 
@@ -70,7 +73,7 @@ impl MarketCommand {
         let client = &self.chain.connect_client().await?;
         match self.action {
             MarketAction::Book { market, levels } => {
-                let book = read_book(client, market, levels).await?;
+                let (_, book) = read_book(client, market, levels).await?;
                 output.print_result(&book, format_book(&book))
             }
             MarketAction::Fills(options) => options.print_fills(client, output).await,
@@ -80,12 +83,17 @@ impl MarketCommand {
 
 impl FillOptions {
     async fn print_fills(self, client: &Client, output: Output) -> Result<()> {
-        let fill_sequence = match self.from_sequence {
-            Some(fill_sequence) => fill_sequence,
-            None => read_book(client, self.market, 0).await?.next_fill_sequence,
-        };
-        let next_fill =
-            create_fill_id(client, self.book_generation, self.market, fill_sequence).await?;
+        let sequence = self.from_sequence.unwrap_or(1);
+        let mut next_fill =
+            create_fill_id(client, self.book_generation, self.market, sequence).await?;
+        // After a forced closure, the new generation has no books until its first matchers are active.
+        if self.from_sequence.is_none()
+            && client.get_ledger().await?.find_generation_start(next_fill.book_generation).is_some()
+        {
+            let (position, book) = read_book(client, self.market, 0).await?;
+            next_fill.book_generation = position.book_generation;
+            next_fill.fill_sequence = book.next_fill_sequence;
+        }
         let mut events = client.stream_fills(FillCursor { next_fill, height_hint: None });
         let mut final_count = 0;
         while self.count.is_none_or(|count| final_count < count) {
@@ -121,7 +129,11 @@ pub async fn create_fill_id(
     })
 }
 
-async fn read_book(client: &Client, market: MarketId, level_count: u32) -> Result<OrderBookView> {
-    let (_, book) = client.get_order_book(market, level_count).await?;
-    book.with_context(|| format!("market {market} has no book; it is not listed"))
+async fn read_book(
+    client: &Client,
+    market: MarketId,
+    level_count: u32,
+) -> Result<(LogPosition, OrderBookView)> {
+    let (position, book) = client.get_order_book(market, level_count).await?;
+    Ok((position, book.with_context(|| format!("market {market} has no book; it is not listed"))?))
 }

@@ -1,6 +1,9 @@
 //! `bexley order`.
 
-use std::time::Duration;
+use std::{
+    io::{Write, stderr},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use bexley_client::{Client, Trader};
@@ -12,9 +15,14 @@ use bexley_types::{
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use super::text::format_orders;
 use crate::chain::AccountOptions;
+
+const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The shortest interval of renewals, which is that of `--after-s 1`.
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct OrderCommand {
@@ -147,6 +155,7 @@ struct OrderReport {
 impl OrderCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let client = &self.options.chain.connect_client().await?;
+        client.read_log_time().await;
         let trader = self.options.create_trader(client);
         let order_count = match self.action {
             OrderAction::Place(options) => {
@@ -202,7 +211,7 @@ async fn schedule_cancel_all(
     ensure!(after_s > 0 || !renews, "--renew needs --after-s above 0");
     let compute_trigger =
         || (after_s > 0).then(|| client.get_log_time().add_us(u64::from(after_s) * SECOND_US));
-    let trigger_at = compute_trigger();
+    let (trigger_at, mut generation) = (compute_trigger(), client.get_book_generation());
     trader.schedule_cancel_all(trigger_at).await?;
     let text = match after_s {
         0 => "Removed the schedule".into(),
@@ -212,10 +221,20 @@ async fn schedule_cancel_all(
     if !renews {
         return Ok(());
     }
+    let interval = Duration::from_secs(after_s.into()) / RENEWALS_PER_TIMEOUT;
+    let mut delay = interval;
     loop {
-        tokio::time::sleep(Duration::from_secs(after_s.into()) / RENEWALS_PER_TIMEOUT).await;
+        // A forced closure discards the schedule with the books.
+        let wait_for_closure = async {
+            while client.get_book_generation() == generation {
+                sleep(GENERATION_POLL_INTERVAL).await;
+            }
+        };
+        timeout(delay, wait_for_closure).await.ok();
+        (generation, delay) = (client.get_book_generation(), interval);
         if let Err(error) = trader.schedule_cancel_all(compute_trigger()).await {
-            eprintln!("warning: cannot renew the schedule: {error}");
+            _ = writeln!(stderr(), "warning: cannot renew the schedule: {error}");
+            delay = RENEWAL_RETRY_DELAY;
         }
     }
 }

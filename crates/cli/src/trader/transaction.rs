@@ -152,10 +152,16 @@ pub async fn submit_once(
         let mut outcome = match client.resubmit_transaction(transaction.clone(), from_height).await
         {
             outcome @ (Ok(_) | Err(ClientError::TransactionFailed { .. })) => outcome,
-            Err(error) => {
+            Err(mut error) => {
+                // Another machine may have sent a payment with a chosen sequence at any height.
+                let first_height =
+                    if journal.has_fixed_sequence { BlockHeight(1) } else { from_height };
+                if let ClientError::TransactionOutcomeUnknown { from_height, .. } = &mut error {
+                    *from_height = first_height;
+                }
                 return Err(error).context(format!(
                     "the outcome is unknown; repeat the same command, which cannot pay twice, or \
-                     run `bexley transaction show {digest} --from-height {from_height}`"
+                     run `bexley transaction show {lookup_digest} --from-height {first_height}`"
                 ));
             }
         };

@@ -144,7 +144,8 @@ fn repeats_a_deposit_after_the_owner_key_is_replaced() {
     test.call(&deposit);
     let first = test.call(&named_deposit);
     test.create_key("new.key");
-    test.call("account set-owner-key --key alice.key --new-key new.key");
+    let replace_key = "account set-owner-key --key alice.key --new-key new.key";
+    assert_eq!(test.call(replace_key), test.call(replace_key));
     test.assert_call_failure(&deposit, "the same command executed at height");
     assert_eq!(test.call(&named_deposit), first);
     assert_eq!(test.call(&format!("{named_deposit} --issuer-key new.key")), first);

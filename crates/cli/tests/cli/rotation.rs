@@ -1,5 +1,10 @@
 //! `admin rotate-matchers`.
 
+use std::{
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
 use serde_json::json;
 
 use crate::support::{TestCluster, wait_until};
@@ -88,4 +93,29 @@ fn a_repeated_forced_rotation_keeps_the_books_of_the_interrupted_one() {
         test.call("admin rotate-matchers --force --drain-period-ms 0")["book_generation"],
         2
     );
+}
+
+#[test]
+fn renews_a_schedule_and_stores_the_anchor_while_a_command_runs() {
+    let test = TestCluster::start("--standby-matchers 4 --standby-validators 1");
+    std::fs::create_dir(test.get_path("bot")).unwrap();
+    std::fs::copy(test.get_path("net/genesis.json"), test.get_path("bot/genesis.json")).unwrap();
+    test.create_key("bot.key");
+    test.call("account deposit --key bot.key --asset 0 --amount 1");
+    test.call("account lock --key bot.key --asset 0 --amount 1");
+    let renew =
+        "order schedule-cancel-all --after-s 4000 --renew --key bot.key --genesis bot/genesis.json";
+    let mut process = test.create_command(renew).stdout(Stdio::piped()).spawn().unwrap();
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        test.call("admin rotate-matchers --force --drain-period-ms 0");
+        wait_until("the new generation has the schedule", || {
+            test.call("account show --key bot.key")["trading"]["cancel_all_trigger_at"].is_u64()
+        });
+        test.call("admin rotate-validators");
+        let path = test.get_path("bot").join(test.cluster.open_anchor().path.file_name().unwrap());
+        wait_until("the anchor is stored", || path.exists());
+    }));
+    process.kill().and_then(|()| process.wait()).unwrap();
+    outcome.unwrap();
 }

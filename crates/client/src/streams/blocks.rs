@@ -6,6 +6,7 @@ use bexley_types::{
     BlockExtract, BlockHeader, BlockHeight, Epoch, MarketId, MatcherSet, SettlementBlock,
     client_protocol::{Response, Subscription},
 };
+use tokio::sync::watch;
 
 use super::{EventStream, subscriber::Subscriber};
 use crate::{Client, ClientError, VerificationError, Verifier, error::match_response};
@@ -67,12 +68,20 @@ pub struct ChainReader {
     /// `None` selects whole blocks.
     market: Option<MarketId>,
     next_height: BlockHeight,
+    /// Gets the height of each item that is read.
+    pub progress: Option<watch::Sender<BlockHeight>>,
 }
 
 impl ChainReader {
     pub fn new(client: Client, market: Option<MarketId>, from_height: BlockHeight) -> Self {
         let subscriber = Subscriber::new(client.directory.clone());
-        Self { client, subscriber, market, next_height: from_height.max(FIRST_HEIGHT) }
+        Self {
+            client,
+            subscriber,
+            market,
+            next_height: from_height.max(FIRST_HEIGHT),
+            progress: None,
+        }
     }
 
     /// Readers with different indexes start at different nodes.
@@ -109,6 +118,9 @@ impl ChainReader {
             match self.check_response(response, is_verified).await {
                 Ok(item) => {
                     self.subscriber.record_progress();
+                    if let Some(progress) = &self.progress {
+                        progress.send_replace(from_height);
+                    }
                     self.next_height = BlockHeight(from_height.0.saturating_add(1));
                     return item;
                 }

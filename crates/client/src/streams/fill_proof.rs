@@ -1,12 +1,18 @@
 //! Builds a fill's proof from a market's verified extracts.
 
+use std::future::pending;
+
 use bexley_types::{
     BatchExtract, BlockExtract, BlockHeight, FillId, FillProof, MarketId, PROOF_FORMAT_VERSION,
     ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock,
 };
+use tokio::sync::watch;
 
 use super::{FillCursor, blocks::FIRST_HEIGHT, fill_tracker::FillTracker, fills::MarketReader};
 use crate::{Client, ClientError, verification::iter_final_receipts};
+
+/// With honest nodes, a search reads no block more often: backward, twice forward, and whole.
+const MAX_PASS_COUNT: u64 = 4;
 
 /// Why a market's extracts held no such fill.
 enum Absence {
@@ -44,8 +50,10 @@ impl Client {
         fill_id: FillId,
         height_hint: Option<BlockHeight>,
     ) -> Result<FillProof, ClientError> {
-        let search_from =
-            |height_hint| self.search_fill_proof(FillCursor { next_fill: fill_id, height_hint });
+        let (progress, mut heights) = watch::channel(BlockHeight(0));
+        let search_from = |height_hint| {
+            self.search_fill_proof(FillCursor { next_fill: fill_id, height_hint }, progress.clone())
+        };
         // The forward search is fast for a new fill, but may start too late. The backward search
         // is complete, but reads back to the market's previous fill.
         let forward = search_from(height_hint.or(Some(self.directory.settlement_height.get())));
@@ -57,23 +65,35 @@ impl Client {
                 Ok(proof) => Some(proof),
                 Err(Absence::Proven) => None,
                 Err(Absence::Claimed { from_height }) => {
-                    self.search_whole_blocks(fill_id, from_height).await
+                    self.search_whole_blocks(fill_id, from_height, &progress).await
                 }
             }
         };
-        let search = async {
-            tokio::select! {
-                Ok(proof) = forward => Some(proof),
-                proof = backward => proof,
+        // Only the wait for later blocks, or for a node, has a timeout.
+        let detect_stall = async {
+            let end = self.get_next_height();
+            for _ in 0..end.0.saturating_mul(MAX_PASS_COUNT) {
+                let read =
+                    async { while heights.changed().await.is_ok() && *heights.borrow() >= end {} };
+                self.run_with_timeout(format!("{fill_id:?} to be final"), read).await?;
             }
+            self.run_with_timeout(format!("{fill_id:?} to be final"), pending()).await
         };
-        let proof = self.run_with_timeout(format!("{fill_id:?} to be final"), search).await?;
+        let proof = tokio::select! {
+            Ok(proof) = forward => Some(proof),
+            proof = backward => proof,
+            result = detect_stall => result?,
+        };
         proof.ok_or_else(|| ClientError::NotFound(format!("{fill_id:?}")))
     }
 
-    async fn search_fill_proof(&self, cursor: FillCursor) -> Result<FillProof, Absence> {
+    async fn search_fill_proof(
+        &self,
+        cursor: FillCursor,
+        progress: watch::Sender<BlockHeight>,
+    ) -> Result<FillProof, Absence> {
         let fill_id = cursor.next_fill;
-        let mut reader = MarketReader::open(self, cursor).await;
+        let mut reader = MarketReader::open(self, cursor, Some(progress)).await;
         let mut tracker = FillTracker::new(fill_id);
         loop {
             let block = reader.read_block().await;
@@ -96,10 +116,12 @@ impl Client {
         &self,
         fill_id: FillId,
         from_height: BlockHeight,
+        progress: &watch::Sender<BlockHeight>,
     ) -> Option<FillProof> {
         let mut blocks = self.stream_blocks(from_height);
         loop {
             let block = extract_market(&*blocks.recv().await, fill_id.market);
+            progress.send_replace(block.header.height);
             let proof = self.create_fill_proof(fill_id, &block);
             if proof.is_some() || has_closed_generation(&block, fill_id) {
                 return proof;

@@ -3,7 +3,7 @@
 //!
 //! Each fill gets `Certified` and then one final status. Both kinds of event are in match order. An
 //! extract cannot prove that it is complete, so an omission is detected by a gap in the sequences,
-//! or by a block that holds a certified fill's batch without its receipt.
+//! by a block that holds a certified fill's batch without its receipt, or by `expected_position`.
 
 use std::collections::VecDeque;
 
@@ -128,6 +128,8 @@ pub struct FillTracker {
     first_certified_batch_sequence: Option<u64>,
     /// A certified fill's batch was in a block that came without its receipt.
     has_missed_receipt: bool,
+    /// The matchers' next fill, and a height by which every earlier one should be certified or final.
+    pub expected_position: Option<(FillId, BlockHeight)>,
     /// The last block with a receipt. No omitted receipt is before it.
     pub anchor_height: Option<BlockHeight>,
     pub events: Vec<FillEvent>,
@@ -146,6 +148,7 @@ impl FillTracker {
             first_final_batch_sequence: None,
             first_certified_batch_sequence: None,
             has_missed_receipt: false,
+            expected_position: None,
             anchor_height: None,
             events: Vec::new(),
         }
@@ -199,6 +202,11 @@ impl FillTracker {
         }
         let oldest_digest = self.unresolved.front().map(|(digest, _)| digest);
         if self.has_missed_receipt || oldest_digest.is_some_and(|digest| digests.contains(digest)) {
+            return Err(MissingReceipt);
+        }
+        if let Some((next_fill, _)) = self.expected_position.take_if(|(_, due)| height >= *due)
+            && self.certified_position.next_fill < next_fill
+        {
             return Err(MissingReceipt);
         }
         let last_sequence = block.batches.last().map(|batch| batch.header.batch_sequence);

@@ -4,10 +4,13 @@
 use std::sync::Arc;
 
 use bexley_types::{
-    BlockExtract, BlockHeight, CertifiedExtract, FillId,
-    client_protocol::{Response, Subscription},
+    BlockExtract, BlockHeight, CertifiedExtract, FillId, Tier,
+    client_protocol::{Query, Response, Subscription},
 };
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::{
+    sync::{Mutex, mpsc, watch},
+    time::sleep,
+};
 
 use super::{
     EventStream, FillEvent,
@@ -46,10 +49,16 @@ pub(super) struct MarketReader {
 }
 
 impl MarketReader {
-    pub async fn open(client: &Client, cursor: FillCursor) -> Self {
+    pub async fn open(
+        client: &Client,
+        cursor: FillCursor,
+        progress: Option<watch::Sender<BlockHeight>>,
+    ) -> Self {
         let newest_height = client.directory.settlement_height.get();
         let start_height = cursor.height_hint.unwrap_or(newest_height);
-        let reader = ChainReader::new(client.clone(), Some(cursor.next_fill.market), start_height);
+        let mut reader =
+            ChainReader::new(client.clone(), Some(cursor.next_fill.market), start_height);
+        reader.progress = progress;
         let mut market_reader = Self { reader, start_height };
         if cursor.height_hint.is_none() {
             market_reader.search_backward(cursor.next_fill).await;
@@ -120,7 +129,7 @@ impl FillFeed {
     }
 
     async fn follow_blocks(&self) {
-        let mut reader = MarketReader::open(&self.client, self.cursor).await;
+        let mut reader = MarketReader::open(&self.client, self.cursor, None).await;
         loop {
             let block = reader.read_block().await;
             let apply = |tracker: &mut FillTracker| {
@@ -131,6 +140,42 @@ impl FillFeed {
                 (Err(MissingReceipt), next_fill, anchor) => reader.rewind(next_fill, anchor).await,
             }
         }
+    }
+
+    /// While the market is silent, no gap can expose an omitted receipt, so this asks the matchers.
+    async fn check_silent_market(&self) {
+        let interval = self.client.directory.options.ledger_refresh_interval;
+        loop {
+            let next_fill = self.tracker.lock().await.get_next_final_fill();
+            sleep(interval).await;
+            if self.tracker.lock().await.get_next_final_fill() == next_fill
+                && let Some(matched) = self.read_next_matched_fill().await
+                && matched.fill_sequence > 1
+                && matched > next_fill
+            {
+                sleep(interval).await;
+                let height = self.client.get_next_height();
+                self.tracker.lock().await.expected_position = Some((matched, height));
+            }
+        }
+    }
+
+    /// Returns what f + 1 matchers report.
+    async fn read_next_matched_fill(&self) -> Option<FillId> {
+        let (directory, market) = (&self.client.directory, self.cursor.next_fill.market);
+        let min_log_height = directory.log_height.get();
+        let query = Query::GetOrderBook { market, max_level_count: 0, min_log_height };
+        let parse = |response| {
+            let (book_generation, book) = match_response!(
+                response, Response::OrderBook { position, book } => (position.book_generation, book)
+            )?;
+            Ok(book.map(|it| FillId {
+                book_generation,
+                market,
+                fill_sequence: it.next_fill_sequence,
+            }))
+        };
+        directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await.ok()?[0]
     }
 
     async fn follow_certified_batches(&self) {
@@ -183,7 +228,11 @@ impl Client {
         EventStream::spawn(EVENT_QUEUE_CAPACITY, |sender| async move {
             let feed =
                 FillFeed { client, cursor, tracker, sender, progress: watch::Sender::new(()) };
-            tokio::join!(feed.follow_blocks(), feed.follow_certified_batches());
+            tokio::join!(
+                feed.follow_blocks(),
+                feed.follow_certified_batches(),
+                feed.check_silent_market()
+            );
         })
     }
 }

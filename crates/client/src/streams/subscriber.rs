@@ -104,6 +104,8 @@ impl Subscriber {
             // If every archive is down, another node may still hold the height.
             if self.archive_index == 0 {
                 self.pruned_end = BlockHeight(0);
+                // The node that served the ledger may have hidden its list of archives.
+                self.directory.skip_node(NodeGroup::ValidatorsThenMatchers);
             }
         } else {
             self.node_index += 1;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_types::{
-    AccountId, RequestError, RequestResult,
+    AccountId, Ed25519PublicKey, RequestError, RequestResult,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
@@ -38,6 +38,9 @@ const MAX_CANCEL_DELAY: Duration = Duration::from_millis(250);
 const MAX_UNSENT_STARTED_COUNT: usize = 16_384;
 /// A scan takes up to 0.5 µs per pending request, so this interval limits scans to 5% of the task.
 const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
+
+const HELD_KEY_ERROR: SubmitError =
+    SubmitError::Refused(RefusalReason::Request(RequestError::PredecessorMissing));
 
 /// What a response means for its request and its link.
 enum Answer {
@@ -85,6 +88,9 @@ pub struct Dispatcher<'a> {
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
     congestion: Congestion,
+    /// The keys of requests that ended as `Timeout` before their expiry, each with that time. Until
+    /// then such a request could execute after a later one, so those of its key are refused.
+    held_keys: BTreeMap<(AccountId, Ed25519PublicKey), Instant>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -110,6 +116,7 @@ impl<'a> Dispatcher<'a> {
             scanned_at,
             sequencer,
             backlogs,
+            held_keys: BTreeMap::new(),
         }
     }
 
@@ -169,6 +176,9 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
+        if self.held_keys.get(&pending.get_signer()).is_some_and(|end| now < *end) {
+            return self.report_outcome(pending, Err(HELD_KEY_ERROR));
+        }
         self.last_call_id += 1;
         pending.started_at = now;
         let permits_overtaking = self.router.directory.options.permits_cancel_overtaking;
@@ -397,6 +407,9 @@ impl<'a> Dispatcher<'a> {
     fn handle_result(&mut self, index: usize, call_id: u64, result: RequestResult, now: Instant) {
         let pending = self.requests.get_mut(&call_id).expect("the request is pending");
         let (account, may_run_ahead) = (pending.get_account(), pending.may_run_ahead);
+        if let Err(RequestError::Expired { log_time }) = result {
+            self.router.directory.report_log_time(log_time);
+        }
         if let Ok(ack) = &result {
             let Directory { acked_heights, log_height, options, .. } = self.router.directory;
             if !options.requires_ack_quorum {
@@ -436,6 +449,7 @@ impl<'a> Dispatcher<'a> {
 
     fn resend_requests(&mut self, now: Instant) {
         self.requests.values_mut().for_each(|pending| self.router.abandon_attempts(pending));
+        self.end_held_key_requests(now);
         self.start_resend(&self.sequencer.list_held_call_ids());
         for (call_id, pending) in &mut self.requests {
             self.router.offer_request(&mut self.sequencer, *call_id, pending, now);
@@ -454,6 +468,7 @@ impl<'a> Dispatcher<'a> {
 
     /// While no link changes, a request that lacks its first attempt has its account on hold.
     fn resend_held_requests(&mut self, now: Instant) {
+        self.end_held_key_requests(now);
         let call_ids = self.sequencer.list_held_call_ids();
         self.start_resend(&call_ids);
         for call_id in call_ids {
@@ -474,7 +489,37 @@ impl<'a> Dispatcher<'a> {
     fn complete_request(&mut self, call_id: u64, outcome: RequestOutcome) {
         let pending = self.requests.remove(&call_id).expect("the request is pending");
         self.sequencer.remove_request(call_id, &pending);
+        if outcome == Err(SubmitError::Timeout) {
+            self.hold_key(&pending);
+        }
         self.report_outcome(pending, outcome);
+    }
+
+    /// Holding the whole account would let anyone stall it through a shared client.
+    fn hold_key(&mut self, pending: &PendingRequest) {
+        if let Some(end) = pending.find_open_attempt_end().filter(|end| Instant::now() < *end) {
+            let held_end = self.held_keys.entry(pending.get_signer()).or_insert(end);
+            *held_end = end.max(*held_end);
+        }
+    }
+
+    /// Ends the started requests of held keys, which precedes any resend.
+    fn end_held_key_requests(&mut self, now: Instant) {
+        self.held_keys.retain(|_, end| now < *end);
+        let call_ids: Vec<_> = (self.held_keys.keys())
+            .flat_map(|key| self.sequencer.iter_earlier(key.0, u64::MAX).map(move |id| (key, id)))
+            .filter(|(key, call_id)| self.requests[call_id].get_signer() == **key)
+            .map(|(_, call_id)| call_id)
+            .collect();
+        for call_id in call_ids {
+            let pending = &self.requests[&call_id];
+            // The answer to an attempt in flight is more useful than `Timeout`.
+            if pending.attempts.is_empty() && !pending.has_ack() {
+                let error =
+                    if pending.may_have_executed() { SubmitError::Timeout } else { HELD_KEY_ERROR };
+                self.complete_request(call_id, Err(error));
+            }
+        }
     }
 
     fn report_outcome(&mut self, pending: Box<PendingRequest>, outcome: RequestOutcome) {
@@ -483,8 +528,16 @@ impl<'a> Dispatcher<'a> {
             Ok(ack) if directory.options.requires_ack_quorum => {
                 directory.log_height.raise_to(ack.log_height);
             }
-            Err(SubmitError::OutcomeUnknown { .. }) => directory.refresh_signal.notify_one(),
+            Err(
+                SubmitError::OutcomeUnknown { .. }
+                | SubmitError::Refused(RefusalReason::Request(RequestError::FutureGeneration {
+                    ..
+                })),
+            ) => directory.refresh_signal.notify_one(),
             _ => {}
+        }
+        if let Err(SubmitError::Timeout | SubmitError::OutcomeUnknown { .. }) = outcome {
+            directory.order_lookups.record_unknown_outcome(&pending.request.request);
         }
         self.router.release_route(&pending);
         self.free_slot_count.fetch_add(1, Relaxed);

@@ -5,7 +5,9 @@
 
 use std::{mem::discriminant, time::Duration};
 
-use bexley_types::{AccountId, RequestError, RequestResult, SignedRequest, Timestamp};
+use bexley_types::{
+    AccountId, Ed25519PublicKey, RequestError, RequestResult, SignedRequest, Timestamp,
+};
 use tokio::time::Instant;
 
 use super::{OutcomeCallback, RequestOutcome, Submission};
@@ -45,6 +47,9 @@ pub struct PendingRequest {
     /// Set for a cancel that may execute before its account's earlier requests.
     pub may_run_ahead: bool,
     pub deadline: Instant,
+    /// The first value of `deadline`, which a rejection can advance.
+    expiry_deadline: Instant,
+    has_temporary_rejection: bool,
     pub retry_at: Instant,
     /// The attempts that await an answer.
     pub attempts: Vec<Attempt>,
@@ -76,13 +81,16 @@ fn can_become_valid(error: &RequestError) -> bool {
 impl PendingRequest {
     pub fn new((request, on_outcome): Submission, wall_time: Timestamp, now: Instant) -> Self {
         let lifetime = Duration::from_micros(request.request.expires_at.get_us_since(wall_time));
+        let deadline = now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE;
         Self {
             request,
             on_outcome,
             submitted_at: now,
             started_at: now,
             may_run_ahead: false,
-            deadline: now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE,
+            deadline,
+            expiry_deadline: deadline,
+            has_temporary_rejection: false,
             retry_at: now,
             attempts: Vec::new(),
             results: Vec::new(),
@@ -96,6 +104,10 @@ impl PendingRequest {
 
     pub fn get_account(&self) -> AccountId {
         self.request.request.account
+    }
+
+    pub fn get_signer(&self) -> (AccountId, Ed25519PublicKey) {
+        (self.get_account(), self.request.request.public_key)
     }
 
     pub fn is_cancel_only(&self) -> bool {
@@ -174,6 +186,7 @@ impl PendingRequest {
     ) -> Option<RequestOutcome> {
         self.results.retain(|(index, _)| *index != link_index);
         let is_agreed = self.count_missing_results(&result, thresholds) <= 1;
+        self.has_temporary_rejection |= is_agreed && result.as_ref().is_err_and(can_become_valid);
         let awaits_attempt =
             is_agreed && self.awaited_links != 0 && result.as_ref().is_err_and(can_become_valid);
         if awaits_attempt {
@@ -193,11 +206,21 @@ impl PendingRequest {
                 self.create_expiry_error()
             }
             _ if can_become_valid(&error) && self.may_have_executed() => SubmitError::Timeout,
-            RequestError::AllowanceExceeded { .. } => {
+            // The matchers that answered may be those of a closed generation.
+            RequestError::FutureGeneration { .. } if self.may_have_executed() => {
+                SubmitError::Timeout
+            }
+            RequestError::AllowanceExceeded { .. } | RequestError::FutureGeneration { .. } => {
                 SubmitError::Refused(RefusalReason::Request(error))
             }
             _ => SubmitError::Rejected(error),
         }))
+    }
+
+    /// Returns the time until which an open attempt can execute, if matchers have rejected the
+    /// request for a reason that can pass.
+    pub fn find_open_attempt_end(&self) -> Option<Instant> {
+        (self.has_temporary_rejection && self.may_have_executed()).then_some(self.expiry_deadline)
     }
 
     pub fn may_have_executed(&self) -> bool {

@@ -1,16 +1,17 @@
 //! Finds transactions in verified blocks. Nodes have no index of them, so a search takes time in
 //! proportion to the blocks that it reads.
 
-use std::ops::Range;
+use std::{ops::Range, pin::pin};
 
 use bexley_types::{
     Block, BlockHeight, Digest, ErrorCode, Transaction, TransactionError, TransactionOutcome,
     client_protocol::AccountSelector,
 };
+use futures_util::StreamExt;
 use tokio::time::timeout;
 
 use super::outcome::{FinalOutcome, find_outcome, has_consumed_sequence, has_same_sequence};
-use crate::{Client, ClientError, get_wall_time};
+use crate::{Client, ClientError, FinalTransaction, get_wall_time};
 
 /// The backward search doubles its window from this many blocks.
 const FIRST_WINDOW_LENGTH: u64 = 64;
@@ -78,8 +79,8 @@ impl Client {
     }
 
     /// Searches outward from `height` for the block that consumed the sequence of `transaction`.
-    /// One validator's claim starts it, so `operation_timeout` limits the search of earlier and of
-    /// future blocks.
+    /// One validator's claim starts it, so the search of earlier blocks outlasts `operation_timeout`
+    /// only if f + 1 validators confirm that claim.
     pub(super) async fn search_outcome(
         &self,
         transaction: &Transaction,
@@ -89,13 +90,77 @@ impl Client {
         let (end, duration) =
             (self.get_next_height().max(height).0, self.directory.options.operation_timeout);
         let future_search = timeout(duration, self.search_forward(end..u64::MAX, &find));
-        let backward_search = timeout(duration, self.search_backward(height.0, &find));
+        let backward_search = async {
+            let mut search = pin!(self.search_backward(height.0, &find));
+            match timeout(duration, &mut search).await {
+                Ok(result) => result,
+                Err(_) if self.is_sequence_used(transaction).await? => search.await,
+                Err(_) => Ok(None),
+            }
+        };
         tokio::select! {
             Ok(Some(found)) = self.search_forward(height.0..end, &find) => Some(found),
             Ok(Ok(Some(found))) = future_search => Some(found),
-            Ok(Ok(Some(found))) = backward_search => Some(found),
+            Ok(Some(found)) = backward_search => Some(found),
             else => None,
         }
+    }
+
+    /// Returns what f + 1 validators report.
+    async fn is_sequence_used(&self, transaction: &Transaction) -> Result<bool, ClientError> {
+        if let Transaction::Owner { command, .. } = transaction {
+            let account =
+                self.get_account_credentials(AccountSelector::Id(command.account)).await?;
+            return Ok(account.is_some_and(|account| account.next_nonce > command.nonce));
+        }
+        let issuer = transaction.get_issuer_authorization();
+        self.check_ledger_condition(|ledger| match transaction {
+            Transaction::Governance { proposal, .. } => {
+                ledger.next_governance_nonce > proposal.nonce
+            }
+            _ => issuer.is_some_and(|signed| {
+                let asset = ledger.assets.get(usize::from(signed.asset.0));
+                asset.is_some_and(|asset| asset.next_deposit_sequence > signed.deposit_sequence)
+            }),
+        })
+        .await
+    }
+
+    /// Returns the outcome of `transaction` in the block `height` of retired validators, if parent
+    /// digests link that block to their handover. Their keys could sign any other block.
+    pub(super) async fn confirm_retired_outcome(
+        &self,
+        transaction: &Transaction,
+        height: BlockHeight,
+    ) -> Option<FinalOutcome> {
+        let handovers = self.get_verifier().get_handovers();
+        let last = handovers.iter().map(|it| &it.proof.header).find(|it| it.height >= height)?;
+        let mut blocks = pin!(self.stream_block_range(height..last.height.next()));
+        let duration = self.directory.options.operation_timeout;
+        let first = timeout(duration, blocks.next()).await.ok()??;
+        let mut digest = first.block.get_header().compute_digest();
+        while let Some(child) = timeout(duration, blocks.next()).await.ok()? {
+            let header = child.block.get_header();
+            if header.parent_digest != digest {
+                return None;
+            }
+            digest = header.compute_digest();
+        }
+        find_outcome(transaction, &first.block).filter(|_| digest == last.compute_digest())
+    }
+
+    /// Searches backward from the newest block for a successful transaction.
+    pub(super) async fn find_success(
+        &self,
+        is_match: impl Fn(&Transaction) -> bool,
+    ) -> Result<Option<FinalTransaction>, ClientError> {
+        let find = |block: &Block| {
+            let mut matches =
+                block.get_transactions().iter().filter(|it| is_match(&it.transaction));
+            let effect = matches.find_map(|executed| executed.outcome.clone().ok())?;
+            Some(FinalTransaction { height: block.get_header().height, effect })
+        };
+        self.search_backward(self.get_next_height().0, &find).await
     }
 
     /// Searches from `height` to the newest block, and waits for no later one.

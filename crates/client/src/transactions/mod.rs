@@ -118,8 +118,12 @@ impl Client {
             Ok(Some(found)) => Some(found),
             Err(error) if sent_count == 0 => return Err(error),
             _ if refusals.iter().any(is_sequence_used) => {
-                let found = self.search_outcome(&transaction, from_height).await;
-                found.filter(|(height, _)| self.is_credible(*height, from_height))
+                match self.search_outcome(&transaction, from_height).await {
+                    Some((height, _)) if !self.is_credible(height, from_height) => {
+                        self.confirm_retired_outcome(&transaction, height).await
+                    }
+                    found => found,
+                }
             }
             // An earlier attempt may have executed before its key was replaced.
             _ if refusals.contains(&TransactionError::Unauthorized)

@@ -68,8 +68,43 @@ impl Trader {
         Ok(sign_owner_command(self.signer.as_ref(), client.get_chain_id(), command))
     }
 
-    /// Makes `new_owner` the owner key, and revokes every trading key. This trader cannot sign afterward.
+    /// Makes `new_owner` the owner key, and revokes every trading key. This trader cannot sign
+    /// afterward, but a repeated call returns the first outcome.
     pub async fn replace_owner_key(
+        &self,
+        new_owner: &dyn Ed25519Signer,
+    ) -> Result<FinalTransaction, ClientError> {
+        match self.submit_owner_key(new_owner).await {
+            Err(error @ ClientError::TransactionFailed { .. }) => {
+                self.find_owner_key_change(new_owner.get_public_key()).await?.ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the transaction by which this trader's key made `new_key` the current owner key.
+    async fn find_owner_key_change(
+        &self,
+        new_key: Ed25519PublicKey,
+    ) -> Result<Option<FinalTransaction>, ClientError> {
+        let (account, old_key) = (self.account, self.signer.get_public_key());
+        let credentials = self.client.get_account_credentials(AccountSelector::Id(account)).await?;
+        if new_key == old_key
+            || credentials.is_none_or(|it| it.owner_key != new_key || it.next_nonce == 0)
+        {
+            return Ok(None);
+        }
+        let is_change = |transaction: &Transaction| match transaction {
+            Transaction::Owner { command, owner_key, .. } => {
+                (command.account, *owner_key) == (account, old_key)
+                    && matches!(command.operation, OwnerOperation::SetOwnerKey { owner_key, .. } if owner_key == new_key)
+            }
+            _ => false,
+        };
+        self.client.find_success(is_change).await
+    }
+
+    async fn submit_owner_key(
         &self,
         new_owner: &dyn Ed25519Signer,
     ) -> Result<FinalTransaction, ClientError> {

@@ -61,7 +61,7 @@ fn commit_fill_pairs(cluster: &MockCluster, receipt_sequences: Range<u64>, spaci
     });
 }
 
-fn close_epoch_by_force(cluster: &MockCluster) {
+pub fn close_epoch_by_force(cluster: &MockCluster) {
     cluster.update(|state| {
         let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
         let operation =
@@ -206,4 +206,34 @@ async fn does_not_void_a_fill_that_settled_before_the_stream_opened() {
     cluster.set_fault(ALL_NODES, Fault::None);
     close_epoch_by_force(&cluster);
     expect_events(&mut stream, 1..3, FillStatus::Settled).await;
+}
+
+#[tokio::test]
+async fn recovers_the_omitted_receipt_of_a_silent_market() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| {
+        state.commit_receipt(create_receipt(0, 1..2));
+        state.book = Some(bexley_types::client_protocol::OrderBookView {
+            market: MarketId(0),
+            bids: Vec::new(),
+            asks: Vec::new(),
+            next_fill_sequence: 2,
+            reference_price_ticks: None,
+        });
+        state.commit_empty_blocks(1);
+    });
+    cluster.set_fault(MATCHERS, Fault::OmitsReceiptsAt(1));
+    let ledger_refresh_interval = std::time::Duration::from_millis(50);
+    let options = bexley_client::ClientOptions { ledger_refresh_interval, ..Default::default() };
+    let mut stream = open_stream(&cluster.connect_with(options).await, 1, Some(1));
+    let commit_blocks = async {
+        loop {
+            tokio::time::sleep(ledger_refresh_interval).await;
+            cluster.update(|state| state.commit_empty_blocks(1));
+        }
+    };
+    tokio::select! {
+        _ = expect_settled(&mut stream, 0, 1..2) => {}
+        () = commit_blocks => {}
+    }
 }

@@ -4,6 +4,7 @@ mod connection;
 mod evidence;
 mod fill_stream;
 mod ledger;
+mod lookups;
 mod mock;
 mod ordering;
 mod outcomes;

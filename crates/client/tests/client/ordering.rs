@@ -13,7 +13,7 @@ use crate::{
 const MARKET: MarketId = MarketId(0);
 const CANCEL_ALL: Action = Action::CancelAll { market: None };
 
-fn create_order(id: u64) -> NewOrder {
+pub fn create_order(id: u64) -> NewOrder {
     NewOrder {
         client_order_id: ClientOrderId(id),
         market: MARKET,
@@ -177,7 +177,27 @@ async fn request_of_a_future_generation_does_not_block_its_account() {
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
     let mut signed = create_request(0, 0);
     signed.request.book_generation = BookGeneration(9);
-    assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Rejected(error)));
+    let refusal = SubmitError::Refused(RefusalReason::Request(error));
+    assert_eq!(limit_time(client.submit_request(signed.clone())).await, Err(refusal));
+    cluster.set_fault([1], Fault::AbandonsRequests);
+    signed.request.account = AccountId(1);
+    assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Timeout));
+}
+
+#[tokio::test]
+async fn refuses_a_keys_requests_while_its_unanswered_one_can_become_valid() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    let error = RequestError::UnauthorizedKey { account: AccountId(0) };
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
+    cluster.set_fault([0], Fault::AbandonsRequests);
+    assert_eq!(client.submit_request(create_request(0, 0)).await, Err(SubmitError::Timeout));
+    cluster.set_fault(MATCHERS, Fault::None);
+    let outcome = client.submit_request(create_request(0, 1)).await;
+    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+    let mut signed = create_request(0, 2);
+    signed.request.public_key.0[0] = 1;
+    client.submit_request(signed).await.unwrap();
 }
 
 #[tokio::test]

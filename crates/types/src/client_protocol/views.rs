@@ -173,3 +173,15 @@ wire_types! {
         pub quantity_lots: u64,
     }
 }
+
+impl LedgerView {
+    /// Returns the settlement height at which the books of `generation` started, if they have.
+    pub fn find_generation_start(&self, generation: BookGeneration) -> Option<BlockHeight> {
+        self.epochs.iter().find_map(|epoch| match epoch.start {
+            EpochStart::EmptyBooks { settlement_height, book_generation } => {
+                (book_generation == generation).then_some(settlement_height)
+            }
+            EpochStart::Handover { .. } => None,
+        })
+    }
+}

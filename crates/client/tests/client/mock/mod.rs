@@ -11,7 +11,7 @@ use bexley_crypto::NativeCrypto;
 use bexley_ledger::fixtures::{TestChain, TestConfig, TestGenesis};
 use bexley_types::{
     AccountId, Action, BookGeneration, Ed25519PublicKey, Ed25519Signature, GovernanceOperation,
-    Member, Request, SECOND_US, SignedRequest, Tier,
+    HandoverProof, Member, Request, SECOND_US, SignedRequest, Tier, Timestamp, Transaction,
 };
 use parking_lot::Mutex;
 pub use state::*;
@@ -29,7 +29,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct MockCluster {
     state: Arc<Mutex<ClusterState>>,
     changes: watch::Sender<()>,
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
 }
 
 fn assign_addresses(members: &mut [Member], addresses: &[String]) {
@@ -46,7 +46,10 @@ impl MockCluster {
         }
         let addresses: Vec<_> =
             listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
-        let mut genesis = TestGenesis::new(NativeCrypto::new_shared(), TestConfig::default());
+        // In the past, so that clients sign by their own clock.
+        let config =
+            TestConfig { timestamp: Timestamp(1_700_000_000 * SECOND_US), ..TestConfig::default() };
+        let mut genesis = TestGenesis::new(NativeCrypto::new_shared(), config);
         assign_addresses(&mut genesis.matchers.set.members, &addresses[MATCHERS]);
         assign_addresses(&mut genesis.validators.set.members, &addresses[VALIDATORS]);
         let header = Arc::make_mut(&mut genesis.header);
@@ -99,6 +102,42 @@ impl MockCluster {
             state.chain.matchers.insert(epoch, matchers);
             state.commit_transaction(state.chain.create_proposal(operation)).unwrap();
         });
+    }
+
+    /// Replaces the first validator by one that completes no handshake.
+    pub fn rotate_validators(&self) {
+        self.update(|state| {
+            let (mut change, mut next) = state.chain.create_validator_change(4..5);
+            assign_addresses(&mut change.added, &self.addresses[STANDBY_MATCHERS]);
+            next.set = state.chain.validators.set.clone();
+            change.apply_to(&mut next.set).unwrap();
+            let schedule = GovernanceOperation::ScheduleValidators(change);
+            state.commit_transaction(state.chain.create_proposal(schedule)).unwrap();
+            let reports: Vec<_> = (0..VALIDATORS.len())
+                .map(|index| state.chain.create_readiness_report(&next, index))
+                .collect();
+            let last = state.chain.commit_block(1, &reports, &[]).unwrap();
+            let proof = HandoverProof::new(last.block.get_header(), &last.proof);
+            state.blocks.push(last.into());
+            state.chain.validators = next;
+            state.commit_transaction(Transaction::Handover(proof.into())).unwrap();
+            state.handovers =
+                state.chain.ledger.create_head().get_validators().get_handovers().to_vec();
+        });
+    }
+
+    /// Runs `future`, while each node with `ThrottlesBlocks` sends a block every 50 ms.
+    pub async fn run_throttled<T>(&self, future: impl Future<Output = T>) -> T {
+        let send_blocks = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                self.update(|state| state.block_permit_count += 1);
+            }
+        };
+        tokio::select! {
+            result = limit_time(future) => result,
+            result = send_blocks => result,
+        }
     }
 
     pub fn rotate_matchers(&self) {

@@ -11,7 +11,8 @@ use bexley_types::{
     RequestAck, RequestError, SECOND_US, SettlementBlock, SignerBitmap, Tier, Timestamp,
     Transaction, TransactionOutcome, Vote, VoteCertificate,
     client_protocol::{
-        CallError, ChainStatus, LogPosition, NodeStatus, Query, Response, Subscription,
+        CallError, ChainStatus, LogPosition, NodeStatus, OrderBookView, Query, Response,
+        Subscription,
     },
 };
 
@@ -76,6 +77,12 @@ pub enum Fault {
     HidesAccounts,
     /// Also sends the certified batches that have settled, and omits every receipt from blocks.
     ReplaysSettledBatches,
+    /// Its order log is one block behind, and it answers only the first `GetOrder`.
+    LagsByOneBlock,
+    /// It has the books of generation 0.
+    MissesClosure,
+    /// Sends a block only for a permit.
+    ThrottlesBlocks,
 }
 
 pub struct ClusterState {
@@ -91,8 +98,15 @@ pub struct ClusterState {
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
+    pub block_permit_count: usize,
+    order_read_count: usize,
     /// Every node's answer to `GetBalanceProof`.
     pub balance_proof: Option<bexley_types::BalanceProof>,
+    /// Every node's answer to `GetOrderBook`.
+    pub book: Option<OrderBookView>,
+    pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
+    /// Replaces the timestamp of the order log's final header.
+    pub log_timestamp: Option<Timestamp>,
 }
 
 pub fn extract_batch(batch: &ReceiptBatch, market: Option<MarketId>) -> BatchExtract {
@@ -132,7 +146,12 @@ impl ClusterState {
             refused_request_ids: BTreeSet::new(),
             block_source: None,
             unsubscribe_count: 0,
+            block_permit_count: 0,
+            order_read_count: 0,
             balance_proof: None,
+            book: None,
+            handovers: Vec::new(),
+            log_timestamp: None,
         }
     }
 
@@ -165,10 +184,16 @@ impl ClusterState {
         let is_current = u64::from(self.faults[node] != Fault::Stale);
         let lag_s = if let Fault::LagsBySeconds(lag_s) = self.faults[node] { lag_s } else { 0 };
         LogPosition {
-            log_height: BlockHeight(ACK_LOG_HEIGHT.0 * is_current),
+            log_height: BlockHeight(
+                ACK_LOG_HEIGHT.0 * is_current
+                    - u64::from(self.faults[node] == Fault::LagsByOneBlock),
+            ),
             log_time: Timestamp(get_wall_time().0 - lag_s * SECOND_US),
             settlement_height: BlockHeight(self.chain.header.height.0 * is_current),
-            book_generation: self.chain.ledger.get_book_generation(),
+            book_generation: match self.faults[node] {
+                Fault::MissesClosure => bexley_types::BookGeneration(0),
+                _ => self.chain.ledger.get_book_generation(),
+            },
         }
     }
 
@@ -203,7 +228,8 @@ impl ClusterState {
     fn create_order_log_header(&self) -> FinalHeader {
         let epoch = self.chain.header.as_settlement().unwrap().matcher_epoch;
         let anchor = BlockHeader::create_order_log_anchor(&self.chain.header, epoch);
-        let header = BlockHeader { height: ACK_LOG_HEIGHT, ..anchor };
+        let timestamp = self.log_timestamp.unwrap_or(anchor.timestamp);
+        let header = BlockHeader { height: ACK_LOG_HEIGHT, timestamp, ..anchor };
         let vote = Vote::Finalize(Block::from_header(header.clone()).get_reference());
         let matchers = &self.chain.matchers[&epoch];
         let message =
@@ -254,12 +280,20 @@ impl ClusterState {
             Query::GetBalanceProof { .. } => {
                 Response::BalanceProof(self.balance_proof.clone()?.into())
             }
+            Query::GetOrder { .. }
+                if self.faults[node] == Fault::LagsByOneBlock && self.order_read_count > 0 =>
+            {
+                return None;
+            }
             Query::GetOrder { .. } => {
+                self.order_read_count += 1;
                 Response::Order { position: self.get_position(node), order: None }
             }
-            Query::GetOrderBook { .. } => {
-                Response::OrderBook { position: self.get_position(node), book: None }
-            }
+            Query::GetOrderBook { .. } => Response::OrderBook {
+                position: self.get_position(node),
+                book: self.book.clone().map(Box::new),
+            },
+            Query::GetHandovers { .. } => Response::Handovers(self.handovers.clone()),
             _ => Response::Error(CallError::Unsupported),
         })
     }
@@ -341,7 +375,10 @@ impl ClusterState {
             Subscription::OrderLog { .. } => return vec![Response::Error(CallError::Unsupported)],
         };
         let blocks = self.blocks.iter().skip(from_height.0 as usize - 1 + *item_count);
+        let is_throttled = self.faults[node] == Fault::ThrottlesBlocks;
+        let blocks = blocks.take(if is_throttled { self.block_permit_count } else { usize::MAX });
         let items: Vec<_> = blocks.map(|block| self.serve_block(node, block, market)).collect();
+        self.block_permit_count -= if is_throttled { items.len() } else { 0 };
         *item_count += items.len();
         self.block_source = if items.is_empty() { self.block_source } else { Some(node) };
         items

@@ -1,0 +1,162 @@
+//! Looks an order up. The matchers keep a closed order only for `result_retention_us` after its
+//! request's `expires_at`, and only within its generation, so they can lack one that executed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bexley_types::{
+    AccountId, Action, BookGeneration, ClientOrderId, MAX_REQUEST_LIFETIME_US, Request, Tier,
+    Timestamp,
+    client_protocol::{LogPosition, OrderView, Query, Response},
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, ClientError, error::match_response, queries::LogRead};
+
+/// Each lookup reads from every matcher.
+const ORDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Beyond it, the oldest half is forgotten.
+const MAX_UNRESOLVED_ORDER_COUNT: usize = 1 << 18;
+
+#[derive(Clone, Copy)]
+struct RequestValidity {
+    book_generation: BookGeneration,
+    expires_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct OrderLookups {
+    /// The orders whose request ended without a known outcome.
+    unresolved: Mutex<BTreeMap<(AccountId, ClientOrderId), RequestValidity>>,
+    /// The timestamp of the settlement block that started a generation.
+    generation_start: Mutex<Option<(BookGeneration, Timestamp)>>,
+}
+
+impl OrderLookups {
+    pub fn record_unknown_outcome(&self, request: &Request) {
+        let Request { account, book_generation, expires_at, .. } = *request;
+        let mut unresolved = self.unresolved.lock();
+        if unresolved.len() >= MAX_UNRESOLVED_ORDER_COUNT {
+            let mut times: Vec<_> = unresolved.values().map(|it| it.expires_at).collect();
+            let median = *times.select_nth_unstable(unresolved.len() / 2).1;
+            unresolved.retain(|_, validity| validity.expires_at > median);
+        }
+        for action in &request.actions {
+            if let Action::Place(order) = action {
+                let validity = RequestValidity { book_generation, expires_at };
+                unresolved.insert((account, order.client_order_id), validity);
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Returns what f + 1 matchers report. `None` is definite for a request of the position's
+    /// `book_generation`, from its `expires_at` until `result_retention_us` after that.
+    pub async fn get_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+    ) -> LogRead<OrderView> {
+        let create_query =
+            |min_log_height| Query::GetOrder { account, client_order_id, min_log_height };
+        let parse = |response| match_response!(response, Response::Order { position, order } => (position, order));
+        let (first, _) = self.read_log(create_query, parse).await?;
+        let query = create_query(first.log_height);
+        let read = self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| {
+            (a.0.book_generation, &a.1) == (b.0.book_generation, &b.1)
+        });
+        let answers = read.await?;
+        // The least of each field is at most that of the honest answer.
+        let lowest = answers.iter().fold(answers[0].0, |lowest, (other, _)| LogPosition {
+            log_height: lowest.log_height.min(other.log_height),
+            log_time: lowest.log_time.min(other.log_time),
+            settlement_height: lowest.settlement_height.min(other.settlement_height),
+            ..lowest
+        });
+        let position =
+            LogPosition { log_height: lowest.log_height.max(first.log_height), ..lowest };
+        self.directory.log_height.raise_to(position.log_height);
+        self.directory.settlement_height.raise_to(position.settlement_height);
+        Ok((position, answers[0].1.as_deref().copied()))
+    }
+
+    /// Like [`Self::get_order`], but returns `None` only once the log's time has reached that of the
+    /// call, and fails with `OrderOutcomeUnknown` if the matchers may have forgotten the order.
+    pub async fn find_order(
+        &self,
+        account: AccountId,
+        client_order_id: ClientOrderId,
+    ) -> Result<Option<OrderView>, ClientError> {
+        let (key, unresolved) =
+            ((account, client_order_id), &self.directory.order_lookups.unresolved);
+        let (request, called_at) = (unresolved.lock().get(&key).copied(), Instant::now());
+        let min_time = request.map_or(self.get_log_time(), |it| it.expires_at.next());
+        let poll = async {
+            loop {
+                let (position, order) = self.get_order(account, client_order_id).await?;
+                if order.is_some() || position.log_time >= min_time {
+                    return Ok::<_, ClientError>((position, order));
+                }
+                sleep(ORDER_POLL_INTERVAL).await;
+            }
+        };
+        let condition = "the order log, which is halted or cut off, to reach this machine's time";
+        let (position, order) = self.run_with_timeout(condition.into(), poll).await??;
+        if order.is_none() {
+            self.check_absence(position, request, called_at.elapsed()).await?;
+        }
+        unresolved.lock().remove(&key);
+        Ok(order)
+    }
+
+    /// Without `request`, it assumes one that expired within two thirds of the retention before the call.
+    async fn check_absence(
+        &self,
+        position: LogPosition,
+        request: Option<RequestValidity>,
+        call_duration: Duration,
+    ) -> Result<(), ClientError> {
+        let retention_us = self.directory.get_cached_ledger().parameters.result_retention_us;
+        let is_prompt = call_duration <= Duration::from_micros(retention_us / 3);
+        let (is_retained, is_same_generation) = match request {
+            Some(request) => (
+                position.log_time.max(self.get_log_time())
+                    < request.expires_at.add_us(retention_us),
+                position.book_generation == request.book_generation,
+            ),
+            None if position.book_generation == BookGeneration(0) => (is_prompt, true),
+            None => {
+                let started_at = self.read_generation_start(position.book_generation).await?;
+                (
+                    is_prompt,
+                    position.log_time > started_at.add_us(MAX_REQUEST_LIFETIME_US + retention_us),
+                )
+            }
+        };
+        let reason = match (is_same_generation, is_retained) {
+            (true, true) => return Ok(()),
+            (false, _) => "a forced closure has discarded the records of earlier orders",
+            (_, false) => "the answer came so late that result_retention_us may have ended",
+        };
+        Err(ClientError::OrderOutcomeUnknown { reason })
+    }
+
+    async fn read_generation_start(
+        &self,
+        generation: BookGeneration,
+    ) -> Result<Timestamp, ClientError> {
+        let cache = &self.directory.order_lookups.generation_start;
+        if let Some((_, timestamp)) = cache.lock().filter(|cached| cached.0 == generation) {
+            return Ok(timestamp);
+        }
+        let height = self.get_ledger().await?.find_generation_start(generation);
+        let description = format!("the first block of book_generation {generation}");
+        let mut blocks =
+            self.stream_blocks(height.ok_or_else(|| ClientError::NotFound(description.clone()))?);
+        let block = self.run_with_timeout(description, blocks.recv()).await?;
+        let timestamp = block.block.get_header().timestamp;
+        *cache.lock() = Some((generation, timestamp));
+        Ok(timestamp)
+    }
+}

@@ -1,0 +1,197 @@
+//! Searches of old blocks, order lookups, and the state that a read must not go below.
+
+use std::time::Duration;
+
+use bexley_client::{Client, ClientError, ClientOptions, SubmitError, Trader, get_wall_time};
+use bexley_ledger::fixtures::TestChain;
+use bexley_types::{client_protocol::AccountSelector, *};
+
+use crate::{
+    fill_stream::close_epoch_by_force,
+    ledger::{create_short_timeout_options, create_transfer},
+    mock::*,
+    ordering::create_order,
+};
+
+fn create_trader(cluster: &MockCluster, client: &Client) -> Trader {
+    let signer = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    Trader::new(client.clone(), AccountId(1), signer)
+}
+
+#[tokio::test]
+async fn search_that_makes_progress_outlasts_the_operation_timeout() {
+    let cluster = MockCluster::start().await;
+    let transaction = create_transfer(&cluster, 5);
+    cluster.update(|state| {
+        state.commit_transaction(transaction.clone()).unwrap();
+        state.commit_receipt(create_receipt(0, 1..2));
+        state.commit_empty_blocks(100);
+    });
+    let client = cluster.connect_with(create_short_timeout_options()).await;
+    cluster.set_fault(ALL_NODES, Fault::ThrottlesBlocks);
+    let outcome = cluster.run_throttled(client.submit_transaction(transaction)).await;
+    assert_eq!(outcome.unwrap().height, BlockHeight(1));
+    let fill_id =
+        FillId { book_generation: BookGeneration(0), market: MarketId(0), fill_sequence: 1 };
+    let proof = cluster.run_throttled(client.get_fill_proof(fill_id, None)).await;
+    assert_eq!(proof.unwrap().block.header.height, BlockHeight(2));
+}
+
+#[tokio::test]
+async fn takes_a_retired_epochs_outcome_only_from_a_linked_block() {
+    for is_forged in [false, true] {
+        let cluster = MockCluster::start().await;
+        let (executed, other) = (create_transfer(&cluster, 5), create_transfer(&cluster, 6));
+        cluster.update(|state| {
+            state.commit_transaction(executed.clone()).unwrap();
+            if is_forged {
+                let mut fork = TestChain::from_genesis(state.chain.genesis.clone());
+                state.blocks[0] =
+                    fork.commit_block(1, std::slice::from_ref(&other), &[]).unwrap().into();
+            }
+        });
+        cluster.rotate_validators();
+        let transaction = if is_forged { other } else { executed };
+        match cluster.connect().await.submit_transaction(transaction).await {
+            Ok(outcome) => assert_eq!((outcome.height, is_forged), (BlockHeight(1), false)),
+            Err(ClientError::TransactionOutcomeUnknown { .. }) if is_forged => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn repeated_owner_key_change_returns_the_first_outcome() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, &cluster.connect().await);
+    let new_owner = cluster.read(|state| state.chain.genesis.create_owner(AccountId(900)));
+    let first = trader.replace_owner_key(&*new_owner).await.unwrap();
+    assert_eq!(trader.replace_owner_key(&*new_owner).await, Ok(first));
+    let other_owner = cluster.read(|state| state.chain.genesis.create_owner(AccountId(901)));
+    assert!(trader.replace_owner_key(&*other_owner).await.is_err());
+}
+
+#[tokio::test]
+async fn reads_pruned_blocks_from_a_listed_archive_that_is_no_member() {
+    let cluster = MockCluster::start().await;
+    let node = STANDBY_MATCHERS.start;
+    cluster.update(|state| {
+        let set = state.chain.genesis.create_matchers(Epoch(1), node as u64..node as u64 + 4).set;
+        let address = cluster.addresses[node].clone();
+        let node_key = set.members[0].node_key;
+        let archives =
+            vec![ArchiveNode { node_key, peer_address: address.clone(), client_address: address }];
+        let operation = GovernanceOperation::SetArchives { tier: Tier::Settlement, archives };
+        state.commit_transaction(state.chain.create_proposal(operation)).unwrap();
+    });
+    cluster.set_fault(MATCHERS.chain(VALIDATORS), Fault::PrunedBelow(2));
+    let mut blocks = cluster.connect().await.stream_blocks(BlockHeight(1));
+    assert_eq!(limit_time(blocks.recv()).await.block.get_header().height, BlockHeight(1));
+}
+
+#[tokio::test]
+async fn finds_an_account_id_without_validators() {
+    let cluster = MockCluster::start().await;
+    cluster.set_fault(VALIDATORS, Fault::Down);
+    let owner = cluster.read(|state| state.chain.genesis.create_owner(AccountId(1)));
+    let account = cluster.connect().await.find_account_id(owner.get_public_key()).await;
+    assert_eq!(account, Ok(Some(AccountId(1))));
+}
+
+#[tokio::test]
+async fn reports_no_absence_of_an_order_that_the_matchers_may_have_forgotten() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    // The retention is 30 s.
+    for (id, age_s) in [(2, 31), (3, 0), (1, 0)] {
+        let mut signed = create_request(0, id);
+        signed.request.actions = vec![Action::Place(create_order(id))];
+        signed.request.expires_at = Timestamp(get_wall_time().0 - age_s * SECOND_US);
+        // It is refused if no link is ready within its last second.
+        limit_time(async {
+            while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
+        })
+        .await;
+    }
+    let find_order = async |id| client.find_order(AccountId(0), ClientOrderId(id)).await;
+    let is_unknown = |result| matches!(result, Err(ClientError::OrderOutcomeUnknown { .. }));
+    assert_eq!(find_order(1).await, Ok(None));
+    assert!(is_unknown(find_order(2).await));
+    cluster.update(|state| {
+        let elapsed_us = get_wall_time().get_us_since(state.chain.header.timestamp);
+        state.blocks.push(state.chain.commit_block(elapsed_us, &[], &[]).unwrap().into());
+    });
+    close_epoch_by_force(&cluster);
+    client.get_ledger().await.unwrap();
+    for id in [3, 4] {
+        assert!(is_unknown(find_order(id).await), "{id}");
+    }
+}
+
+#[tokio::test]
+async fn reports_the_absence_of_an_order_long_after_a_forced_closure() {
+    let cluster = MockCluster::start().await;
+    close_epoch_by_force(&cluster);
+    assert_eq!(cluster.connect().await.find_order(AccountId(0), ClientOrderId(0)).await, Ok(None));
+}
+
+#[tokio::test]
+async fn reads_no_book_of_a_discarded_generation() {
+    let cluster = MockCluster::start().await;
+    close_epoch_by_force(&cluster);
+    let client = cluster.connect().await;
+    for current_node in STANDBY_MATCHERS {
+        cluster.set_fault(STANDBY_MATCHERS, Fault::MissesClosure);
+        cluster.set_fault([current_node], Fault::None);
+        let (position, _) = client.get_order_book(MarketId(0), 1).await.unwrap();
+        assert_eq!(position.book_generation, BookGeneration(1));
+    }
+}
+
+#[tokio::test]
+async fn reads_no_state_below_that_of_a_confirmed_read() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::Down);
+    cluster.set_fault([0], Fault::LagsByOneBlock);
+    client.get_order_book(MarketId(0), 1).await.unwrap();
+    cluster.set_fault(MATCHERS.skip(1), Fault::None);
+    client.get_order(AccountId(0), ClientOrderId(0)).await.unwrap();
+    assert_eq!(client.get_order_book(MarketId(0), 1).await.unwrap().0.log_height, ACK_LOG_HEIGHT);
+    let transaction = create_transfer(&cluster, 5);
+    cluster.update(|state| state.commit_transaction(transaction)).unwrap();
+    client.get_account_credentials(AccountSelector::Id(AccountId(1))).await.unwrap();
+    assert_eq!(client.get_next_height(), BlockHeight(2));
+}
+
+#[tokio::test]
+async fn follows_an_order_log_that_alone_is_ahead() {
+    let cluster = MockCluster::start().await;
+    let log_time = get_wall_time().add_us(3_600 * SECOND_US);
+    cluster.update(|state| state.log_timestamp = Some(log_time));
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Expired { log_time }));
+    let client = cluster.connect().await;
+    client.submit_request(create_request(0, 0)).await.unwrap_err();
+    limit_time(async {
+        while client.get_log_time() < log_time {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reports_each_new_anchor() {
+    let cluster = MockCluster::start().await;
+    let (sender, mut handover_counts) = tokio::sync::watch::channel(0);
+    let observe = move |anchor: bexley_client::Anchor| _ = sender.send(anchor.handovers.len());
+    let options = ClientOptions {
+        anchor_observer: Some(std::sync::Arc::new(observe)),
+        ledger_refresh_interval: Duration::from_millis(50),
+        ..ClientOptions::default()
+    };
+    let _client = cluster.connect_with(options).await;
+    cluster.rotate_validators();
+    limit_time(handover_counts.wait_for(|count| *count == 1)).await.unwrap();
+}
