@@ -21,10 +21,10 @@ class FaultyClient(Client):
 
     intercept = None
 
-    def _call(self, path, borsh=None):
+    def _call(self, path, borsh=None, timeout_s=None):
         if self.intercept and path.startswith("/transactions"):
             return self.intercept(path, borsh, super()._call)
-        return super()._call(path, borsh)
+        return super()._call(path, borsh, timeout_s)
 
 
 @pytest.fixture
@@ -136,8 +136,8 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
     trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
     call = client._call
 
-    def lose_ack(path, borsh=None):
-        answer = call(path, borsh)
+    def lose_ack(path, borsh=None, timeout_s=None):
+        answer = call(path, borsh, timeout_s)
         if borsh:
             raise GatewayError("outcome_unknown", "the ack was lost", retry_after_s=60)
         return answer
@@ -157,7 +157,7 @@ def test_repetition_after_the_expiry_pays_once(cluster, client, trader, monkeypa
     if is_relayed:
         observer = Client(cluster.gateway_url, cluster.genesis)
         wait_until(lambda: observer.find_transaction(digest))
-    monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda _: True)
+    monkeypatch.setattr(bexley.transactions.OwnerCommand, "has_expired", lambda *_: True)
     assert (trader.execute_operation(WITHDRAWAL).digest == digest) == is_relayed
     assert get_available(client, trader) == 900
 
@@ -172,7 +172,7 @@ def test_expired_command_does_not_execute(client, trader, monkeypatch):
 def test_old_nonce_from_the_gateway_does_not_replay_an_earlier_payment(client, trader, monkeypatch):
     account = client.get_account(trader.account)
     earlier = trader.execute_operation(WITHDRAWAL)
-    monkeypatch.setattr(client, "get_account", lambda _: account)
+    monkeypatch.setattr(client, "get_ledger_account", lambda _: account)
     assert compute_transaction_digest(trader.sign_operation(WITHDRAWAL)) != earlier.digest
 
 
@@ -197,6 +197,16 @@ def test_only_a_verified_block_moves_the_time_of_an_expiry(client, monkeypatch):
     monkeypatch.setattr(bexley.UnixTime, "now", lambda: now + -bexley.DAY_US)
     client.refresh_log_clock(status)
     assert status.log_time_us <= client.get_log_time() < now + bexley.DAY_US // 24
+
+
+def test_clock_that_is_behind_is_corrected_again(client, monkeypatch):
+    get_time, get_monotonic_time = bexley.UnixTime.now, time.monotonic
+    monkeypatch.setattr(bexley.UnixTime, "now", lambda: get_time() + -bexley.DAY_US)
+    client.refresh_log_clock(first := client.get_status())
+    status = wait_until(lambda: (it := client.get_status()).height > first.height + 5 and it)
+    assert client.get_ledger_time() >= first.ledger_clock_us
+    monkeypatch.setattr(time, "monotonic", lambda: get_monotonic_time() + 3600)
+    assert status.log_time_us <= client.get_log_time() <= get_time()
 
 
 def execute_without_answer(client, trader, is_relayed):
@@ -239,7 +249,7 @@ def test_old_nonce_and_rules_version_do_not_replay_a_payment(client, trader, mon
     def get_false_json(path, **parameters):
         return {"rules_version": 1} if path == "/rules" else get_json(path, **parameters)
 
-    monkeypatch.setattr(client, "get_account", lambda _: account)
+    monkeypatch.setattr(client, "get_ledger_account", lambda _: account)
     monkeypatch.setattr(client, "get_json", get_false_json)
     assert trader.execute_operation(WITHDRAWAL).height > earlier.height
     assert trader.sign_operation(WITHDRAWAL).command.operation.expires_at > bexley.UnixTime.now()
@@ -263,7 +273,7 @@ def test_new_client_takes_no_earlier_proof_for_a_new_payment(cluster, client, tr
     account = client.get_account(trader.account)
     trader.execute_operation(WITHDRAWAL)
     deceived = Client(cluster.gateway_url, cluster.genesis)
-    monkeypatch.setattr(deceived, "get_account", lambda _: account)
+    monkeypatch.setattr(deceived, "get_ledger_account", lambda _: account)
     monkeypatch.setattr(deceived, "get_rules_version", lambda: 1)
     with pytest.raises(GatewayError, match="used nonce 0"):
         Trader(deceived, trader.account, trader._key).execute_operation(WITHDRAWAL)

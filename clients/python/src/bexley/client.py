@@ -1,5 +1,6 @@
 """A blocking client of one or more gateways. It verifies fills and transaction outcomes."""
 
+import contextlib
 import json
 import secrets
 import threading
@@ -10,17 +11,18 @@ from dataclasses import replace
 from typing import Any, TypeVar
 
 from . import views
-from .actions import SignedRequest
+from .actions import Request, SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import (
     BexleyError,
+    CodecError,
     GatewayError,
     ProofError,
     RequestOutcomeUnknownError,
     TransactionOutcomeUnknownError,
     UnknownValidatorEpochError,
 )
-from .gateways import Gateways
+from .gateways import FAILOVER_TIMEOUT_S, Gateways
 from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import FillId
@@ -40,6 +42,7 @@ from .transactions import (
     compute_transaction_digest,
     list_lookup_digests,
 )
+from .unresolved import UnresolvedRequests
 from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 # The gateway can learn of a failure before it has indexed the block.
@@ -49,6 +52,16 @@ _MIN_LEAD_US = 2_000_000
 # How far a gateway's claim of that time may exceed the time of a verified settlement block.
 _MAX_UNVERIFIED_LEAD_US = 60_000_000
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "internal", "outcome_unknown"})
+# After these, the book generation or the log's time may have changed.
+_REFRESH_ERROR_CODES = frozenset({"outcome_unknown", "request_refused", "request_rejected"})
+# While a chain is ahead of this machine's clock, a reading of its time is used for this long.
+_CLOCK_REFRESH_INTERVAL_S = 5
+# A request's last attempt ends within `result_retention_us`, so that a lookup can follow.
+_LAST_ATTEMPT_TIMEOUT_S = 10
+# An index that is further behind its gateway has an old ledger clock.
+_MAX_INDEX_LAG_BLOCKS = 100
+# The bits of a log height above these are its book generation.
+_GENERATION_HEIGHT_BITS = 40
 
 _Result = TypeVar("_Result")
 
@@ -72,7 +85,12 @@ class Client:
         self.pending_digests: set[bytes] = set()
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
-        self._log_clock = (0, time.monotonic())
+        # The log's time and the settlement chain's, or 0 unless ahead, and when they were read.
+        self._clock_reading = (0, 0, time.monotonic())
+        self._book_generation = 0
+        self._is_refresh_due = False
+        self._refresh_lock = threading.Lock()
+        self._unresolved_requests = UnresolvedRequests()
         self.chain_id = self._verifier.chain_id
         urls = [gateway_url] if isinstance(gateway_url, str) else gateway_url
         self._gateways = Gateways(urls, self.chain_id, timeout_s)
@@ -83,29 +101,50 @@ class Client:
         return self._call_with_retries(path + "?" + urllib.parse.urlencode(parameters))
 
     def get_status(self) -> views.Status:
-        return decode_json(views.Status, self.get_json("/status"))
+        """Moves to a gateway that is ready. Without one, it returns the least stale status."""
+        return self._retry_call(self._read_status)
+
+    def get_book_generation(self) -> int:
+        """Returns the generation to sign for. It is read again after a request has failed."""
+        self._refresh_if_due()
+        return self._book_generation
 
     def get_log_time(self) -> UnixTime:
-        """Returns the time from which to compute an expiry: the local one, unless both chains were
-        ahead of that at `refresh_log_clock`. They then advance at half speed."""
-        log_time, read_at = self._log_clock
-        return max(UnixTime.now(), UnixTime(log_time + (time.monotonic() - read_at) * 1e6 / 2))
+        """Returns the time from which to compute an expiry: the local one, unless the order log
+        is ahead of that."""
+        self._refresh_if_due()
+        return self._get_cached_log_time()
 
-    def refresh_log_clock(self, status: views.Status) -> None:
+    def get_settlement_time(self) -> UnixTime:
+        """Like `get_log_time`, for the chain on which a transaction expires."""
+        self._refresh_if_due()
+        _, settlement_time, read_at = self._clock_reading
+        return _advance_time(settlement_time, read_at)
+
+    def refresh_log_clock(self, status: views.Status, timeout_s: float | None = None) -> None:
         """Needs a proof, or a false gateway could obtain requests that are valid much later."""
-        log_time = 0
-        if status.log_time_us > (min_time := UnixTime.now() + _MIN_LEAD_US):
-            proof = decode_json(views.Encoded, self.get_json("/accounts/0/proof")).borsh
+        log_time = settlement_time = 0
+        min_time = UnixTime.now() + _MIN_LEAD_US
+        if max(status.log_time_us, status.settlement_time_us) > min_time:
+            body = self._call_with_retries("/accounts/0/proof", timeout_s=timeout_s)
+            proof = decode_json(views.Encoded, body).borsh
             block_time = self._run_verifier(lambda: self._verifier.verify_block_time(proof))
             if block_time > min_time:
-                log_time = min(status.log_time_us, block_time + _MAX_UNVERIFIED_LEAD_US)
-        self._log_clock = (log_time, time.monotonic())
+                max_time = block_time + _MAX_UNVERIFIED_LEAD_US
+                log_time = min(status.log_time_us, max_time)
+                settlement_time = min(status.settlement_time_us, max_time)
+        self._clock_reading = (log_time, settlement_time, time.monotonic())
 
     def get_ledger_time(self) -> LedgerTime:
         """Returns the ledger clock, from which a lock deadline is computed."""
-        claimed_time = self.get_status().ledger_clock_us
+        claimed_time = self._wait_for_status(
+            _has_current_ledger, "a current ledger"
+        ).ledger_clock_us
         # It is at most the time since genesis, so a false gateway cannot lock funds for years.
-        return min(claimed_time, LedgerTime(max(UnixTime.now() - self._genesis.timestamp, 0)))
+        if claimed_time > self.get_settlement_time() - self._genesis.timestamp + _MIN_LEAD_US:
+            self.refresh_log_clock(self.get_status())
+        max_time = max(self.get_settlement_time() - self._genesis.timestamp, 0)
+        return min(claimed_time, LedgerTime(max_time))
 
     def list_assets(self) -> list[views.Asset]:
         """No `next_deposit_sequence` is one that this client's deposits have used."""
@@ -155,12 +194,32 @@ class Client:
         body = self._read(f"/accounts/{account}", min_height=self._min_height)
         return decode_json(views.Account, body)
 
+    def get_ledger_account(self, account: int) -> views.Account:
+        """Waits for no ack, so it works without matchers. Only the ledger's fields are current."""
+        body = self.get_json(f"/accounts/{account}", min_height=self._min_height)
+        return decode_json(views.Account, body)
+
     def list_orders(self, account: int) -> list[views.Order]:
         return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
 
     def get_order(self, account: int, client_order_id: int) -> views.OrderLookup:
-        body = self._read(f"/accounts/{account}/orders/{client_order_id}")
-        return decode_json(views.OrderLookup, body)
+        """If this client's request for the order got no ack, `order` is `None` only once that has
+        expired. `RequestOutcomeUnknownError` means that the matchers may have forgotten it."""
+        deadline = time.monotonic() + self._timeout_s
+        while True:
+            request = self._unresolved_requests.find_by_order(account, client_order_id)
+            body = self._read(f"/accounts/{account}/orders/{client_order_id}")
+            lookup = decode_json(views.OrderLookup, body)
+            if request is None:
+                return lookup
+            if lookup.order or self._is_absence_final(request, lookup):
+                self._unresolved_requests.remove_order(account, client_order_id)
+                return lookup
+            if time.monotonic() > deadline:
+                message = f"the order log has not reached expires_at {request.expires_at}"
+                cause = GatewayError("unavailable", message)
+                raise RequestOutcomeUnknownError([client_order_id], cause)
+            time.sleep(RETRY_INTERVAL_S)
 
     def subscribe(self, topic: str, after: str | None = None) -> Subscription:
         """Subscribes to a topic such as `book:0`, after the cursor `after`."""
@@ -172,18 +231,29 @@ class Client:
         timeout_s = self._gateways.attempt_timeout_s
 
         def open_stream(url: str) -> OrderStream:
-            return OrderStream(url, timeout_s, self._record_ack)
+            def record_error(request: Request, error: GatewayError) -> GatewayError:
+                self._gateways.report_error(url, error)
+                return self._record_request_error(request, error)
+
+            return OrderStream(url, timeout_s, self._record_ack, record_error)
 
         return self._retry_call(lambda: self._gateways.run_attempt(open_stream))
 
     def wait_for_matchers(self) -> None:
         """Waits until the order log includes this client's transactions, such as a lock."""
-        deadline = time.monotonic() + self._timeout_s
-        while self.get_status().log_settlement_height < self._min_height:
-            if time.monotonic() > deadline:
-                message = f"the order log has not reached settlement height {self._min_height}"
-                raise GatewayError("unavailable", message)
-            time.sleep(RETRY_INTERVAL_S)
+        self._wait_for_status(
+            lambda status: status.log_settlement_height >= self._min_height,
+            f"an order log that has reached settlement height {self._min_height}",
+        )
+
+    def wait_for_next_block(self) -> None:
+        """Makes later reads include every transaction that was final before the call."""
+        first = self.get_status()
+        min_time = max(first.server_time_us, first.settlement_time_us + 1)
+        self._wait_for_status(
+            lambda status: status.settlement_time_us >= min_time,
+            f"a settlement block with a timestamp of at least {min_time}",
+        )
 
     def get_fill_proof(self, fill_id: FillId) -> bytes:
         """Waits until the fill is final, and returns its Borsh proof without verifying it."""
@@ -200,22 +270,29 @@ class Client:
 
     def submit_request(self, signed: SignedRequest) -> views.RequestAck:
         """Sends the same bytes until they get an answer or expire, so they execute at most once."""
-        may_have_executed = False
+        request = signed.request
         while True:
+            is_last = (
+                self._get_cached_log_time() + FAILOVER_TIMEOUT_S * 1_000_000 > request.expires_at
+            )
             try:
-                ack = decode_json(views.RequestAck, self._call("/requests", encode_borsh(signed)))
+                ack = self._post_request(
+                    signed, _LAST_ATTEMPT_TIMEOUT_S if is_last else FAILOVER_TIMEOUT_S
+                )
             except GatewayError as error:
-                may_have_executed |= error.code in _AMBIGUOUS_ERROR_CODES
-                retry_at = self.get_log_time() + round(error.retry_after_s * 1e6)
-                is_expired = retry_at > signed.request.expires_at
-                if is_expired or error.code not in TEMPORARY_ERROR_CODES:
-                    if may_have_executed:
-                        order_ids = signed.request.list_client_order_ids()
-                        raise RequestOutcomeUnknownError(order_ids, error) from error
-                    raise
+                failure = self._record_request_error(request, error)
+                is_temporary = error.code in TEMPORARY_ERROR_CODES | _AMBIGUOUS_ERROR_CODES
+                # Both a gateway with a stale order log and a forced closure cause this code.
+                if error.code == "outcome_unknown":
+                    is_temporary = self.get_book_generation() <= request.book_generation
+                retry_at = self._get_cached_log_time() + round(error.retry_after_s * 1e6)
+                if retry_at > request.expires_at or not is_temporary:
+                    if failure is error:
+                        raise
+                    raise failure from error
                 time.sleep(max(RETRY_INTERVAL_S, error.retry_after_s))
             else:
-                self._record_ack(ack)
+                self._record_ack(request, ack)
                 return ack
 
     def submit_transaction(self, transaction: Transaction) -> VerifiedTransaction:
@@ -235,6 +312,10 @@ class Client:
                 lambda: self._fetch_outcome(digests), ["not_found"], timeout_s
             )
         except BexleyError as error:
+            # Unless the lookup is negative, the transaction itself may have used the sequence.
+            is_absent = isinstance(error, GatewayError) and error.code == "not_found"
+            if refusal and refusal.reason == "sequence_used" and not is_absent:
+                refusal = None
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
             message = f"the proof is of validator epoch {verified.validator_epoch}, which had ended"
@@ -277,8 +358,69 @@ class Client:
         signature = issuer_key.sign_value(SigningDomain.ISSUER_COMMAND, self.chain_id, command)
         return SignedIssuerCommand(command, issuer_key.public_key, signature)
 
-    def _record_ack(self, ack: views.RequestAck) -> None:
-        self._min_log_height = max(self._min_log_height, ack.log_height)
+    def _read_status(self, timeout_s: float | None = None) -> views.Status:
+        status = self._gateways.select_gateway(timeout_s)
+        acked_generation = self._min_log_height >> _GENERATION_HEIGHT_BITS
+        self._book_generation = max(status.book_generation, acked_generation)
+        return status
+
+    def _wait_for_status(
+        self, is_expected: Callable[[views.Status], bool], description: str
+    ) -> views.Status:
+        deadline = time.monotonic() + self._timeout_s
+        while not is_expected(status := self.get_status()):
+            if time.monotonic() > deadline:
+                raise GatewayError("unavailable", f"no gateway has {description}")
+            time.sleep(RETRY_INTERVAL_S)
+        return status
+
+    def _get_cached_log_time(self) -> UnixTime:
+        log_time, _, read_at = self._clock_reading
+        return _advance_time(log_time, read_at)
+
+    def _refresh_if_due(self) -> None:
+        """After a failure it keeps the last values, which may still serve for a cancel."""
+        with self._refresh_lock:
+            log_time, settlement_time, read_at = self._clock_reading
+            is_old = time.monotonic() - read_at > _CLOCK_REFRESH_INTERVAL_S
+            if self._is_refresh_due or (is_old and (log_time or settlement_time)):
+                self._is_refresh_due = False
+                with contextlib.suppress(BexleyError):
+                    self.refresh_log_clock(self._read_status(FAILOVER_TIMEOUT_S), RETRY_INTERVAL_S)
+
+    def _post_request(self, signed: SignedRequest, timeout_s: float) -> views.RequestAck:
+        borsh = encode_borsh(signed)
+        try:
+            return decode_json(views.RequestAck, self._call("/requests", borsh, timeout_s))
+        except CodecError as error:
+            raise GatewayError("connection_failed", f"the answer is no ack: {error}") from error
+
+    def _record_ack(self, request: Request, ack: views.RequestAck) -> None:
+        with self._counter_lock:
+            self._min_log_height = max(self._min_log_height, ack.log_height)
+        self._unresolved_requests.remove_request(request)
+
+    def _record_request_error(self, request: Request, error: GatewayError) -> GatewayError:
+        """Returns the exception for the caller. A refusal describes only one attempt."""
+        if error.code in _REFRESH_ERROR_CODES:
+            self._is_refresh_due = True
+        if error.code in _AMBIGUOUS_ERROR_CODES:
+            self._unresolved_requests.add_request(request)
+        if request in self._unresolved_requests:
+            return RequestOutcomeUnknownError(request.list_client_order_ids(), error)
+        return error
+
+    def _is_absence_final(self, request: Request, lookup: views.OrderLookup) -> bool:
+        generation = lookup.sequence >> _GENERATION_HEIGHT_BITS
+        retention_end = request.expires_at + self._genesis.parameters.result_retention_us
+        if generation > request.book_generation:
+            message = f"book_generation {request.book_generation} has ended"
+        elif lookup.time_us >= retention_end:
+            message = f"result_retention_us ended at {retention_end}"
+        else:
+            return generation == request.book_generation and lookup.time_us > request.expires_at
+        cause = GatewayError("not_found", f"{message}, so only the account's fills can show it")
+        raise RequestOutcomeUnknownError(request.list_client_order_ids(), cause)
 
     def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
         """Returns the verified outcome for the first of `digests` that the gateway has indexed."""
@@ -352,6 +494,18 @@ class Client:
                     raise
             time.sleep(RETRY_INTERVAL_S)
 
-    def _call(self, path: str, borsh: bytes | None = None) -> Any:
+    def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
-        return self._gateways.call_path(path, body)
+        return self._gateways.call_path(path, body, timeout_s)
+
+
+def _advance_time(chain_time: int, read_at: float) -> UnixTime:
+    """A chain that is ahead of the true time advances at half speed."""
+    return max(UnixTime.now(), UnixTime(chain_time + (time.monotonic() - read_at) * 1e6 / 2))
+
+
+def _has_current_ledger(status: views.Status) -> bool:
+    """If a current order log has no later settlement block, the ledger clock is paused."""
+    is_paused = not status.is_log_stale and status.log_settlement_height <= status.height
+    is_indexed = status.height - status.indexed_height <= _MAX_INDEX_LAG_BLOCKS
+    return is_indexed and (is_paused or not status.is_settlement_stale)

@@ -31,7 +31,8 @@ class GatewayError(BexleyError):
 class TransactionOutcomeUnknownError(GatewayError):
     """No verified block holds the transaction, which may still execute.
 
-    `reason` is that of the gateway's refusal, if any.
+    `reason` is that of the gateway's refusal, if any. It is `sequence_used` only if the gateway
+    then also denied that it has the transaction.
     """
 
     def __init__(self, digest: bytes, cause: BexleyError) -> None:

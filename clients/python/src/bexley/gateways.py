@@ -10,12 +10,43 @@ from typing import Any, TypeVar
 
 from . import views
 from .codec import decode_json
-from .errors import GatewayError
+from .errors import CodecError, GatewayError
 
-_MAX_RESPONSE_BYTES = 32 << 20
-# Short enough that a request, which expires after 10 s, can still go to another gateway.
-_FAILOVER_TIMEOUT_S = 3
-_FAILOVER_ERROR_CODES = frozenset({"connection_failed", "syncing", "unavailable"})
+# Above the orders of an account with 1,000,000 of them.
+MAX_RESPONSE_BYTES = 512 << 20
+# Short enough that a request, which expires after 10 s, can still be sent again.
+FAILOVER_TIMEOUT_S = 3
+_FAILOVER_ERROR_CODES = frozenset(
+    {
+        "chain_mismatch",
+        "connection_failed",
+        "internal",
+        "outcome_unknown",
+        "syncing",
+        "unavailable",
+        "unknown_cursor",
+    }
+)
+# A proxy's error can have a `code` too, and says nothing about the outcome.
+_ERROR_FIELDS = frozenset({"code", "message", "reason"})
+_ERROR_CODES = (
+    "body_too_large",
+    "fill_pruned",
+    "fill_void",
+    "internal",
+    "invalid_argument",
+    "method_not_allowed",
+    "not_found",
+    "outcome_unknown",
+    "rate_limited",
+    "request_refused",
+    "request_rejected",
+    "syncing",
+    "too_many_subscriptions",
+    "transaction_failed",
+    "unavailable",
+    "unknown_cursor",
+)
 
 T = TypeVar("T")
 
@@ -33,46 +64,96 @@ class Gateways:
         self._chain_id = chain_id
         self._checked_urls: set[str] = set()
         self._lock = threading.Lock()
-        self.attempt_timeout_s = min(timeout_s, _FAILOVER_TIMEOUT_S) if urls[1:] else timeout_s
+        self.attempt_timeout_s = min(timeout_s, FAILOVER_TIMEOUT_S) if urls[1:] else timeout_s
 
-    def run_attempt(self, attempt: Callable[[str], T]) -> T:
+    def run_attempt(self, attempt: Callable[[str], T], timeout_s: float | None = None) -> T:
         """Calls `attempt` with the current URL, and moves on if that gateway is at fault."""
         url = self._urls[0]
         try:
-            self._check_chain(url)
+            if url not in self._checked_urls:
+                self._read_status(url, timeout_s)
             return attempt(url)
         except GatewayError as error:
-            if error.code in _FAILOVER_ERROR_CODES or error.code == "chain_mismatch":
-                self.report_failure(url)
+            self.report_error(url, error)
             raise
+
+    def report_error(self, url: str, error: GatewayError) -> None:
+        if error.code in _FAILOVER_ERROR_CODES:
+            self.report_failure(url)
 
     def report_failure(self, url: str) -> None:
         with self._lock:
             if self._urls[0] == url:
                 self._urls = [*self._urls[1:], url]
 
-    def call_path(self, path: str, body: bytes | None = None) -> Any:
-        return self.run_attempt(lambda url: self._call_url(url + path, body))
+    def call_path(
+        self, path: str, body: bytes | None = None, timeout_s: float | None = None
+    ) -> Any:
+        """`timeout_s` can only shorten `attempt_timeout_s`."""
+        return self.run_attempt(lambda url: self._call_url(url + path, body, timeout_s), timeout_s)
 
-    def _check_chain(self, url: str) -> None:
-        if url not in self._checked_urls:
-            chain_id = decode_json(views.Status, self._call_url(url + "/status", None)).chain_id
-            if chain_id != self._chain_id:
-                message = f"{url} has chain ID {chain_id.hex()}; expected {self._chain_id.hex()}"
-                raise GatewayError("chain_mismatch", message)
-            self._checked_urls.add(url)
+    def select_gateway(self, timeout_s: float | None = None) -> views.Status:
+        """Moves to the first gateway that is ready, or else to the least stale one that answers.
 
-    def _call_url(self, url: str, body: bytes | None) -> Any:
+        Returns its status. A stale gateway answers `/status` without an error.
+        """
+        statuses: dict[str, views.Status] = {}
+        errors: list[GatewayError] = []
+        for url in self._urls:
+            try:
+                statuses[url] = self._read_status(url, timeout_s)
+            except GatewayError as error:
+                if error.code == "chain_mismatch" and not (statuses or self._checked_urls):
+                    raise
+                errors.append(error)
+            else:
+                if statuses[url].is_ready:
+                    break
+        if not statuses:
+            raise min(errors, key=lambda error: error.code == "chain_mismatch")
+        url = max(statuses, key=lambda url: _rank_status(statuses[url]))
+        with self._lock:
+            index = self._urls.index(url)
+            self._urls = self._urls[index:] + self._urls[:index]
+        return statuses[url]
+
+    def _read_status(self, url: str, timeout_s: float | None) -> views.Status:
+        try:
+            status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))
+        except CodecError as error:
+            raise GatewayError("connection_failed", f"{url}/status: {error}") from error
+        if status.chain_id != self._chain_id:
+            message = f"{url} has chain ID {status.chain_id.hex()}; expected {self._chain_id.hex()}"
+            raise GatewayError("chain_mismatch", message)
+        self._checked_urls.add(url)
+        return status
+
+    def _call_url(self, url: str, body: bytes | None, timeout_s: float | None) -> Any:
         request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+        timeout_s = min(timeout_s or self.attempt_timeout_s, self.attempt_timeout_s)
         try:
             try:
-                with urllib.request.urlopen(request, timeout=self.attempt_timeout_s) as response:
-                    return json.loads(response.read(_MAX_RESPONSE_BYTES))
+                with urllib.request.urlopen(request, timeout=timeout_s) as response:
+                    return _read_json(response)
             except urllib.error.HTTPError as failure:
                 with failure:
-                    raise decode_error(json.loads(failure.read(_MAX_RESPONSE_BYTES))) from None
+                    raise decode_error(_read_json(failure)) from None
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
+
+
+def _rank_status(status: views.Status) -> tuple[int, ...]:
+    current_chain_count = 2 - status.is_log_stale - status.is_settlement_stale
+    return status.is_ready, current_chain_count, status.indexed_height, status.log_height
+
+
+def _read_json(response: Any) -> Any:
+    content = bytearray()
+    while chunk := response.read(1 << 20):
+        content += chunk
+        if len(content) > MAX_RESPONSE_BYTES:
+            raise CodecError(f"the answer of {response.url} exceeds {MAX_RESPONSE_BYTES} bytes")
+    return json.loads(content)
 
 
 def get_stream_url(url: str) -> str:
@@ -81,7 +162,7 @@ def get_stream_url(url: str) -> str:
 
 def decode_error(body: Any) -> GatewayError:
     """Converts the gateway's error object. Any other body is an intermediary's failure."""
-    if isinstance(body, dict) and "code" in body:
+    if isinstance(body, dict) and body.keys() >= _ERROR_FIELDS and body["code"] in _ERROR_CODES:
         code, message = str(body["code"]), str(body.get("message"))
         retry_after_ms = body.get("retry_after_ms")
         retry_after_s = retry_after_ms / 1000 if isinstance(retry_after_ms, int) else 0

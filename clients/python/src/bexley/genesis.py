@@ -64,7 +64,7 @@ class GenesisHeader:
     @classmethod
     def read_file(cls, path: str | Path) -> Self:
         """Reads `genesis.json`. Obtain that file from the operators, not from a gateway."""
-        return decode_json(cls, json.loads(Path(path).read_text()))
+        return decode_json(cls, json.loads(Path(path).read_text("utf-8-sig")))
 
     def compute_chain_id(self) -> bytes:
         return hash_value(HashDomain.GENESIS, self)

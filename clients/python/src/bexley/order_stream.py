@@ -9,7 +9,7 @@ from typing import Any, Self
 
 from websockets.exceptions import WebSocketException
 
-from .actions import SignedRequest
+from .actions import Request, SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import CodecError, GatewayError
 from .gateways import decode_error
@@ -22,14 +22,21 @@ _ID_COUNT = 1 << 32
 class OrderStream:
     """The gateway relays requests in the order of `submit_request`. It is thread-safe."""
 
-    def __init__(self, url: str, timeout_s: float, on_ack: Callable[[RequestAck], None]) -> None:
+    def __init__(
+        self,
+        url: str,
+        timeout_s: float,
+        on_ack: Callable[[Request, RequestAck], None],
+        on_error: Callable[[Request, GatewayError], GatewayError],
+    ) -> None:
+        """`on_error` returns the exception for the request's future."""
         try:
             self._connection = connect_stream(url, timeout_s)
         except (OSError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
-        self._on_ack = on_ack
+        self._on_ack, self._on_error = on_ack, on_error
         self._ids = itertools.count()
-        self._pending: dict[int, Future[RequestAck]] = {}
+        self._pending: dict[int, tuple[Request, Future[RequestAck]]] = {}
         self._is_open = True
         self._lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
@@ -42,7 +49,7 @@ class OrderStream:
             if not self._is_open:
                 raise GatewayError("connection_failed", "the order stream is closed")
             message_id = next(self._ids) % _ID_COUNT
-            self._pending[message_id] = future
+            self._pending[message_id] = (signed.request, future)
         try:
             self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
@@ -65,16 +72,20 @@ class OrderStream:
             self.close()
             while self._pending:
                 message = f"the order stream ended before the answer: {cause}"
-                self._pending.popitem()[1].set_exception(GatewayError("outcome_unknown", message))
+                request, future = self._pending.popitem()[1]
+                failure = GatewayError("connection_failed", message)
+                future.set_exception(self._on_error(request, failure))
 
     def _resolve_future(self, message: dict[str, Any]) -> None:
         if message["type"] == "ack":
             ack = decode_json(RequestAck, message["data"])
-            self._on_ack(ack)
-            self._pending.pop(message["id"]).set_result(ack)
+            request, future = self._pending.pop(message["id"])
+            self._on_ack(request, ack)
+            future.set_result(ack)
         else:
             error = decode_error(message["data"])
-            self._pending.pop(message["id"]).set_exception(error)
+            request, future = self._pending.pop(message["id"])
+            future.set_exception(self._on_error(request, error))
 
     def __enter__(self) -> Self:
         return self

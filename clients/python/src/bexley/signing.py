@@ -46,7 +46,7 @@ class SigningKey:
         mode = Path(path).stat().st_mode & 0o777
         if os.name == "posix" and mode & 0o077:
             raise PermissionError(f"key file {path} has mode {mode:04o}; expected 0600")
-        return cls(bytes.fromhex(Path(path).read_text()))
+        return cls(bytes.fromhex(Path(path).read_text("utf-8-sig")))
 
     @classmethod
     def derive_test_key(cls, account_seed: int, account: int) -> Self:

@@ -1,20 +1,23 @@
 """A WebSocket subscription that resumes from its cursor after a disconnection."""
 
 import json
+import math
 import time
 from dataclasses import dataclass
 from typing import Any, Self
 
-from websockets.exceptions import WebSocketException
+from websockets.exceptions import ConnectionClosed, WebSocketException
+from websockets.frames import CloseCode
 from websockets.sync.client import ClientConnection, connect
 
 from .codec import decode_json
-from .errors import GatewayError
-from .gateways import Gateways, decode_error, get_stream_url
+from .errors import CodecError, GatewayError
+from .gateways import MAX_RESPONSE_BYTES, Gateways, decode_error, get_stream_url
 
 RETRY_INTERVAL_S = 0.1
-TEMPORARY_ERROR_CODES = frozenset({"connection_failed", "rate_limited", "syncing", "unavailable"})
-_MAX_MESSAGE_BYTES = 16 << 20
+TEMPORARY_ERROR_CODES = frozenset(
+    {"connection_failed", "rate_limited", "syncing", "unavailable", "unknown_cursor"}
+)
 _MAX_PING_INTERVAL_S = 20
 _CLOSE_TIMEOUT_S = 1
 
@@ -32,7 +35,7 @@ def connect_stream(url: str, timeout_s: float) -> ClientConnection:
     """A gateway that hangs sends nothing, like a quiet topic, so pings detect it."""
     return connect(
         get_stream_url(url),
-        max_size=_MAX_MESSAGE_BYTES,
+        max_size=MAX_RESPONSE_BYTES,
         compression=None,
         open_timeout=timeout_s,
         ping_interval=min(timeout_s, _MAX_PING_INTERVAL_S),
@@ -53,22 +56,27 @@ class Subscription:
 
     def receive_message(self, timeout_s: float | None = None) -> Message:
         """Raises `TimeoutError` after `timeout_s`, and `GatewayError` if it cannot reconnect."""
+        deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
         while True:
+            connection = self._connection or self._connect(deadline)
+            remaining_s = None if timeout_s is None else max(deadline - time.monotonic(), 0)
             try:
-                return self._read_message(self._connection or self._connect(), timeout_s)
+                return self._read_message(connection, remaining_s)
             except GatewayError as error:
-                was_connected = self._connection is not None
                 self.close()
-                if not was_connected or error.code not in TEMPORARY_ERROR_CODES:
+                if error.code not in TEMPORARY_ERROR_CODES:
                     raise
                 self._gateways.report_failure(self._url)
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"no message within timeout_s={timeout_s}") from error
+            time.sleep(RETRY_INTERVAL_S)
 
     def close(self) -> None:
         if self._connection:
             self._connection.close()
         self._connection = None
 
-    def _connect(self) -> ClientConnection:
+    def _connect(self, receive_deadline: float = math.inf) -> ClientConnection:
         deadline = time.monotonic() + self._timeout_s
         while True:
             try:
@@ -77,6 +85,8 @@ class Subscription:
                 self.close()
                 if error.code not in TEMPORARY_ERROR_CODES or time.monotonic() > deadline:
                     raise
+                if time.monotonic() > receive_deadline:
+                    raise TimeoutError(f"no connection within timeout_s: {error}") from error
             time.sleep(RETRY_INTERVAL_S)
 
     def _subscribe(self, url: str) -> ClientConnection:
@@ -94,6 +104,11 @@ class Subscription:
         try:
             message = decode_json(Message, json.loads(connection.recv(timeout_s)))
         except (ValueError, WebSocketException) as error:
+            close_frame = error.sent if isinstance(error, ConnectionClosed) else None
+            if close_frame and close_frame.code == CloseCode.MESSAGE_TOO_BIG:
+                self.close()
+                detail = f"a message of {self._topic} exceeds {MAX_RESPONSE_BYTES} bytes"
+                raise CodecError(detail) from error
             raise GatewayError("connection_failed", f"{self._url}: {error}") from error
         if message.type == "error":
             raise decode_error(message.data)

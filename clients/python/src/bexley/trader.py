@@ -1,6 +1,5 @@
 """Signs and submits the requests and owner commands of one account."""
 
-import contextlib
 import secrets
 import threading
 from dataclasses import dataclass
@@ -18,7 +17,7 @@ from .actions import (
     TimeInForce,
 )
 from .client import Client
-from .errors import ActionError, BexleyError, GatewayError
+from .errors import ActionError, GatewayError
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
 from .transactions import (
@@ -52,14 +51,14 @@ class Trader:
     def __init__(self, client: Client, account: int, key: SigningKey) -> None:
         self.account = account
         self._client, self._key = client, key
-        self._read_status()
+        client.refresh_log_clock(client.get_status())
         self._pending_commands: dict[OwnerOperation, list[SignedOwnerCommand]] = {}
         self._operation_lock = threading.Lock()
 
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
         """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s."""
         request = Request(
-            book_generation=self._book_generation,
+            book_generation=self._client.get_book_generation(),
             account=self.account,
             public_key=self._key.public_key,
             request_id=secrets.randbits(64),
@@ -71,16 +70,14 @@ class Trader:
 
     def submit_actions(self, actions: list[Action]) -> list[views.ActionResult]:
         """Returns one result per action. A rejected action has the `type` `error`."""
-        try:
-            return self._client.submit_request(self.sign_actions(actions)).results
-        except GatewayError as error:
-            if error.code in ("request_rejected", "outcome_unknown"):
-                self._refresh_status()
-            raise
+        return self._client.submit_request(self.sign_actions(actions)).results
 
     def submit_action(self, action: Action) -> views.ActionResult:
         """Raises `ActionError` if the matchers reject the action."""
-        [result] = self.submit_actions([action])
+        return self._submit_single_action(self.sign_actions([action]))
+
+    def _submit_single_action(self, signed: SignedRequest) -> views.ActionResult:
+        [result] = self._client.submit_request(signed).results
         if result.type == "error":
             raise ActionError(str(result.reason), str(result.message))
         return result
@@ -112,8 +109,8 @@ class Trader:
         return self._submit_order_action(action)
 
     def _submit_order_action(self, action: Place | AmendTotal) -> PlacedOrder:
-        generation = self._book_generation
-        result = self.submit_action(action)
+        signed = self.sign_actions([action])
+        generation, result = signed.request.book_generation, self._submit_single_action(signed)
         first_sequence = result.first_fill_sequence or 0
         sequences = range(first_sequence, first_sequence + (result.fill_count or 0))
         fill_ids = [FillId(generation, action.market, sequence) for sequence in sequences]
@@ -178,11 +175,12 @@ class Trader:
     ) -> SignedOwnerCommand:
         """Replaces an expired attempt. All have one nonce, so at most one of them executes."""
         newest = attempts[-1].command
-        if newest.has_expired() or len(attempts) > 1:
+        is_expired = newest.has_expired(self._client.get_settlement_time())
+        if is_expired or len(attempts) > 1:
             for signed in attempts:
                 if self._client.find_transaction(compute_transaction_digest(signed)):
                     return signed
-        if newest.has_expired():
+        if is_expired:
             attempts.append(self._sign_command(newest.nonce, self._add_expiry(operation)))
         return attempts[-1]
 
@@ -195,7 +193,11 @@ class Trader:
         """
         if nonce is not None:
             return self._sign_command(nonce, operation)
-        account = self._client.get_account(self.account)
+        account = self._client.get_ledger_account(self.account)
+        if account.owner_key != self._key.public_key:
+            # The gateway may lack the block that made this key the owner key.
+            self._client.wait_for_next_block()
+            account = self._client.get_ledger_account(self.account)
         if account.owner_key != self._key.public_key:
             message = f"the key is not the owner key of account {self.account}"
             raise GatewayError("transaction_failed", message, "unauthorized")
@@ -205,8 +207,9 @@ class Trader:
     def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
         if self._client.get_rules_version() < FIRST_RULES_VERSION_WITH_EXPIRY:
             return operation
-        self._read_status()
-        return ExpiringOperation(self._client.get_log_time() + _COMMAND_LIFETIME_US, operation)
+        self._client.refresh_log_clock(self._client.get_status())
+        expires_at = self._client.get_settlement_time() + _COMMAND_LIFETIME_US
+        return ExpiringOperation(expires_at, operation)
 
     def _sign_command(
         self, nonce: int, operation: OwnerOperation | ExpiringOperation
@@ -216,13 +219,3 @@ class Trader:
             SigningDomain.OWNER_COMMAND, self._client.chain_id, command
         )
         return SignedOwnerCommand(command, self._key.public_key, signature)
-
-    def _refresh_status(self) -> None:
-        """Follows the books and the log's time. A failure must not hide the error being handled."""
-        with contextlib.suppress(BexleyError):
-            self._read_status()
-
-    def _read_status(self) -> None:
-        status = self._client.get_status()
-        self._book_generation = status.book_generation
-        self._client.refresh_log_clock(status)

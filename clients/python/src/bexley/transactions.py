@@ -113,9 +113,8 @@ class OwnerCommand:
     nonce: U64
     operation: OwnerOperation | ExpiringOperation
 
-    def has_expired(self) -> bool:
-        operation = self.operation
-        return isinstance(operation, ExpiringOperation) and operation.expires_at < UnixTime.now()
+    def has_expired(self, now: UnixTime) -> bool:
+        return isinstance(self.operation, ExpiringOperation) and self.operation.expires_at < now
 
 
 @dataclass(frozen=True)

@@ -18,6 +18,9 @@ class Status:
     server_time_us: UnixTime64
     log_time_us: UnixTime64
     ledger_clock_us: LedgerTime64
+    settlement_time_us: UnixTime64
+    is_log_stale: bool
+    is_settlement_stale: bool
 
 
 @dataclass(frozen=True)
@@ -115,10 +118,11 @@ class OrderList:
 
 @dataclass(frozen=True)
 class OrderLookup:
-    """`time_us` is the log time of the answer."""
+    """`time_us` is the log time of the answer, and `sequence` its log height."""
 
     order: Order | None
     time_us: UnixTime64
+    sequence: int
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,46 @@
+"""The requests that got no ack. A later refusal or an empty lookup does not decide them."""
+
+import threading
+from collections import OrderedDict
+
+from .actions import Place, Request
+
+_MAX_ENTRY_COUNT = 1 << 16
+
+
+def _list_keys(request: Request) -> list[tuple[str, int, int]]:
+    order_ids = [it.client_order_id for it in request.actions if isinstance(it, Place)]
+    order_keys = [("order", request.account, order_id) for order_id in order_ids]
+    return [("request", request.account, request.request_id), *order_keys]
+
+
+class UnresolvedRequests:
+    """Keeps the newest entries. It is thread-safe."""
+
+    def __init__(self) -> None:
+        self._requests: OrderedDict[tuple[str, int, int], Request] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def __contains__(self, request: Request) -> bool:
+        return ("request", request.account, request.request_id) in self._requests
+
+    def add_request(self, request: Request) -> None:
+        with self._lock:
+            for key in _list_keys(request):
+                self._requests[key] = request
+                self._requests.move_to_end(key)
+            while len(self._requests) > _MAX_ENTRY_COUNT:
+                self._requests.popitem(last=False)
+
+    def remove_request(self, request: Request) -> None:
+        """Also removes an earlier request's entries for the same orders."""
+        with self._lock:
+            for key in _list_keys(request) if self._requests else []:
+                self._requests.pop(key, None)
+
+    def find_by_order(self, account: int, client_order_id: int) -> Request | None:
+        return self._requests.get(("order", account, client_order_id))
+
+    def remove_order(self, account: int, client_order_id: int) -> None:
+        with self._lock:
+            self._requests.pop(("order", account, client_order_id), None)

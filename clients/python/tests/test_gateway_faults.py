@@ -1,0 +1,224 @@
+"""Gateways that are stale, silent or behind, and proxies that answer for them."""
+
+import contextlib
+import itertools
+import json
+from dataclasses import replace
+
+import pytest
+from cluster_support import TIMEOUT_S
+from mock_gateway import ACK, create_error, run_mock_gateway, run_mock_stream
+from websockets.exceptions import ConnectionClosed
+
+import bexley
+from bexley import Client, GatewayError, RequestOutcomeUnknownError, SigningKey, Trader
+
+KEY = SigningKey(bytes(32))
+PLACE = bexley.Place(9, 0, bexley.Side.BUY, bexley.Gtc(), bexley.SelfTradeMode.CANCEL_MAKER, 1, 1)
+WITHDRAWAL = bexley.Withdraw(0, 100, "bank")
+STALE_STATUS = {"is_ready": False, "is_log_stale": True, "is_settlement_stale": True}
+
+
+@pytest.fixture
+def genesis(vector_genesis):
+    return replace(vector_genesis, timestamp=0)
+
+
+@pytest.fixture
+def gateway(genesis):
+    with run_mock_gateway(genesis) as gateway:
+        gateway.routes["/rules"] = {"rules_version": 2}
+        yield gateway
+
+
+@pytest.fixture
+def second_gateway(genesis):
+    with run_mock_gateway(genesis) as gateway:
+        yield gateway
+
+
+@pytest.fixture
+def client(gateway, genesis):
+    return Client(gateway.url, genesis, TIMEOUT_S)
+
+
+@pytest.fixture
+def trader(client):
+    return Trader(client, 0, KEY)
+
+
+def create_account(owner_key):
+    return {
+        "account": 0,
+        "owner_key": owner_key.hex(),
+        "next_nonce": "3",
+        "lock_deadline_us": "0",
+        "balances": [],
+    }
+
+
+def lose_ack(gateway, client, signed):
+    gateway.set_answers("/requests", create_error("internal"), create_error("request_rejected"))
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.submit_request(signed)
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        {"code": 504, "message": "Gateway Timeout"},
+        {"code": "GATEWAY_TIMEOUT", "reason": None, "message": "Gateway Timeout"},
+        {"code": "unavailable", "message": "upstream closed"},
+        {"status": "ok"},
+    ],
+)
+def test_answer_of_a_proxy_leaves_the_outcome_unknown(gateway, trader, answer):
+    gateway.set_answers("/requests", answer, create_error("request_rejected"))
+    with pytest.raises(RequestOutcomeUnknownError) as failure:
+        trader.submit_action(PLACE)
+    assert failure.value.client_order_ids == [9]
+
+
+def test_refusal_of_a_repetition_is_not_the_outcome(gateway, client, trader):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.submit_request(signed)
+    with pytest.raises(GatewayError) as failure:
+        trader.submit_action(PLACE)
+    assert failure.value.code == "request_rejected"
+
+
+def test_silent_connection_to_the_only_gateway_is_followed_by_a_resend(gateway, trader):
+    gateway.set_answers("/requests", None, ACK)
+    assert trader.submit_action(bexley.CancelAll()).type == "cancelled"
+    first, *_, last = gateway.list_calls("/requests")
+    assert first == last
+
+
+def test_request_leaves_a_gateway_with_a_stale_log(gateway, second_gateway, genesis):
+    trader = Trader(Client([gateway.url, second_gateway.url], genesis), 0, KEY)
+    gateway.routes["/requests"] = create_error("outcome_unknown")
+    assert trader.submit_action(bexley.CancelAll()).type == "cancelled"
+
+
+def test_missing_order_is_reported_only_after_the_expiry(gateway, client, trader):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    times = [signed.request.expires_at + offset_us for offset_us in (-5, 0, 1)]
+    gateway.set_answers("/accounts/0/orders/9", *({"sequence": 5, "time_us": it} for it in times))
+    assert client.get_order(0, 9).time_us == times[-1]
+
+
+@pytest.mark.parametrize(("sequence", "delay_us"), [(1 << 40, 1), (5, bexley.DAY_US)])
+def test_forgotten_order_is_not_reported_as_missing(gateway, client, trader, sequence, delay_us):
+    lose_ack(gateway, client, signed := trader.sign_actions([PLACE]))
+    lookup = {"sequence": sequence, "time_us": signed.request.expires_at + delay_us}
+    gateway.routes["/accounts/0/orders/9"] = lookup
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.get_order(0, 9)
+
+
+def test_owner_command_waits_for_no_ack(gateway, trader):
+    trader.submit_action(bexley.CancelAll())
+    gateway.routes["/accounts/0"] = create_account(KEY.public_key)
+    assert trader.sign_operation(WITHDRAWAL).command.nonce == 3
+    assert "min_log_height" not in gateway.list_calls("/accounts/0")[0]
+
+
+def test_lagging_gateway_does_not_refuse_the_new_owner_key(gateway, trader):
+    gateway.set_answers("/accounts/0", create_account(bytes(32)), create_account(KEY.public_key))
+    assert trader.sign_operation(WITHDRAWAL).command.nonce == 3
+
+
+def test_used_sequence_is_no_reason_without_a_negative_lookup(gateway, client, trader):
+    signed = trader.sign_operation(WITHDRAWAL, nonce=0)
+    [digest] = bexley.transactions.list_lookup_digests(signed)
+    gateway.routes["/transactions"] = create_error("transaction_failed", "sequence_used")
+    gateway.routes[f"/transactions/{digest.hex()}"] = create_error("internal")
+    with pytest.raises(bexley.TransactionOutcomeUnknownError) as failure:
+        client.submit_transaction(signed)
+    assert failure.value.reason is None
+
+
+@pytest.mark.parametrize("is_log_stale", [False, True])
+def test_ledger_time_is_that_of_a_current_gateway(gateway, second_gateway, genesis, is_log_stale):
+    client = Client([gateway.url, second_gateway.url], genesis)
+    gateway.status = STALE_STATUS | {"ledger_clock_us": "1"}
+    second_gateway.status = {"is_ready": not is_log_stale, "is_log_stale": is_log_stale}
+    assert client.get_ledger_time() == 1000
+
+
+@pytest.mark.parametrize("status", [STALE_STATUS, {"is_ready": False, "height": "9000"}])
+def test_old_ledger_time_is_refused(gateway, genesis, status):
+    client, gateway.status = Client(gateway.url, genesis, timeout_s=2), status
+    with pytest.raises(GatewayError, match="no gateway has a current ledger"):
+        client.get_ledger_time()
+
+
+def test_order_stream_failure_refreshes_the_generation(gateway, client, trader, monkeypatch):
+    def refuse_requests(connection):
+        for text in connection:
+            answer = {"id": json.loads(text)["id"], "data": create_error("outcome_unknown")}
+            connection.send(json.dumps({"type": "error", **answer}))
+
+    gateway.status = {"book_generation": 1}
+    with run_mock_stream(monkeypatch, refuse_requests), client.open_order_stream() as stream:
+        error = stream.submit_request(trader.sign_actions([PLACE])).exception(TIMEOUT_S)
+    assert trader.sign_actions([PLACE]).request.book_generation == 1
+    assert error.client_order_ids == [9]
+
+
+def create_stream_handler(get_messages):
+    def send_messages(connection):
+        with contextlib.suppress(ConnectionClosed):
+            connection.recv()
+            for message_type, data in get_messages():
+                connection.send(json.dumps({"type": message_type, "data": data}))
+
+    return send_messages
+
+
+def test_subscription_waits_for_a_gateway_that_lacks_its_cursor(client, monkeypatch):
+    answers = [[("error", create_error("unknown_cursor"))], [("subscribed", None), ("fill", 1)]]
+    with (
+        run_mock_stream(monkeypatch, create_stream_handler(lambda: answers.pop(0))),
+        client.subscribe("fills:0", after="0-0-1") as subscription,
+    ):
+        assert subscription.receive_message(TIMEOUT_S).type == "fill"
+
+
+def test_large_snapshot_arrives_or_is_refused(client, monkeypatch):
+    handler = create_stream_handler(lambda: [("subscribed", None), ("snapshot", "x" * (17 << 20))])
+    with run_mock_stream(monkeypatch, handler):
+        with client.subscribe("orders:0") as subscription:
+            assert subscription.receive_message(TIMEOUT_S).type == "snapshot"
+        monkeypatch.setattr("bexley.stream.MAX_RESPONSE_BYTES", 1 << 20)
+        with client.subscribe("orders:0") as subscription, pytest.raises(bexley.CodecError):
+            subscription.receive_message(TIMEOUT_S)
+
+
+def test_reconnections_count_toward_the_timeout(client, monkeypatch):
+    counter = itertools.count()
+
+    def get_messages():
+        return [("subscribed", None)] + [("snapshot", 1)] * (next(counter) > 100)
+
+    with (
+        run_mock_stream(monkeypatch, create_stream_handler(get_messages)),
+        client.subscribe("orders:0") as subscription,
+        pytest.raises(TimeoutError),
+    ):
+        subscription.receive_message(timeout_s=0.5)
+
+
+def test_large_answer_is_read_whole(gateway, client):
+    gateway.routes["/large"] = ["x" * (33 << 20)]
+    assert client.get_json("/large") == gateway.routes["/large"]
+
+
+def test_files_may_start_with_a_byte_order_mark(tmp_path, vectors, vector_genesis):
+    key_path, genesis_path = tmp_path / "owner.key", tmp_path / "genesis.json"
+    KEY.write_file(key_path)
+    key_path.write_text(key_path.read_text(), "utf-8-sig")
+    genesis_path.write_text(json.dumps(vectors["genesis"]["value"]), "utf-8-sig")
+    assert SigningKey.read_file(key_path).public_key == KEY.public_key
+    assert bexley.GenesisHeader.read_file(genesis_path) == vector_genesis
