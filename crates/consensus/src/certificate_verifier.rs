@@ -44,6 +44,8 @@ pub(crate) struct CertificateVerifier {
     queue: CertificateQueue,
     checks: Vec<DelegatedCheck>,
     postponed: Option<PostponedCheck>,
+    /// The highest finalization that found no capacity, with its sender.
+    waiting: Option<(MemberIndex, VoteCertificate)>,
 }
 
 impl CertificateVerifier {
@@ -53,6 +55,7 @@ impl CertificateVerifier {
             queue: CertificateQueue::default(),
             checks: Vec::new(),
             postponed: None,
+            waiting: None,
         }
     }
 
@@ -140,7 +143,10 @@ impl CertificateVerifier {
         is_valid: bool,
     ) -> Option<VoteCertificate> {
         let index = self.checks.iter().position(|check| check.certificate == certificate)?;
-        let sender = self.checks.swap_remove(index).sender;
+        let DelegatedCheck { sender, is_urgent, .. } = self.checks.swap_remove(index);
+        if let Some((sender, certificate)) = self.waiting.take_if(|_| !is_urgent) {
+            self.queue.push(sender, certificate);
+        }
         if !is_valid {
             self.record_failure(context, sender);
         }
@@ -163,13 +169,16 @@ impl CertificateVerifier {
         let last_deferred_view = View(chain.get_finalized_view().0 + MAX_DEFERRED_VIEW_COUNT);
         let is_urgent = !matches!(certificate.vote, Vote::Finalize(_))
             || certificate.vote.get_view() > chain.get_tip_view().min(last_deferred_view);
-        // A finalization that finds no capacity is dropped: the next one, or catch-up, covers it.
-        if self.has_check_capacity(is_urgent)
-            && self.checks.iter().all(|check| check.certificate != certificate)
-        {
+        if self.checks.iter().any(|check| check.certificate == certificate) {
+            return;
+        }
+        let view = certificate.vote.get_view();
+        if self.has_check_capacity(is_urgent) {
             let request = Output::VerifyCertificate { certificate: certificate.clone(), is_urgent };
             context.outputs.push(request);
             self.checks.push(DelegatedCheck { sender, certificate, is_urgent });
+        } else if self.waiting.as_ref().is_none_or(|(_, other)| other.vote.get_view() < view) {
+            self.waiting = Some((sender, certificate));
         }
     }
 

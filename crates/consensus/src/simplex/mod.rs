@@ -59,6 +59,8 @@ pub(crate) struct Simplex {
     view_window: u64,
     view_state: ViewState,
     timeouts: Timeouts,
+    /// The last two views that ended with their notarization, and when. The newest is last.
+    notarization_times: [(View, MonotonicTime); 2],
     next_proposal_at: MonotonicTime,
     events: VecDeque<Event>,
 }
@@ -76,6 +78,7 @@ impl Simplex {
             view_window: view_window as u64,
             view_state: ViewState::new(context.now, 0),
             timeouts: Timeouts::new(&context.config),
+            notarization_times: Default::default(),
             next_proposal_at: context.now,
             events: VecDeque::new(),
         };
@@ -196,10 +199,12 @@ impl Simplex {
         let ends_current_view = certificate.vote.get_view() == previous_view;
         if ends_current_view {
             self.adapt_timeouts(context, &certificate.vote);
-        } else if matches!(certificate.vote, Vote::Finalize(block) if block.view.next() == previous_view)
+        } else if let Vote::Finalize(block) = certificate.vote
+            && let Some((_, at)) = self.notarization_times.iter().find(|it| it.0 == block.view)
+            && (context.grid.is_mesh() || block.view.next() == previous_view)
         {
-            let round_us = context.now.get_us_since(self.view_state.entered_at);
-            self.timeouts.record_finalize_round(round_us);
+            // In a mesh, a distant member's finalize vote arrives with its next vote, in either order.
+            self.timeouts.record_finalize_round(context.now.get_us_since(*at));
         }
         self.insert_certificate(context, certificate);
         self.resolve_tip_header(context);
@@ -233,6 +238,7 @@ impl Simplex {
             Vote::Nullify(_) if has_timed_out && !is_shortened => self.timeouts.record_timeout(),
             Vote::Nullify(_) => {}
             Vote::Notarize(block) | Vote::Finalize(block) => {
+                self.notarization_times = [self.notarization_times[1], (block.view, context.now)];
                 let due_at = self.view_state.proposal_due_at;
                 if let Some(stored) = self.proposals.find_proposal(&block.digest) {
                     let started_at = stored.received_at.clamp(entered_at, due_at);

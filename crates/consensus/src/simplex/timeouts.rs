@@ -46,6 +46,8 @@ pub(crate) struct Timeouts {
     max_sample_us: u64,
     samples_before_term_us: [u64; SAMPLE_COUNT],
     backoff_level: u32,
+    /// The last round, until a later measurement shows that it was not short by chance.
+    unconfirmed_round_us: Option<u64>,
     /// Since the last round.
     absent_leader_count: u32,
 }
@@ -65,6 +67,7 @@ impl Timeouts {
             max_sample_us: MAX_TIMEOUT_US / 4,
             samples_before_term_us: [round_us; SAMPLE_COUNT],
             backoff_level: 0,
+            unconfirmed_round_us: None,
             absent_leader_count: 0,
         }
     }
@@ -80,12 +83,8 @@ impl Timeouts {
         self.samples_us.rotate_left(1);
         self.samples_us[SAMPLE_COUNT - 1] = round_us.min(self.max_sample_us);
         self.update_round_estimates();
-        let required_us = ROUNDS_PER_TIMEOUT.saturating_mul(round_us);
-        let mut lower_levels = 0..self.backoff_level;
-        if let Some(level) = lower_levels
-            .find(|level| apply_backoff(self.get_base_timeout_us(), *level, 2) >= required_us)
-        {
-            self.backoff_level = level;
+        if let Some(previous_us) = self.unconfirmed_round_us.replace(round_us) {
+            self.reduce_backoff(previous_us.max(round_us));
         }
         // Samples that this term has replaced do not return if it ends in a timeout.
         let limit_us = self.compute_estimate_limit_us();
@@ -99,6 +98,18 @@ impl Timeouts {
         let sample_us = &mut self.samples_us[SAMPLE_COUNT - 1];
         *sample_us = round_us.min(self.max_sample_us).max(*sample_us);
         self.update_round_estimates();
+        if let Some(previous_us) = self.unconfirmed_round_us.take() {
+            self.reduce_backoff(previous_us.max(round_us));
+        }
+    }
+
+    /// Undoes the backoff that a round of `round_us` does not need.
+    fn reduce_backoff(&mut self, round_us: u64) {
+        let (base_us, required_us) =
+            (self.get_base_timeout_us(), ROUNDS_PER_TIMEOUT.saturating_mul(round_us));
+        self.backoff_level = (0..self.backoff_level)
+            .find(|level| apply_backoff(base_us, *level, 2) >= required_us)
+            .unwrap_or(self.backoff_level);
     }
 
     fn compute_estimate_limit_us(&self) -> u64 {
@@ -115,6 +126,7 @@ impl Timeouts {
     }
 
     pub fn record_timeout(&mut self) {
+        self.unconfirmed_round_us = None;
         self.samples_us = self.samples_before_term_us;
         self.update_round_estimates();
         self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);

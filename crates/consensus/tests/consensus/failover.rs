@@ -1,6 +1,6 @@
 //! The time that dead leaders and relays cost, on simulated time with the delays of shared cores.
 
-use bexley_types::{MILLISECOND_US, Tier};
+use bexley_types::{MILLISECOND_US, SECOND_US, Tier};
 
 use crate::harness::Cluster;
 
@@ -127,5 +127,30 @@ fn saturation_loses_no_view_and_causes_few_dials() {
         println!("seed {seed}: {term_count} terms, {dial_count} dials, {message_count} messages");
         assert!(dial_count < 170);
         assert_eq!(cluster.count_lost_views(height), 0);
+    }
+}
+
+/// Members 0 and 3 are near each other, and every quorum needs the distant member 1.
+#[test]
+fn timeouts_adapt_to_one_distant_member_whose_vote_is_needed() {
+    for tier in [Tier::OrderLog, Tier::Settlement] {
+        for delay_us in [120, 200, 500, 700].map(|delay_ms| delay_ms * MILLISECOND_US) {
+            for seed in 0..6 {
+                let mut cluster = Cluster::create_running(tier, 4, seed);
+                cluster.is_idle = seed % 2 == 0;
+                cluster.latency_us = 100..8_000;
+                cluster.kill_node(2);
+                cluster.region_delays_us = [0, delay_us, delay_us];
+                cluster.run_for_us(60 * SECOND_US);
+                let height = cluster.get_height();
+                cluster.run_for_us(120 * SECOND_US);
+                cluster.wait_for_blocks(1);
+                assert_eq!(
+                    cluster.count_lost_views(height),
+                    0,
+                    "{tier:?}, {delay_us} us, seed {seed}"
+                );
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use bexley_consensus::{Message, SignedVote};
 use bexley_crypto::NativeCrypto;
-use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, Vote, compute_fault_limit};
+use bexley_types::{MILLISECOND_US, MemberIndex, SECOND_US, Tier, View, Vote, compute_fault_limit};
 
 use crate::harness::Cluster;
 
@@ -354,4 +354,17 @@ fn a_final_header_predicts_the_proposers_of_the_next_two_blocks() {
         term_count += usize::from(grandchild.proposer != leader);
     }
     assert!(term_count > 1);
+}
+
+#[test]
+fn a_finalization_that_arrives_during_the_check_of_another_needs_no_further_block() {
+    let mut cluster = Cluster::create_running(Tier::Settlement, 36, 1);
+    let view = cluster.checker.chain.last().unwrap().0.view;
+    cluster.wait_for_blocks(1);
+    (cluster.deferred_check_us, cluster.last_proposal_view) =
+        (40 * MILLISECOND_US, View(view.0 + 3));
+    cluster.run_for_us(200 * MILLISECOND_US);
+    let height = cluster.get_height();
+    assert_eq!(cluster.checker.chain[height - 1].0.view, cluster.last_proposal_view);
+    assert!(cluster.nodes.iter().all(|node| node.disk.committed_height == height));
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bexley_consensus::{Consensus, Grid, Input, Message};
 use bexley_crypto::{FakeCrypto, SharedCrypto};
-use bexley_types::{MemberIndex, SECOND_US, Tier};
+use bexley_types::{MemberIndex, SECOND_US, Tier, View};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -48,6 +48,10 @@ pub struct Cluster {
     /// Tells each node that a record is durable as soon as it is appended.
     pub reports_sync_early: bool,
     pub build_delay_us: u64,
+    /// The duration of a certificate check that is not urgent.
+    pub deferred_check_us: u64,
+    /// No leader builds a block in a later view.
+    pub last_proposal_view: View,
     pub verification_delay_us: Range<u64>,
     /// The nodes whose verifications never end.
     pub stalled_verifiers: Vec<usize>,
@@ -91,6 +95,8 @@ impl Cluster {
             restart_survivor_count: None,
             reports_sync_early: false,
             build_delay_us: 200,
+            deferred_check_us: 1_600,
+            last_proposal_view: View(u64::MAX),
             verification_delay_us: 100..101,
             stalled_verifiers: Vec::new(),
             is_idle: false,

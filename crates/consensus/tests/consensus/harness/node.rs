@@ -197,6 +197,7 @@ impl Cluster {
                     Input::RecordsSynced { record_count },
                 );
             }
+            Output::BuildBlock { view, .. } if view > self.last_proposal_view => {}
             Output::BuildBlock { view, parent, mut consensus_data, max_wait_us } => {
                 if let Some(mask) = self.forced_absent_mask {
                     *consensus_data.last_chunk_mut().unwrap() = mask.to_le_bytes();
@@ -219,11 +220,11 @@ impl Cluster {
                     Input::BlockVerified { block: block.get_reference(), is_valid },
                 );
             }
-            Output::VerifyCertificate { certificate, .. } => {
+            Output::VerifyCertificate { certificate, is_urgent } => {
                 let is_valid = self.keys.committee.verify_vote_certificate(&certificate).is_ok();
                 self.schedule_input(
                     index,
-                    1_600,
+                    if is_urgent { 1_600 } else { self.deferred_check_us },
                     Input::CertificateVerified { certificate, is_valid },
                 );
             }
