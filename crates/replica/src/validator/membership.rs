@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bexley_consensus::Grid;
 use bexley_crypto::{Committee, verify_new_validators};
 use bexley_types::{
-    Epoch, MILLISECOND_US, MonotonicTime, NodeKey, ReadinessReport, Transaction, ValidatorSchedule,
+    Epoch, MILLISECOND_US, MonotonicTime, NodeKey, ReadinessReport, Tier, Transaction,
+    ValidatorSchedule,
 };
 use rand::Rng;
 
@@ -21,6 +22,7 @@ use crate::{
 /// The operator may create a key after governance has scheduled the set.
 const KEY_RETRY_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 const MAX_REMOVED_HOLDER_COUNT: usize = 8;
+const DURABILITY_POLL_US: u64 = 2 * MILLISECOND_US;
 const MIN_REPORT_INTERVAL_US: u64 = 500 * MILLISECOND_US;
 /// Spreads the reports of a large set over several blocks.
 const REPORT_INTERVAL_US_PER_MEMBER: u64 = 4 * MILLISECOND_US;
@@ -52,6 +54,8 @@ pub(super) struct Membership {
     candidacy: Option<Candidacy>,
     next_key_retry_at: MonotonicTime,
     next_missing_key_log_at: MonotonicTime,
+    /// The last epoch at whose start this process requested a sync of the blocks.
+    synced_epoch: Epoch,
     pub vote_log_proof: VoteLogProof,
 }
 
@@ -111,6 +115,9 @@ impl Membership {
             }
             return;
         };
+        if !self.sync_previous_epoch(context, chain, epoch) {
+            return;
+        }
         let is_log_older = self.vote_log_proof.verify_newest_epoch(ledger);
         self.vote_log_proof.start_query(context, &key);
         let reported = view.finalized.get_validators().find_vote_log_nonce(epoch, &node_key);
@@ -119,11 +126,26 @@ impl Membership {
         let is_first_start = self.process_nonce.take_if(|it| Some(it.nonce) == reported).is_some();
         let grid = Grid::new(committee);
         self.row = grid.get_row(member).iter().map(|peer| committee.get_node_key(*peer)).collect();
-        if epoch > Epoch(0) {
-            // The previous validators may soon be gone, with their copies of their last block.
+        chain.start_voting(context, ledger, committee, key, is_first_start);
+    }
+
+    /// The previous validators may soon be gone, with their copies of their last block. Returns
+    /// whether that block is durable, or `epoch` has already finalized another.
+    fn sync_previous_epoch(
+        &mut self,
+        context: &mut Context<'_>,
+        chain: &SettlementChain,
+        epoch: Epoch,
+    ) -> bool {
+        if std::mem::replace(&mut self.synced_epoch, epoch) != epoch {
             context.outputs.push(Output::SyncBlocks);
         }
-        chain.start_voting(context, ledger, committee, key, is_first_start);
+        let is_durable = chain.get_committed().get_header().epoch == epoch
+            || context.environment.store.get_durable_end(Tier::Settlement) > chain.get_height();
+        if !is_durable {
+            context.schedule_poll(context.now.add_us(DURABILITY_POLL_US));
+        }
+        is_durable
     }
 
     /// In a mesh, other members may still wait for a finalize vote that this node will not send.

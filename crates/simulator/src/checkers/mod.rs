@@ -244,6 +244,14 @@ impl Checkers {
         };
         let is_recovered =
             self.votes.check_message(sender, &self.committees[&(tier, epoch)], message)?;
+        let tip = self.chains.get_tip(tier);
+        require!(
+            !(is_recovered && tier == Tier::Settlement && tip.ends_epoch() && tip.epoch < epoch)
+                || sender.disk.lock_contents().has_durable_state(tier, tip.height),
+            DurableVotes,
+            "node {} votes in epoch {epoch} before the previous one's last block is durable",
+            sender.node
+        );
         Ok(is_recovered.then_some(epoch))
     }
 

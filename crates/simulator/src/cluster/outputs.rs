@@ -94,6 +94,7 @@ impl Simulation {
         let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
         if let Some(epoch) = self.checkers.check_message(&sender, &message)? {
             machine.unrecovered_epochs.remove(&epoch);
+            self.recover_later_epochs(node, epoch);
         }
         self.serve_forged_parent(node, &message);
         if self.apply_message_faults(node, &message) {

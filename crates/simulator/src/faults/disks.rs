@@ -6,7 +6,7 @@
 use bexley_types::{BlockHeight, Epoch, Store, Tier, compute_fault_limit};
 
 use super::Fault;
-use crate::{cluster::NodeId, simulation::Simulation};
+use crate::{checkers::RecordSummary, cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
     /// Damages a block of the second archive without stopping it, if the first one holds the block.
@@ -37,6 +37,20 @@ impl Simulation {
                 .all(|(epoch, members)| has_spare_fault(*epoch, members))
             && (self.operator.iter_proposed_sets())
                 .all(|(epoch, members)| epoch < last_epoch || has_spare_fault(epoch, members))
+    }
+
+    /// `node` has voted above its lost votes in `epoch`. Once it has proven its new log, it stops
+    /// counting against `f` in later validator epochs, so that another member can fail in them.
+    pub fn recover_later_epochs(&mut self, node: NodeId, epoch: Epoch) {
+        let machine = &mut self.nodes[node];
+        let is_proof = |record: &RecordSummary| matches!(record, RecordSummary::LogPrecedesEnd(proven) if *proven <= epoch);
+        if machine.get_tier() == Tier::Settlement
+            && machine.unrecovered_epochs.last().is_some_and(|last| *last > epoch)
+            && machine.disk.lock_contents().iter_durable_records().any(is_proof)
+        {
+            machine.unrecovered_epochs.retain(|it| *it < epoch);
+            self.coverage.record_path("validators.later_epochs_recovered");
+        }
     }
 
     pub fn is_faulty(&self, node: NodeId, epoch: Epoch) -> bool {
