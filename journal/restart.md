@@ -23,6 +23,5 @@ f to R − f − 1, so a node must not apply it unless an operator has counted t
 ## Limits
 
 - A quorum of keys must remain. Lost keys need the second option.
-- The rule is tested in the exhaustive model, the consensus harness and with real processes, but not in the simulator.
-- A node that starts empty passes through old epochs. Until it learns the handovers, R stolen keys of a retired set could make
-  it vote in that set's epoch, where it otherwise takes a quorum of them.
+- The rule is tested in the exhaustive model, the consensus harness, one scripted simulation and with real processes.
+- It applies only to the epoch that the operator names ([restart-in-a-retired-epoch.md](restart-in-a-retired-epoch.md)).

@@ -8,6 +8,7 @@ use bexley_node::{
     NodeConfig, NodeOptions, NodeRole, init_logging, restore_time_slice, shorten_time_slice,
     start_node,
 };
+use bexley_types::Epoch;
 use clap::Args;
 
 use crate::initial_data::install_initial_data;
@@ -24,6 +25,9 @@ pub struct NodeCommand {
     /// COUNT validators with intact disks agree. At least f + 1 are always required
     #[arg(long, value_name = "COUNT")]
     restart_with_survivors: Option<usize>,
+    /// The validator epoch in which the chain has stalled: a survivor's `bexley_validator_epoch` metric
+    #[arg(long, value_name = "EPOCH", default_value_t = 0, requires = "restart_with_survivors")]
+    restart_epoch: u64,
 }
 
 impl NodeCommand {
@@ -37,6 +41,7 @@ impl NodeCommand {
         }
         let mut config = NodeConfig::load(&self.config)?;
         config.restart_survivor_count = self.restart_with_survivors;
+        config.restart_epoch = Epoch(self.restart_epoch);
         ensure!(
             config.role == NodeRole::Validator || self.restart_with_survivors.is_none(),
             "--restart-with-survivors is for validators; for matchers, close the epoch"

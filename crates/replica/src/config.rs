@@ -72,6 +72,9 @@ pub struct ChainConfig {
     pub scrub_interval_us: u64,
     /// See `ConsensusConfig`. It is an argument of one start, so no file holds it.
     pub restart_survivor_count: Option<usize>,
+    /// The only epoch to which `restart_survivor_count` applies. A node with an empty disk passes
+    /// through old epochs, whose keys may have been stolen.
+    pub restart_epoch: Epoch,
 }
 
 impl ChainConfig {
@@ -89,6 +92,7 @@ impl ChainConfig {
             required_archive_count: 3,
             scrub_interval_us: 3_600_000 * MILLISECOND_US,
             restart_survivor_count: None,
+            restart_epoch: Epoch(0),
         }
     }
 

@@ -12,7 +12,7 @@ use std::{
 
 use bexley_history::HistorySettings;
 use bexley_replica::{OwnAddress, ReplicaConfig, Role};
-use bexley_types::MAX_ADDRESS_BYTES;
+use bexley_types::{Epoch, MAX_ADDRESS_BYTES};
 pub use chain::{ChainSettings, PeerEndpoint};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,9 @@ pub struct NodeConfig {
     /// An argument of one start, so the file cannot hold it.
     #[serde(skip)]
     pub restart_survivor_count: Option<usize>,
+    /// The validator epoch to which `restart_survivor_count` applies.
+    #[serde(skip)]
+    pub restart_epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +218,7 @@ impl NodeConfig {
             history: HistorySettings::default(),
             gateway: None,
             restart_survivor_count: None,
+            restart_epoch: Epoch(0),
         }
     }
 
@@ -308,6 +312,7 @@ impl NodeConfig {
         self.settlement.apply_to(&mut config.settlement);
         self.order_log.apply_to(&mut config.order_log);
         config.settlement.restart_survivor_count = self.restart_survivor_count;
+        config.settlement.restart_epoch = self.restart_epoch;
         config.followers = self.followers.iter().map(Into::into).collect();
         let ports = [
             (&self.public_peer_address, self.peer_listen_address),

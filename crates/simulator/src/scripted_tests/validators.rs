@@ -2,8 +2,8 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, GovernanceOperation, NodeKey, RulesVersion, SECOND_US, SnapshotId, Store, Tier,
-    ValidatorChange,
+    BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US, SnapshotId, Store,
+    Tier, ValidatorChange,
 };
 
 use super::{ARCHIVE, FIRST_SET, run_script};
@@ -233,5 +233,30 @@ fn a_retired_archive_starts_without_its_key() {
         simulation.replace_members(&[0]);
         simulation.nodes[0].keys.lock_signers().clear();
         simulation.deploy_node(0);
+    });
+}
+
+#[test]
+fn a_restart_applies_only_to_the_epoch_that_it_names() {
+    run_script(false, |simulation| {
+        simulation.activate_newest_rules();
+        let members = simulation.replace_validators();
+        simulation.advance_time(2 * SECOND_US);
+        let lost = &members[..2];
+        lost.iter().for_each(|node| simulation.retire_node(*node));
+        simulation.advance_time(2 * SECOND_US);
+        for node in lost {
+            simulation.nodes[*node].disk.lock_contents().erase_all();
+            simulation.checkers.votes.record_disk_loss(*node, false);
+        }
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.scenario.replica.settlement.restart_survivor_count = Some(2);
+        for (epoch, should_resume) in [(0, false), (1, true)] {
+            simulation.scenario.replica.settlement.restart_epoch = Epoch(epoch);
+            simulation.restart_nodes(lost);
+            simulation.advance_time(15 * SECOND_US);
+            let has_resumed = simulation.checkers.chains.get_tip(Tier::Settlement).height > height;
+            assert_eq!(has_resumed, should_resume, "restart_epoch {epoch}");
+        }
     });
 }

@@ -130,6 +130,11 @@ impl<A: Application> Voter<A> {
         };
         let epoch = committee.get_epoch();
         tracing::info!(tier = ?A::TIER, %epoch, key.has_complete_vote_log, "joining consensus");
+        let (mut restart_survivor_count, restart_epoch) =
+            (state.config.restart_survivor_count, state.config.restart_epoch);
+        if restart_survivor_count.take_if(|_| epoch != restart_epoch).is_some() {
+            tracing::warn!(%epoch, %restart_epoch, "this node restarts only the epoch that --restart-epoch names");
+        }
         let config = ConsensusConfig {
             committee: committee.clone(),
             member_index,
@@ -138,7 +143,7 @@ impl<A: Application> Voter<A> {
             committed: state.get_header().clone(),
             has_complete_vote_log: key.has_complete_vote_log,
             is_first_start,
-            restart_survivor_count: state.config.restart_survivor_count,
+            restart_survivor_count,
             idle_block_interval_us: state.config.idle_block_interval_us,
             min_block_interval_us: state.config.min_block_interval_us,
             min_view_timeout_us: state.config.min_view_timeout_us,
