@@ -182,7 +182,8 @@ def test_buys_by_quote_quantity_reach_every_level_that_they_need(cluster, adapte
     def buy_amount(amount):
         query = f"side=BUY&type=MARKET&quoteOrderQty={amount}"
         order_id = adapter.call_signed("POST", "order", query).json()["orderId"]
-        return cluster.client.get_order(adapter.market, order_id).order.filled_lots
+        order = wait_until(lambda: cluster.client.get_order(adapter.market, order_id).order)
+        return order.filled_lots
 
     with ThreadPoolExecutor(5) as executor:
         assert list(executor.map(buy_amount, [40] * 5)) == [99] * 5
