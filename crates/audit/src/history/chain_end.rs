@@ -9,7 +9,7 @@ use bexley_crypto::{NativeCrypto, ValidatorHistory};
 use bexley_node::NodeRole;
 use bexley_terminal::block_on;
 use bexley_types::{
-    BlockHeight, Epoch, ReceiptBatch,
+    BlockHeight, Epoch, LogPayload, ReceiptBatch,
     client_protocol::{Query, Response},
     compute_fault_limit,
 };
@@ -95,13 +95,19 @@ async fn prove_height(
 }
 
 /// Returns the highest order log height that a matcher reports, and the highest that more than f of
-/// the answering matchers report.
+/// the answering matchers report, or that the disk of a stopped or syncing matcher holds.
 pub fn query_log_heights(cluster: &Cluster) -> Result<(BlockHeight, BlockHeight)> {
     let matchers: Vec<_> = cluster.list_nodes(NodeRole::Matcher).collect();
     let statuses = block_on(async { Ok(query_statuses(cluster, &matchers).await) })?;
+    let stored_height = (matchers.par_iter().zip(&statuses))
+        .filter(|(_, status)| !status.as_ref().is_some_and(|status| status.is_ready))
+        .filter_map(|(node, _)| find_last_stored_block::<LogPayload>(cluster, node))
+        .map(|block| block.block.get_header().height)
+        .max();
     let mut heights: Vec<_> =
         statuses.into_iter().filter_map(|status| Some(status?.order_log?.height)).collect();
     heights.sort_by_key(|height| Reverse(*height));
     let get_height = |index: usize| heights.get(index).copied().unwrap_or_default();
-    Ok((get_height(0), get_height(compute_fault_limit(heights.len()))))
+    let reported_height = get_height(compute_fault_limit(heights.len()));
+    Ok((get_height(0), reported_height.max(stored_height.unwrap_or_default())))
 }

@@ -129,7 +129,8 @@ impl<P> Iterator for ChainReader<P> {
 
 /// Where an archive fails, the next one continues. A history store goes first. Only the second
 /// round over the archives may leave a generation, so the longest copy of a closed one is read.
-/// No round leaves it while an archive that may hold more of it is unreadable.
+/// No round leaves it while an archive that may hold more of it is unreadable. Such an archive is
+/// reopened for the next round, because it may have stopped or started.
 fn send_blocks<P: ChainPayload>(
     mut archives: Vec<Archive>,
     mut height: BlockHeight,
@@ -138,11 +139,13 @@ fn send_blocks<P: ChainPayload>(
 ) -> Result<()> {
     archives.sort_by_key(Archive::is_node);
     let (mut failures, mut unreadable_names) = (Vec::new(), BTreeSet::new());
-    for archive in archives.iter().cycle() {
+    for index in (0..archives.len()).cycle() {
         let is_second_round = failures.len() >= archives.len();
         if height >= end_height || failures.len() == 2 * archives.len() {
             break;
-        } else if !archive.is_serving && !is_second_round {
+        }
+        let archive = &mut archives[index];
+        if !archive.is_serving && !is_second_round {
             failures.push(format!("{}: it is not serving", archive.name));
             continue;
         }
@@ -168,7 +171,11 @@ fn send_blocks<P: ChainPayload>(
         let is_unreadable =
             result.as_ref().is_err_and(|error| !has_gap && !archive.is_missing_block(error));
         if is_unreadable && archive.is_serving && archive.height > height {
-            unreadable_names.insert(&archive.name);
+            unreadable_names.insert(archive.name.clone());
+            if let Ok(reopened) = archive.reopen(P::TIER) {
+                *archive = reopened;
+                archive.is_serving = true;
+            }
         }
         let reason = result.map_or_else(|error| format!("{error:#}"), |()| "it ends".to_owned());
         failures.push(format!("{}: {reason}", archive.name));

@@ -66,6 +66,7 @@ impl ChainSources {
         let (cluster, start) = (Arc::new(cluster.clone()), Instant::now());
         let mut archives = locate_archives::<P>(&cluster, false)?;
         while archives[0].height < claimed_height.max(required_height)
+            && archives.iter().any(Archive::is_answering)
             && start.elapsed() < CATCH_UP_TIMEOUT
         {
             thread::sleep(SYNC_POLL_INTERVAL);

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use bexley_audit::history::{ChainReader, ChainSources};
+use bexley_types::{BookGeneration, LogPayload};
 use serde_json::json;
 
 use crate::{
@@ -175,4 +177,29 @@ fn refuses_to_export_actions_without_a_closed_generation() {
     let output = test.create_command("audit --rematch --directory net").output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(report.contains("History: ") && !report.contains("Rematch: "), "{report}");
+}
+
+#[test]
+fn exports_the_actions_that_only_stopped_members_hold() {
+    let test = TestCluster::start("--archive-matchers 1");
+    test.call("cluster stop --node matcher-0");
+    test.place_order(0, "sell", 1);
+    test.call("cluster stop --node matcher-1,matcher-2,matcher-3");
+    assert_eq!(export_rows(&test, "actions").len(), 1);
+}
+
+#[test]
+fn reads_past_a_closed_generation_after_an_archive_has_stopped() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 1);
+    test.call("admin rotate-matchers --force");
+    test.place_order(0, "sell", 1);
+    let mut archives = Vec::new();
+    wait_until("every archive is in the new generation", || {
+        archives = ChainSources::for_order_log(&test.cluster).unwrap().archives;
+        archives.iter().all(|it| it.is_serving && it.height > BookGeneration(1).get_anchor_height())
+    });
+    test.call(&format!("cluster stop --node {}", archives[0].name));
+    let last_block = ChainReader::<LogPayload>::open_whole(&archives, "").last().unwrap().unwrap();
+    assert_eq!(last_block.block.get_header().height, archives[0].height);
 }
