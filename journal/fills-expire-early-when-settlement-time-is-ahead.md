@@ -6,10 +6,12 @@
   expire.
 - **Cause:** The engine measured the age of its embedded ledger by comparing the two chains' timestamps. That age is too low while
   settlement time is ahead, and too high while log time is.
-- **Fix:** Rules version 3 compares only differences within one chain (`LedgerAge`). Each embedded block advances the time at
-  which the ledger was current by its own step, up to log time. After 5 s of steady blocks, with no gap and no catch-up, any
-  remaining age is taken as a clock error. Under every version, [the matchers also hold orders
+- **Fix:** Under rules version 3, each embedded block advances the time at which the ledger was current by its own step
+  (`LedgerAge`). A window of 5 s corrects that time only if the chains' speeds show no stall or catch-up. A first attempt took any
+  5 s without a long gap as proof of a clock error; an independent model review broke it with a link that passes a few blocks
+  every 7 s (lagging-ledger-counts-as-current). Under every version, [the matchers also hold orders
   back](revoked-key-trades-after-matcher-stall.md) while they know of later final blocks.
-- **Cost:** One more snapshot chunk. With log time ahead by more than half of the TTL, orders get `settlement_backlog` for the
-  first 5 s.
-- **Test:** Matching `an_old_ledger_stops_orders_although_its_time_is_ahead` and `trading_resumes_while_log_time_is_ahead`.
+- **Cost:** One more snapshot chunk. With log time ahead by more than half of the TTL, orders get `settlement_backlog` for one
+  window. A catch-up at twice the normal speed looks like that case, and only the matchers' own check covers it.
+- **Test:** Matching `an_old_ledger_stops_orders_although_its_time_is_ahead`,
+  `a_ledger_that_lags_steadily_or_in_bursts_stops_orders` and `trading_resumes_while_log_time_is_ahead`.

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use bexley_types::{
-    ExecutedTransaction, GovernanceOperation, MarketId, MarketStatus, RulesVersion, Transaction,
-    client_protocol::OrderStatus,
+    AccountId, ExecutedTransaction, GovernanceOperation, MarketId, MarketStatus, RulesVersion,
+    Timestamp, Transaction, client_protocol::OrderStatus,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,6 +50,21 @@ impl MatchingEngine {
             let first_open_priority = self.books.slots.get_next_priority();
             let closure = HaltClosure { first_open_priority, min_price_ticks: 0 };
             self.clearing.halt_closures.insert(market, closure);
+        }
+    }
+
+    /// Moves the account's orders of each `HaltClosure` to a closure of its own, from which its actions
+    /// can remove them. It precedes each new order, so all of a list's orders are closed, or it has moved.
+    #[inline]
+    pub(super) fn adopt_halted_orders(&mut self, account: AccountId) {
+        let Self { books, clearing, .. } = self;
+        for (&market, closure) in &clearing.halt_closures {
+            let scope = (account, Some(market));
+            let newest_slot = books.iter_account_slots(account, Some(market)).next();
+            if newest_slot.is_some_and(|slot| closure.contains_order(books.get_order(slot))) {
+                books.retain_closed_statuses(scope, OrderStatus::Cancelled);
+                books.mark_orders_closed(scope, OrderStatus::Cancelled, Timestamp(0));
+            }
         }
     }
 

@@ -1,44 +1,53 @@
 //! From rules version 3, estimates how old the embedded ledger is, although either chain's time may
 //! be ahead after a clock error.
 //!
-//! It compares only the differences between one chain's timestamps. The constants are consensus
-//! rules. See `journal/fills-expire-early-when-settlement-time-is-ahead.md`.
+//! A chain that is ahead runs at half speed. So the estimate follows the steps of settlement time,
+//! and is corrected only after a window in which both chains ran at plausible speeds. The constants
+//! are consensus rules. See `journal/fills-expire-early-when-settlement-time-is-ahead.md`.
+
+use std::ops::RangeInclusive;
 
 use bexley_types::{SECOND_US, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The log is catching up while settlement time advances this much faster than log time. A chain
-/// that is ahead runs at half speed, which accounts for a factor of 2.
-const MIN_CATCH_UP_FACTOR: u64 = 4;
-/// After this long without a gap or a catch-up, any remaining age is a clock error.
-const MIN_STEADY_DURATION_US: u64 = 5 * SECOND_US;
+const MAX_WINDOW_US: u64 = 5 * SECOND_US;
+const MIN_WINDOWS_PER_RECEIPT_TTL: u64 = 4;
+/// The speed of settlement time, in percent of log time, while the log neither stalls nor catches up.
+const STEADY_SPEED_PERCENT: RangeInclusive<u64> = 33..=300;
+/// The same while only log time is ahead.
+const LOG_AHEAD_SPEED_PERCENT: RangeInclusive<u64> = 150..=250;
 
-/// Every field is a log time.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct LedgerAge {
-    /// When the embedded ledger was current.
+    /// The log time at which the embedded ledger was current.
     pub current_at: Timestamp,
-    last_block_at: Timestamp,
-    steady_since: Timestamp,
+    ledger_timestamp: Timestamp,
+    /// The ledger's timestamp and the log time.
+    window_start: (Timestamp, Timestamp),
 }
 
 impl LedgerAge {
     pub fn new(ledger_timestamp: Timestamp, log_time: Timestamp) -> Self {
         let current_at = ledger_timestamp.min(log_time);
-        Self { current_at, last_block_at: log_time, steady_since: log_time }
+        Self { current_at, ledger_timestamp, window_start: (ledger_timestamp, log_time) }
     }
 
-    /// Records a settlement block whose timestamp is `step_us` after its parent's.
-    pub fn record_block(&mut self, step_us: u64, log_time: Timestamp, max_gap_us: u64) {
-        self.steady_since = match log_time.get_us_since(self.last_block_at) > max_gap_us {
-            true => log_time,
-            false => self.steady_since.add_us(step_us / MIN_CATCH_UP_FACTOR).min(log_time),
-        };
+    /// Records the next settlement block.
+    pub fn record_block(&mut self, timestamp: Timestamp, log_time: Timestamp, receipt_ttl_us: u64) {
+        let step_us = timestamp.get_us_since(self.ledger_timestamp);
         self.current_at = self.current_at.add_us(step_us).min(log_time);
-        self.last_block_at = log_time;
-        if log_time.get_us_since(self.steady_since) >= MIN_STEADY_DURATION_US {
-            self.steady_since = Timestamp(log_time.0 - MIN_STEADY_DURATION_US);
+        self.ledger_timestamp = timestamp;
+        let window_us = log_time.get_us_since(self.window_start.1);
+        if window_us < (receipt_ttl_us / MIN_WINDOWS_PER_RECEIPT_TTL).clamp(1, MAX_WINDOW_US) {
+            return;
+        }
+        let speed_percent =
+            timestamp.get_us_since(self.window_start.0).saturating_mul(100) / window_us;
+        self.window_start = (timestamp, log_time);
+        if LOG_AHEAD_SPEED_PERCENT.contains(&speed_percent) {
             self.current_at = log_time;
+        } else if STEADY_SPEED_PERCENT.contains(&speed_percent) {
+            self.current_at = self.current_at.max(timestamp.min(log_time));
         }
     }
 }

@@ -253,9 +253,9 @@ impl MatchingEngine {
         clearing.ledger.apply_finalized_block(settlement)?;
         if clearing.ledger.get_rules_version() >= RulesVersion::V3 {
             self.ledger_age.get_or_insert(LedgerAge::new(parent_timestamp, log_time)).record_block(
-                clearing.ledger.get_timestamp().get_us_since(parent_timestamp),
+                clearing.ledger.get_timestamp(),
                 log_time,
-                clearing.ledger.get_parameters().receipt_ttl_us / 2,
+                clearing.ledger.get_parameters().receipt_ttl_us,
             );
         }
 

@@ -84,6 +84,7 @@ impl MatchingEngine {
         (account, market): (AccountId, Option<MarketId>),
         check: impl Fn(&Self) -> Result<(), ActionError>,
     ) -> Result<(), ActionError> {
+        self.adopt_halted_orders(account);
         let (mut result, mut removed_count) = (check(self), 0);
         while result.is_err()
             && removed_count < self.clearing.get_sweep_limit().removal_count

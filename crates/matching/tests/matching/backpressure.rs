@@ -49,6 +49,21 @@ fn an_old_ledger_stops_orders_although_its_time_is_ahead() {
 }
 
 #[test]
+fn a_ledger_that_lags_steadily_or_in_bursts_stops_orders() {
+    for (step_us, elapsed_us) in [(SECOND_US / 2, 7 * SECOND_US), (SECOND_US, SECOND_US)] {
+        let exchange = &mut Exchange::new();
+        let block = exchange.commit_settlement(0, &[], 0);
+        exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
+        exchange.execute_block(RECEIPT_TTL_US, Vec::new());
+        for _ in 0..50 {
+            let block = exchange.commit_settlement(step_us, &[], 0);
+            exchange.execute_block(elapsed_us, vec![LogPayload::Settlement(block)]);
+            assert!(is_backlogged(exchange));
+        }
+    }
+}
+
+#[test]
 fn trading_resumes_while_log_time_is_ahead() {
     let exchange = &mut Exchange::new();
     exchange.execute_block(HOUR_US, Vec::new());

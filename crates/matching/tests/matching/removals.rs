@@ -185,6 +185,22 @@ fn each_closed_order_keeps_its_first_status() {
 }
 
 #[test]
+fn the_orders_that_a_halt_cancelled_leave_room_for_new_ones() {
+    let mut exchange = Exchange::new();
+    // The removal starts at the lowest price.
+    exchange.submit_actions(BOB, (0..10_000).map(|id| create_bid(id, 10, 1)));
+    exchange.submit_actions(ALICE, (0..10_000).map(|id| create_bid(id, 11, 1)));
+    let proposals = [(0, MarketStatus::Halted), (1, MarketStatus::Open)].map(|(nonce, status)| {
+        let operation = GovernanceOperation::SetMarketStatus { market: MARKET, status };
+        exchange.chain.genesis.sign_proposal(GovernanceProposal::new(nonce, operation))
+    });
+    exchange.advance_settlement(0, &proposals, 0);
+    let results = exchange.submit_actions(ALICE, (10_000..10_002).map(|id| create_bid(id, 12, 1)));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(exchange.get_order_status(ALICE, 10_000), Some(OrderStatus::Resting));
+}
+
+#[test]
 fn a_short_halt_cancels_every_order_and_removes_them_over_several_blocks() {
     for transactions_per_block in [1, 2] {
         let mut exchange = Exchange::new();
