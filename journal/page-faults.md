@@ -13,6 +13,7 @@ An independent model tester found these in Chromium. The tests are in `web/test`
 | Without matchers, the validators were unlit and a second withdrawal failed. | Both depended on the order log. | They use settlement blocks. | `funds` |
 | An unlock stayed unknown. | Resending ended at its expiry. | It continues through the retention. | `funds` |
 | Self-trade cancels, unfilled orders and refused cancels were not visible. | Wording and position | New messages, fixed to the viewport | `outcomes` |
+| A waiting unlock disabled Withdraw, and a void one waited forever. | One busy flag, and no check of the generation | A flag for each tier; the wait ends with the generation. | `funds` |
 | Retired matchers were named as down. | A fallback to genesis | Only in epoch 0 | `closure` |
 | A fill that never existed read as void, and a void one lost its amounts. | A gateway keeps no void fill. | The browser stores the void fills that it saw. | `closure` |
 | "The gateway did not answer" while archives were down | Equal timeouts | The page waits 15 s. | `explorer` |

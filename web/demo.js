@@ -41,6 +41,24 @@ function lockDeposit(payment) {
   });
 }
 
+/** Returns the request's result once it is committed. Unlike a write to IndexedDB, one to
+ * `localStorage`, which has the keys of earlier releases, can reach another tab after the lock does.
+ * @param {(store: IDBObjectStore) => IDBRequest} createRequest @returns {Promise<any>} */
+function runSeedRequest(createRequest) {
+  return new Promise((resolve, reject) => {
+    const opening = indexedDB.open("demo");
+    opening.onupgradeneeded = () => opening.result.createObjectStore("seeds");
+    opening.onerror = () => reject(opening.error);
+    opening.onsuccess = () => {
+      const transaction = opening.result.transaction("seeds", "readwrite");
+      const request = createRequest(transaction.objectStore("seeds"));
+      transaction.oncomplete = () => resolve(request.result);
+      transaction.onabort = () => reject(transaction.error);
+      opening.result.close();
+    };
+  });
+}
+
 /** Returns the owner key of this browser's demo account, which it opens on the first call. The key
  * guards nothing of value, so it is stored.
  * @param {string} issuerSeed */
@@ -51,8 +69,10 @@ export async function getDemoSeed(issuerSeed) {
   // Another tab would otherwise open a second account, and overwrite this one's key.
   return navigator.locks.request(storageKey, async () => {
     const seed =
-      localStorage.getItem(storageKey) ?? (await openAccount(issuerSeed, status, allAssets));
-    if (seed !== issuerSeed) localStorage.setItem(storageKey, seed);
+      localStorage.getItem(storageKey) ??
+      (await runSeedRequest((store) => store.get(storageKey))) ??
+      (await openAccount(issuerSeed, status, allAssets));
+    if (seed !== issuerSeed) await runSeedRequest((store) => store.put(seed, storageKey));
     return seed;
   });
 }

@@ -97,8 +97,18 @@ export async function showFills({ stream, catalog, signal }, { table, path, topi
     createRow: (fill) => createFillRow(fill, catalog.markets[fill.market], columns),
     updateRow: updateFillRow,
   });
+  const status = await waitForJson("status", signal).catch(() => null);
+  if (signal.aborted) return;
+  // A gateway keeps no void fill, so the browser stores those that it has seen.
+  const storageKey = `void-fills-${status.chain_id}-${topic}`;
+  /** @returns {Fill[]} */
+  const readVoidFills = () => JSON.parse(localStorage.getItem(storageKey) ?? "[]");
   /** @param {Fill} fill */
   const addFill = (fill) => {
+    if (fill.status === "void" && topic.startsWith("fills:")) {
+      const others = readVoidFills().filter(({ id }) => id !== fill.id);
+      localStorage.setItem(storageKey, JSON.stringify([...others, fill].slice(-ROW_COUNT)));
+    }
     if (fill.status === "certified" && fills.has(fill.id)) return;
     fills.set(fill.id, fill);
     recordFill(fill);
@@ -115,7 +125,7 @@ export async function showFills({ stream, catalog, signal }, { table, path, topi
   catalog.addEventListener("change", scheduleRender, { signal });
   const page = await waitForJson(`${path}?limit=${ROW_COUNT}`, signal).catch(() => null);
   if (signal.aborted) return;
-  [...page.fills, ...page.certified].forEach(addFill);
+  [...readVoidFills(), ...page.fills, ...page.certified].forEach(addFill);
   /** @type {import("./stream.js").MessageHandler} */
   const applyMessage = (type, data) => {
     if (type === "fill") addFill(data);

@@ -1,7 +1,14 @@
 // The dialog that locks, unlocks and withdraws funds. Each needs the owner key.
 
 import { getTradableAtoms } from "./account.js";
-import { getErrorMessage, getJson, waitForJson } from "./api.js";
+import {
+  RETRY_DELAY_MS,
+  getErrorCode,
+  getErrorMessage,
+  getJson,
+  sleep,
+  waitForJson,
+} from "./api.js";
 import { createElement, getElement, getField, ignoreRepeatedInput } from "./dom.js";
 import { rewordError } from "./messages.js";
 import { RETRY_TEXT, reportOutcome } from "./outcomes.js";
@@ -20,6 +27,8 @@ const DAY_US = 86_400_000_000n;
 const MAX_LOCK_DAYS = 3650n;
 const MAX_DESTINATION_BYTES = 128;
 const UNLOCK_MARKET = 65535;
+/** A validator refuses these without a block, which would leave the outcome unknown for an hour. */
+const INVISIBLE_CHARACTER = /[\p{Cc}\p{Cf}]/u;
 
 /** @typedef {{signer: Signer, asset: Asset, atoms: bigint, onRetry: () => void}} Payment */
 
@@ -35,10 +44,28 @@ export async function lockFunds({ signer, asset, atoms, onRetry }, dayCount) {
   await getJson(`accounts/${signer.account}?min_height=${height}`).catch(console.warn);
 }
 
+/** Returns the final receipt, or undefined once a forced closure has made it void.
+ * @param {Uint64} sequence @param {number} bookGeneration @returns {Promise<any>} */
+async function waitForUnlockReceipt(sequence, bookGeneration) {
+  /** @type {bigint | undefined} A height at which `bookGeneration` has ended. */
+  let endHeight;
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    /** @type {Status} */
+    const status = await waitForJson("status");
+    if (status.book_generation > bookGeneration) endHeight ??= BigInt(status.height);
+    try {
+      return await getJson(`receipts/${UNLOCK_MARKET}/${sequence}`);
+    } catch (error) {
+      const hasEnded = endHeight !== undefined && BigInt(status.indexed_height) >= endHeight;
+      if (hasEnded && getErrorCode(error) === "not_found") return undefined;
+    }
+  }
+}
+
 /** Returns once the unlock's receipt has settled.
  * @param {Payment} payment @param {string} subject */
 async function unlockFunds({ signer, asset, atoms, onRetry }, subject) {
-  const { result, lookup } = await submitAction(
+  const { result, lookup, bookGeneration } = await submitAction(
     signer,
     encodeUnlock(asset.asset, atoms),
     undefined,
@@ -47,11 +74,11 @@ async function unlockFunds({ signer, asset, atoms, onRetry }, subject) {
   if (lookup?.isComplete) throw new Error(`Not unlocked: ${subject}`);
   if (!result) throw new Error(`Outcome unknown: unlock ${subject}. Check the balances`);
   const timer = setTimeout(onRetry, STALE_AFTER_MS);
-  const receipt = await waitForJson(`receipts/${UNLOCK_MARKET}/${result.receipt_sequence}`);
+  const receipt = await waitForUnlockReceipt(result.receipt_sequence, bookGeneration);
   clearTimeout(timer);
   // A forced closure voids a receipt, and a later one takes its sequence.
-  const { account, amount } = receipt.unlock;
-  if (receipt.status !== "settled" || account !== signer.account || BigInt(amount) !== atoms)
+  const { account, amount } = receipt?.unlock ?? {};
+  if (receipt?.status !== "settled" || account !== signer.account || BigInt(amount) !== atoms)
     throw new Error(`Not unlocked: ${subject}; its receipt did not settle`);
 }
 
@@ -86,6 +113,8 @@ const OPERATIONS = {
     const byteCount = new TextEncoder().encode(destination).length;
     if (byteCount < 1 || byteCount > MAX_DESTINATION_BYTES)
       throw new Error(`the destination must have 1 to ${MAX_DESTINATION_BYTES} bytes`);
+    if (INVISIBLE_CHARACTER.test(destination))
+      throw new Error("the destination has a control character or an invisible one");
     const createOperation = () => encodeWithdrawal(asset.asset, atoms, destination);
     return async () => {
       const description = `withdraw ${subject} to ${destination}`;
@@ -95,7 +124,11 @@ const OPERATIONS = {
   },
 };
 
-/** Runs one operation at a time. */
+/** An unlock waits for the matchers, so it must not block a lock or a withdrawal.
+ * @param {string} operation */
+const getTier = (operation) => (operation === "unlock" ? "matchers" : "validators");
+
+/** Runs one operation of each tier at a time. */
 export class FundsDialog {
   #dialog = /** @type {HTMLDialogElement} */ (getElement("funds"));
   #form = /** @type {HTMLFormElement} */ (getElement("funds-form"));
@@ -104,7 +137,8 @@ export class FundsDialog {
   /** @type {Signer | undefined} */
   #signer;
   #operation = "";
-  #isBusy = false;
+  /** @type {Set<string>} */
+  #busyTiers = new Set();
   /** Aborts the read for All, whose late result would replace a newer amount. */
   #readController = new AbortController();
 
@@ -122,7 +156,7 @@ export class FundsDialog {
       if (this.#dialog.open) this.#submitForm().catch(this.#showError);
     };
     // After a reload, nothing would tell whether an unlock has executed.
-    addEventListener("beforeunload", (event) => this.#isBusy && event.preventDefault());
+    addEventListener("beforeunload", (event) => this.#busyTiers.size > 0 && event.preventDefault());
   }
 
   /** @param {Signer | undefined} signer */
@@ -134,7 +168,8 @@ export class FundsDialog {
   }
 
   #renderButtons() {
-    for (const button of this.#buttons) button.disabled = this.#isBusy || !this.#signer;
+    for (const button of this.#buttons)
+      button.disabled = this.#busyTiers.has(getTier(button.value)) || !this.#signer;
   }
 
   /** @param {unknown} error */
@@ -176,7 +211,7 @@ export class FundsDialog {
 
   async #submitForm() {
     const [signer, asset, operation] = [this.#signer, this.#getAsset(), this.#operation];
-    if (!signer || this.#isBusy) return;
+    if (!signer || this.#busyTiers.has(getTier(operation))) return;
     const atoms = Unit.forAsset(asset).parseCount(
       "amount",
       getField(this.#form.id, "amount").value,
@@ -189,14 +224,14 @@ export class FundsDialog {
       subject,
     );
     this.#dialog.close();
-    this.#isBusy = true;
+    this.#busyTiers.add(getTier(operation));
     this.#renderButtons();
     await reportOutcome((showProgress) => {
       showProgress(`Sending: ${operation} ${subject}`);
       onRetry = () => showProgress(`${RETRY_TEXT}: ${operation} ${subject}`);
       return execute().catch(rewordError({ asset }));
     });
-    this.#isBusy = false;
+    this.#busyTiers.delete(getTier(operation));
     this.#renderButtons();
     await resumePendingCommand(signer.account);
   }

@@ -17,7 +17,7 @@ const STATUS_TIMEOUT_MS = 3000;
 const RELAY_TIMEOUT_MS = 4000;
 const GENERATION_SHIFT = 40n;
 /** The codes with which the gateway reports that it relayed no copy that can execute. */
-const REFUSAL_CODES = ["invalid_argument", "rate_limited", "request_rejected"];
+const REFUSAL_CODES = ["invalid_argument", "rate_limited", "request_refused", "request_rejected"];
 
 /** Returns the order as of a log time after `expiresAtUs`, or undefined before that time.
  * `isComplete` is false if the matchers may have discarded the order's record.
@@ -57,19 +57,20 @@ export async function submitAction(signer, action, clientOrderId, onRetry) {
       if (!REFUSAL_CODES.includes(getErrorCode(error) ?? "")) return;
       // The refusal of a later copy says nothing about an earlier one.
       if (isFirstAttempt) throw error;
-      isExpired ||= error.reason === "expired";
+      isExpired ||= error.reason === "expired" || error.code === "request_refused";
       refusal ||= ` (${getErrorMessage(error)})`;
     });
     const result = ack?.results?.[0];
     if (result?.type === "error") throw new CallError(result);
-    if (result) return { result };
+    if (result) return { result, bookGeneration: status.book_generation };
     onRetry();
     if (performance.now() > expiresAtMs) {
       const lookup = await lookUpOrder(orderPath, expiresAtUs, status.book_generation).catch(
         console.warn,
       );
       const isConclusive = clientOrderId !== undefined || isExpired || !lookup?.isComplete;
-      if (lookup && isConclusive) return { lookup, refusal };
+      if (lookup && isConclusive)
+        return { lookup, refusal, bookGeneration: status.book_generation };
     }
     await sleep(RETRY_DELAY_MS);
   }

@@ -14,6 +14,7 @@ interface Status {
   matcher_epoch: Uint64;
   book_generation: number;
   height: Uint64;
+  indexed_height: Uint64;
   log_height: Uint64;
   fill_count: Uint64;
   fills_per_s: number;

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support.js";
 
@@ -89,4 +90,30 @@ test("an account's fills show times and fees, and reach back to the first", asyn
     await page.keyboard.press("Escape");
   }
   assert.equal(await page.getAttribute("#older-fills", "href"), `#/accounts/${trader.account}`);
+});
+
+test("shows the error of a gateway that waits 10 s for an archive", async (context) => {
+  const tab = await cluster.openTab(context);
+  const json = { code: "unavailable", message: "no archive supplied block 1 in 10s" };
+  await tab.page.route(/v1\/blocks\/1$/, async (route) => {
+    await sleep(10_100);
+    await route.fulfill({ status: 503, json });
+  });
+  await tab.search("block 1");
+  await tab.waitForText("#record[open]", json.message);
+});
+
+test("shows a receipt's whole amounts at 390 px", async (context) => {
+  cluster.placeOrder(90, "sell", 313_313, 1);
+  cluster.placeOrder(91, "buy", 313_313, 1);
+  const tab = await cluster.openTab(context, undefined, { viewport: { width: 390, height: 800 } });
+  await tab.page.evaluate(() => (location.hash = "/fills/0-1-1"));
+  await tab.waitForText("#record[open]", "Less a fee of");
+  const cutTexts = await tab.page.$$eval("#record td", (cells) => {
+    const { right } = document.querySelector("#record").getBoundingClientRect();
+    const isCut = (cell) =>
+      cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > right;
+    return cells.filter(isCut).map((cell) => cell.textContent);
+  });
+  assert.deepEqual(cutTexts, []);
 });

@@ -56,6 +56,7 @@ test("keeps the dialog open on invalid input, and sends nothing", async (context
     ["Withdraw", { amount: "1,5", destination: "bank" }, "not a decimal number"],
     ["Withdraw", { amount: "0.0000001", destination: "bank" }, "not a multiple of 0.000001"],
     ["Withdraw", { amount: "1", destination: " " }, "the destination must have 1 to 128 bytes"],
+    ["Withdraw", { amount: "1", destination: "a\u{1d173}" }, "an invisible one"],
     ["Unlock", { amount: "0" }, "the amount is zero"],
     ["Lock", { amount: "1", days: "0" }, "days must be from 1"],
   ]) {
@@ -183,4 +184,28 @@ test("learns the outcome of an unlock after its request has expired", async (con
     await page.unroute(/v1\/requests/);
     await tab.waitForText("#ticket-result", expectedText);
   }
+});
+
+test("withdraws while an unlock waits for the matchers", async (context) => {
+  const { tab, page } = await openOwnerTab(context);
+  await page.route(/v1\/requests/, sendBadGateway);
+  await tab.moveFunds("Unlock", { amount: "1" });
+  await tab.waitForText("#ticket-result", "may have executed");
+  assert.ok(await page.isDisabled("button[value=unlock]"));
+  assert.ok(await page.isEnabled("button[value=withdraw]"));
+  await tab.moveFunds("Withdraw", { amount: "10", destination: "bank" });
+  await tab.waitForText("#ticket-result", "Withdrew 10 USD");
+});
+
+test("reports an unlock whose receipt a forced closure made void", async (context) => {
+  const { tab, page } = await openOwnerTab(context);
+  const results = [{ type: "unlock_issued", receipt_sequence: "999" }];
+  await page.route(/v1\/requests/, (route) => route.fulfill({ json: { results } }));
+  await tab.moveFunds("Unlock", { amount: "1" });
+  await tab.waitForPolls(/receipts/, 1);
+  await page.route(/v1\/status/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, book_generation: 1 } });
+  });
+  await tab.waitForText("#ticket-result.failure", "Not unlocked");
 });

@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { Cluster, RESPONSE_FAULTS, runBexley, sendBadGateway } from "./support.js";
 
 const RELAY = /v1\/requests/;
-const cluster = new Cluster();
+const cluster = new Cluster(" --standby-validators 4");
 
 for (const [name, failResponse] of Object.entries(RESPONSE_FAULTS)) {
   test(`reports an order and a cancel whose first response is ${name}`, async (context) => {

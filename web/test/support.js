@@ -47,11 +47,11 @@ export class Cluster {
   #fileCount = 0;
   #ports;
 
-  constructor() {
+  constructor(extraOptions = "") {
     before(async () => {
       this.#ports = await reservePorts();
       const options = `--result-retention-ms 60000 --base-port ${this.#ports.address().port}`;
-      this.runCommand(`cluster init --directory . --matchers 4 ${options}`);
+      this.runCommand(`cluster init --directory . --matchers 4 ${options}${extraOptions}`);
       this.runCommand("cluster start");
       this.nodes = this.runCommand("cluster status").nodes;
       this.url = this.nodes.find(({ role }) => role === "gateway").url;
@@ -67,6 +67,15 @@ export class Cluster {
 
   runCommand(line) {
     return runBexley(this.directory, ...line.split(" "));
+  }
+
+  /** Starts nodes that cannot become ready. */
+  startWithoutWaiting(options) {
+    try {
+      this.runCommand(`cluster start --timeout-s 1 ${options}`);
+    } catch {
+      // The nodes keep running after the timeout.
+    }
   }
 
   createKey() {
@@ -117,8 +126,9 @@ export class Cluster {
   async waitForJson(path, isExpected) {
     const deadlineMs = performance.now() + TIMEOUT_MS;
     for (; ; await sleep(POLL_INTERVAL_MS)) {
-      const body = await this.getJson(path);
-      if (isExpected(body)) return body;
+      // A gateway that has just started may not listen yet.
+      const body = await this.getJson(path).catch(() => undefined);
+      if (body !== undefined && isExpected(body)) return body;
       assert.ok(performance.now() < deadlineMs, `${path} stays ${JSON.stringify(body)}`);
     }
   }

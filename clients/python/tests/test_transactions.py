@@ -279,6 +279,15 @@ def test_new_client_takes_no_earlier_proof_for_a_new_payment(cluster, client, tr
         Trader(deceived, trader.account, trader._key).execute_operation(WITHDRAWAL)
 
 
+def test_deposit_that_another_key_repeats_gets_its_first_outcome(cluster, client, trader):
+    issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+    sequence = client.list_assets()[0].next_deposit_sequence
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
+    first = client.submit_deposit(issuer_key, deposit)
+    restarted = Client(cluster.gateway_url, cluster.genesis)
+    assert restarted.submit_deposit(SigningKey.generate(), deposit) == first
+
+
 def test_equal_deposits_of_one_sequence_do_not_merge(cluster, client, trader):
     issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
     sequence = client.list_assets()[0].next_deposit_sequence

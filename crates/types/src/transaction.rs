@@ -134,6 +134,13 @@ impl Transaction {
         Some(hash_value(HashDomain::Transaction, &intent))
     }
 
+    /// Identifies a deposit or an issuer's command whatever its signer, which governance can replace.
+    pub fn compute_issuer_digest(&self) -> Option<Digest> {
+        /// No variant of `Transaction` has this index.
+        const ISSUER_TAG: u8 = 0xfe;
+        Some(hash_value(HashDomain::Transaction, &(ISSUER_TAG, self.to_issuer_command()?)))
+    }
+
     /// Identifies a lock whatever its `expires_at` and `lock_deadline`, which a repetition computes anew.
     pub fn compute_lock_digest(&self) -> Option<Digest> {
         let mut lock = self.clone();

@@ -205,11 +205,24 @@ def list_intent_digests(command: OwnerCommand) -> list[bytes]:
     ]
 
 
+def compute_issuer_digest(transaction: SignedDeposit | SignedIssuerCommand) -> bytes:
+    """Returns the digest that identifies an issuer's command whatever its signer."""
+    if isinstance(transaction, SignedDeposit):
+        deposit = transaction.deposit
+        operation = DepositOperation(deposit.owner_key, deposit.amount)
+        command = IssuerCommand(deposit.asset, deposit.deposit_sequence, operation, "")
+    else:
+        command = transaction.command
+    return hash_bytes(HashDomain.TRANSACTION, b"\xfe" + encode_borsh(command))
+
+
 def list_lookup_digests(transaction: Transaction) -> list[bytes]:
     """A command without an expiry has also executed if one has that differs only in its times."""
     match transaction:
         case SignedOwnerCommand(command) if not isinstance(command.operation, ExpiringOperation):
             return list_intent_digests(command)
+        case SignedDeposit() | SignedIssuerCommand():
+            return [compute_transaction_digest(transaction), compute_issuer_digest(transaction)]
     return [compute_transaction_digest(transaction)]
 
 

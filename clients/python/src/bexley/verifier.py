@@ -27,7 +27,13 @@ from .receipts import (
     Settled,
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
-from .transactions import SignedOwnerCommand, list_intent_digests
+from .transactions import (
+    SignedDeposit,
+    SignedIssuerCommand,
+    SignedOwnerCommand,
+    compute_issuer_digest,
+    list_intent_digests,
+)
 from .validators import ValidatorHandover, ValidatorHistory
 
 
@@ -153,11 +159,12 @@ class Verifier:
         for executed in block.transactions:
             encoded, outcome = encode_borsh(executed.transaction, AnyTransaction), executed.outcome
             executed_digest = hash_bytes(HashDomain.TRANSACTION, encoded)
-            is_match = executed_digest == digest or (
-                isinstance(executed.transaction, SignedOwnerCommand)
-                and digest in list_intent_digests(executed.transaction.command)
-            )
-            if is_match and executed.has_consumed_sequence():
+            digests = [executed_digest]
+            if isinstance(executed.transaction, SignedOwnerCommand):
+                digests += list_intent_digests(executed.transaction.command)
+            elif isinstance(executed.transaction, SignedDeposit | SignedIssuerCommand):
+                digests.append(compute_issuer_digest(executed.transaction))
+            if digest in digests and executed.has_consumed_sequence():
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
                 account = executed.get_credited_account()
                 return VerifiedTransaction(

@@ -77,8 +77,8 @@ impl Indexer<'_> {
     async fn update_synced(&self) {
         let (status, index) = (self.state.backend.get_status(), &self.state.index);
         let (height, feed) = (status.settlement.height, &self.state.feeds.fills);
-        // `is_ready` also needs the order log, on which the index does not depend.
-        let is_current = status.is_ready || self.state.check_settlement_current().is_ok();
+        // `is_ready` needs a recent block of both chains, and either may be halted.
+        let is_current = status.is_ready || self.state.check_ledger_current().is_ok();
         if height.0.saturating_sub(index.get_staged_height().0) > MAX_SYNCED_LAG_BLOCKS {
             feed.set_synced(false);
         } else if !feed.is_synced() && is_current && index.get_staged_height() >= height {

@@ -29,11 +29,14 @@ pub struct TransactionRecord {
     pub(super) funds: FundsEntries,
     intent_digest: Option<Digest>,
     lock_digest: Option<Digest>,
+    issuer_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
     fn iter_digests(&self) -> impl Iterator<Item = Digest> {
-        std::iter::once(self.digest).chain(self.intent_digest).chain(self.lock_digest)
+        [Some(self.digest), self.intent_digest, self.lock_digest, self.issuer_digest]
+            .into_iter()
+            .flatten()
     }
 }
 
@@ -50,6 +53,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 funds: FundsEntries::new(executed, timestamp),
                 intent_digest: executed.transaction.compute_intent_digest(),
                 lock_digest: executed.transaction.compute_lock_digest(),
+                issuer_digest: executed.transaction.compute_issuer_digest(),
             }
         })
         .collect()

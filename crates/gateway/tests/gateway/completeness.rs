@@ -1,6 +1,7 @@
 //! An answer is right for the whole range that it claims, or is refused.
 
 use bexley_gateway::Backend;
+use bexley_node::Staleness;
 use bexley_types::*;
 use serde_json::json;
 
@@ -114,11 +115,11 @@ fn a_transaction_whose_key_the_follower_does_not_know_is_relayed() {
 fn a_fill_that_is_certified_during_a_rebuild_is_listed_after_it() {
     let mut gateway = TestGateway::start();
     gateway.cluster.lock().is_ready = false;
-    gateway.cluster.lock().staleness.is_settlement_stale = true;
+    gateway.cluster.lock().staleness = Staleness { is_settlement_stale: true, is_log_stale: true };
     gateway.replace_gateway(true);
     gateway.make_trades(1);
-    gateway.get_json("/v1/markets/0/book");
-    gateway.cluster.lock().is_ready = true;
+    assert_eq!(gateway.call("/v1/fills/0-0-1", None, 503)["code"], "syncing");
+    gateway.cluster.lock().staleness.is_log_stale = false;
     gateway.place_order(SELLER, Side::Sell, 100, 1);
     wait_until("the fill is listed", || gateway.send_call("/v1/fills/0-0-1", None).0 == 200);
 }

@@ -94,3 +94,15 @@ fn a_repetition_by_nonce_gets_the_outcome_of_the_expiring_command() {
     assert_eq!(gateway.relay_value("/v1/transactions", &repetition, 200), result);
     assert_eq!(gateway.relay_value("/v1/transactions", &other, 422)["reason"], "sequence_used");
 }
+
+#[test]
+fn a_deposit_that_another_issuer_key_repeats_gets_its_first_outcome() {
+    let gateway = TestGateway::start();
+    let first = gateway.cluster.lock().chain.create_deposit(AccountId(1), AssetId(0), Amount(7));
+    let result = gateway.relay_value("/v1/transactions", &first, 200);
+    gateway.settle_fills();
+    let mut repetition = first;
+    let Transaction::Deposit { issuer_key, .. } = &mut repetition else { unreachable!() };
+    *issuer_key = Ed25519PublicKey([1; 32]);
+    assert_eq!(gateway.relay_value("/v1/transactions", &repetition, 200), result);
+}
