@@ -5,6 +5,7 @@ mod candles;
 mod chain;
 mod fills;
 mod guard;
+mod headers;
 mod markets;
 mod members;
 mod paging;
@@ -65,6 +66,8 @@ fn create_api() -> OpenApiRouter<SharedState> {
         .routes(routes!(members::get_member_report))
         .routes(routes!(chain::list_blocks))
         .routes(routes!(chain::get_block))
+        .routes(routes!(headers::get_time_proof))
+        .routes(routes!(headers::get_header_range))
         .routes(routes!(markets::list_assets))
         .routes(routes!(markets::list_markets))
         .routes(routes!(markets::convert_units))

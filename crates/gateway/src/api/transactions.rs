@@ -106,10 +106,8 @@ async fn find_known_outcome(
     let is_indexed = state.index.get_staged_height() >= ledger_height;
     let lookup_digest = transaction.compute_lookup_digest();
     let mut execution = find_execution(state, lookup_digest).await.ok()?;
-    let has_no_expiry = Some(lookup_digest) == transaction.compute_intent_digest();
-    let lock_digest = transaction.compute_lock_digest().filter(|_| has_no_expiry);
     if execution.is_none()
-        && let Some(digest) = lock_digest.or(transaction.compute_issuer_digest())
+        && let Some(digest) = transaction.compute_issuer_digest()
     {
         execution = find_execution(state, digest).await.ok()?;
     }

@@ -197,6 +197,11 @@ impl ClusterState {
                 position,
                 book: engine.get_order_book(market, max_level_count as usize).map(Box::new),
             },
+            Query::GetFinalHeader { tier: Tier::Settlement } if !self.blocks.is_empty() => {
+                let tip = self.blocks.last().unwrap();
+                let (header, proof) = (tip.block.get_header().clone(), tip.proof.clone());
+                Response::FinalHeader(Box::new(FinalHeader { header, proof }))
+            }
             Query::GetAddresses => Response::Addresses(Vec::new()),
             Query::GetHandovers { .. } => Response::Handovers(Vec::new()),
             _ => Response::Error(CallError::Unsupported),

@@ -106,3 +106,17 @@ fn a_deposit_that_another_issuer_key_repeats_gets_its_first_outcome() {
     *issuer_key = Ed25519PublicKey([1; 32]);
     assert_eq!(gateway.relay_value("/v1/transactions", &repetition, 200), result);
 }
+
+#[test]
+fn a_lock_with_another_deadline_does_not_get_the_outcome_of_the_one_that_executed() {
+    let gateway = TestGateway::start();
+    let [first, other] = [3_600, 7_200].map(|deadline_s| {
+        let lock_deadline = LedgerTime(deadline_s * SECOND_US);
+        let lock = OwnerOperation::Lock { asset: AssetId(0), amount: Amount(1), lock_deadline };
+        let command = OwnerCommand::new(AccountId(SELLER), 0, lock);
+        gateway.cluster.lock().chain.genesis.sign_command(command)
+    });
+    gateway.relay_value("/v1/transactions", &first, 200);
+    gateway.settle_fills();
+    assert_eq!(gateway.relay_value("/v1/transactions", &other, 422)["reason"], "sequence_used");
+}

@@ -1,0 +1,88 @@
+//! Headers with their finality proofs, for clients that do not speak the nodes' protocol.
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
+use bexley_api::{ApiResult, Encoded, Uint64};
+use bexley_types::{
+    BlockHeader, BlockHeight, Digest, FinalHeader, FinalityProof, MatcherSet, Tier,
+    client_protocol::{Query, Response},
+};
+use borsh::BorshSerialize;
+use serde::Serialize;
+
+use super::{JsonResult, guard::ExtraWeight};
+use crate::state::{SharedState, query_follower};
+
+const MAX_HEADER_COUNT: u64 = 256;
+/// A page ends early rather than exceed a client's timeout.
+const MAX_READ_DURATION: std::time::Duration = std::time::Duration::from_millis(500);
+
+#[derive(Serialize, BorshSerialize)]
+struct TimeProof {
+    settlement: FinalHeader,
+    matcher_set_digests: Vec<Digest>,
+    matcher_set: MatcherSet,
+    order_log: Option<FinalHeader>,
+}
+
+#[derive(Serialize, BorshSerialize)]
+struct HeaderRange {
+    headers: Vec<BlockHeader>,
+    proof: FinalityProof,
+}
+
+async fn read_final_header(state: &SharedState, tier: Tier) -> ApiResult<FinalHeader> {
+    Ok(query_follower!(state, Query::GetFinalHeader { tier }, Response::FinalHeader(tip) => *tip))
+}
+
+/// The newest header of each chain: `(FinalHeader, Vec<Digest>, MatcherSet, Option<FinalHeader>)`.
+/// The digests are those of `matcher_sets_digest`, and the set is the last of them
+#[utoipa::path(
+    get, path = "/v1/time/proof", tag = "proofs", responses((status = OK, body = Encoded))
+)]
+pub async fn get_time_proof(State(state): State<SharedState>) -> JsonResult<Encoded> {
+    let ledger = state.get_ledger().await?;
+    let matcher_set_digests =
+        ledger.epochs.iter().map(|it| it.matcher_set.compute_digest()).collect();
+    let matcher_set = ledger.epochs.last().expect("genesis starts an epoch").matcher_set.clone();
+    let settlement = read_final_header(&state, Tier::Settlement).await?;
+    let order_log = read_final_header(&state, Tier::OrderLog).await.ok();
+    Ok(Json(Encoded::from_proof(&TimeProof {
+        settlement,
+        matcher_set_digests,
+        matcher_set,
+        order_log,
+    })))
+}
+
+/// Up to 256 consecutive settlement headers from `height` on, and the proof of the last:
+/// `(Vec<BlockHeader>, FinalityProof)`
+#[utoipa::path(
+    get, path = "/v1/headers/{height}/proof", tag = "proofs", params(("height" = Uint64, Path)),
+    responses((status = OK, body = Encoded))
+)]
+pub async fn get_header_range(
+    State(state): State<SharedState>,
+    Path(Uint64(height)): Path<Uint64>,
+) -> ApiResult<(Extension<ExtraWeight>, Json<Encoded>)> {
+    let (newest_height, started_at) = (state.index.get_height().0, std::time::Instant::now());
+    if !(1..=newest_height).contains(&height) {
+        return Err(state.describe_missing(format!("block {height}")));
+    }
+    let last_height = newest_height.min(height + MAX_HEADER_COUNT - 1);
+    let mut headers = Vec::new();
+    loop {
+        let block_height = height + headers.len() as u64;
+        let finalized = state.read_block(BlockHeight(block_height)).await?;
+        headers.push(finalized.block.get_header().clone());
+        if block_height == last_height || started_at.elapsed() > MAX_READ_DURATION {
+            let weight = Extension(ExtraWeight(headers.len() as u32));
+            return Ok((
+                weight,
+                Json(Encoded::from_proof(&HeaderRange { headers, proof: finalized.proof.clone() })),
+            ));
+        }
+    }
+}
