@@ -116,6 +116,11 @@ pub(crate) trait Application: Sized + 'static {
         self.is_trusted_tip(tip)
     }
 
+    /// Returns `false` while an epoch may have been sealed without this node's knowledge.
+    fn knows_last_epoch(&self) -> bool {
+        true
+    }
+
     /// Looks among the payloads that arrived ahead of their block.
     fn find_payload(&self, digest: &Digest) -> Option<Self::Payload>;
 

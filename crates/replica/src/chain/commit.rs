@@ -82,7 +82,10 @@ impl<A: Application> Chain<A> {
         if source == CommitSource::Network {
             let is_proposer = self.voter.get_member_index() == Some(header.proposer);
             self.server.announce_block(context, &proven, &finalized.payloads, is_proposer);
-            self.resumes_replay = !self.history.append_block(context, &finalized);
+            let is_in_vote_log = (self.backlog.get_pool().get_block(&finalized.block.get_digest()))
+                .is_some_and(|pooled| pooled.is_logged());
+            self.resumes_replay =
+                !self.history.append_block(context, application, &finalized, is_in_vote_log);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
             let skipped_view_count =
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);
@@ -126,6 +129,8 @@ impl<A: Application> Chain<A> {
         tracing::info!(tier = ?A::TIER, height = %header.height, "installing a state");
         // The events of earlier commands concern the old state.
         self.run_commands(context, application, [], CommitSource::Replay);
+        self.history.store_deferred_blocks(context, application);
+        self.history.discard_deferred_blocks();
         self.backlog.discard_stale_blocks(&header);
         self.synchronizer.restart_from_committed_block();
         self.state.committed = Block::from_header(header.clone());

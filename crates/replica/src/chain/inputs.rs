@@ -169,7 +169,7 @@ impl<A: Application> Chain<A> {
         if self.synchronizer.discard_untrusted_tip(application) {
             self.backlog.reset_final_height(self.get_height());
         }
-        self.history.poll_repair(context, &self.state);
+        self.history.poll_repair(context, &self.state, application);
         self.synchronizer.poll_continuation(context, &self.state);
         self.backlog.begin_fetch_round();
         if !self.commit_next_block(context, application) {

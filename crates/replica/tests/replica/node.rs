@@ -185,6 +185,11 @@ impl TestNode {
         self.receive_message(peer, &PeerMessage::OrderLog(history));
     }
 
+    pub fn advance_both_clocks(&mut self, duration_us: u64) {
+        self.now.wall = self.now.wall.add_us(duration_us);
+        self.advance_time(duration_us);
+    }
+
     /// Polls until the replica is idle.
     pub fn advance_time(&mut self, duration_us: u64) {
         self.now.monotonic = self.now.monotonic.add_us(duration_us);

@@ -41,16 +41,20 @@ fn start_lagging_node() -> (TestNode, Vec<OrderLogBlock>, Vec<OrderLogBlock>) {
     (node, sealed, create_log(&chain, &[4, 5].map(create_payload)))
 }
 
+fn get_log_height(node: &TestNode) -> u64 {
+    node.get_status().order_log.unwrap().height.0
+}
+
 fn read_order_book(node: &mut TestNode) -> Response {
     let (market, min_log_height) = (MarketId(0), BlockHeight(0));
     node.send_query(Query::GetOrderBook { market, max_level_count: 1, min_log_height })
 }
 
 #[test]
-fn serves_nothing_from_a_retired_epochs_block_that_the_seal_does_not_name() {
+fn serves_and_stores_nothing_from_a_retired_epochs_block_that_the_seal_does_not_name() {
     let (mut node, _, forged) = start_lagging_node();
     node.send_log_history(&forged[..1], None);
-    assert_eq!(node.log_blocks, forged[..1]);
+    assert_eq!((get_log_height(&node), node.log_blocks.len()), (1, 0));
     assert_eq!(read_order_book(&mut node), Response::Error(CallError::Syncing));
     assert!(!node.get_status().is_ready);
     assert!(!node.events.iter().any(|event| matches!(event, Event::OrderLogExecuted { .. })));
@@ -62,6 +66,25 @@ fn serves_the_sealed_block() {
     node.send_log_history(&sealed, None);
     assert!(matches!(read_order_book(&mut node), Response::OrderBook { .. }));
     assert!(node.get_status().is_ready);
+    assert_eq!(node.log_blocks, sealed);
+}
+
+#[test]
+fn stores_no_forged_block_that_it_committed_before_its_ledger_had_the_seal() {
+    for is_forged in [false, true] {
+        let mut chain = create_chain();
+        let mut node = start_matcher(&chain);
+        let create_payload = |nonce| LogPayload::Requests(RequestBatch::new(nonce, Vec::new()));
+        let [sealed, forged] =
+            [[1, 2, 3], [4, 5, 6]].map(|nonces| create_log(&chain, &nonces.map(create_payload)));
+        node.send_log_history(if is_forged { &forged } else { &sealed }, None);
+        assert_eq!((get_log_height(&node), node.log_blocks.len()), (3, 0));
+        // The ledger's blocks are too old to make it ready.
+        node.advance_both_clocks(60 * SECOND_US);
+        seal_first_epoch(&mut chain, &mut node, &sealed[2].block);
+        assert_eq!(node.get_status().settlement.height, BlockHeight(2));
+        assert_eq!(node.log_blocks, if is_forged { Vec::new() } else { sealed });
+    }
 }
 
 #[test]
@@ -72,7 +95,7 @@ fn ignores_an_announcement_of_a_retired_epoch() {
     let retired_member = create_chain().genesis.header.matchers.members[0].node_key;
     let announcement = ChainMessage::Announcement { block, payloads, sent_at };
     node.receive_message(retired_member, &PeerMessage::OrderLog(announcement));
-    assert_eq!(node.log_blocks, []);
+    assert_eq!(get_log_height(&node), 0);
 }
 
 #[test]
@@ -103,12 +126,14 @@ fn stores_an_embedded_settlement_block_only_with_a_valid_proof() {
         if has_own_copy {
             node.announce_block(&chain, genuine.clone());
         }
-        let [genuine_log, damaged_log] = [genuine, damaged]
+        let [genuine_log, damaged_log] = [genuine.clone(), damaged]
             .map(|block| create_log(&chain, &[LogPayload::Settlement(block.into())]));
         node.send_log_history(&damaged_log, None);
         if !has_own_copy {
-            assert_eq!(node.log_blocks, []);
+            assert_eq!(get_log_height(&node), 0);
             node.send_log_history(&genuine_log, None);
+            // It stores the log once its ledger is ready.
+            node.announce_block(&chain, genuine);
         }
         assert_eq!(node.log_blocks, genuine_log);
     }

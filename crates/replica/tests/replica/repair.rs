@@ -72,6 +72,7 @@ fn count_inserted_log_blocks(batch_nonces: &[u128]) -> usize {
 #[test]
 fn accepts_no_block_of_a_closed_generation_that_contradicts_a_seal() {
     assert_eq!(count_inserted_log_blocks(&[1, 2, 3]), 3);
+    assert_eq!(count_inserted_log_blocks(&[1, 4]), 0, "a block that no child links to the seal");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4]), 0, "another block at the sealed height");
     assert_eq!(count_inserted_log_blocks(&[1, 2, 4, 5]), 0, "a block above the sealed height");
 }

@@ -33,6 +33,10 @@ impl<P: Payload> PooledBlock<P> {
         Some(CompleteBlock { block: self.block.clone(), payloads })
     }
 
+    pub fn is_logged(&self) -> bool {
+        self.logged_payloads.is_some()
+    }
+
     pub fn get_logged_block(&self) -> Option<CompleteBlock<P>> {
         Some(CompleteBlock { block: self.block.clone(), payloads: self.logged_payloads.clone()? })
     }

@@ -3,15 +3,17 @@
 //! Invariants:
 //! - An inserted block has a valid finality proof, and is the parent of the block above it.
 //! - Its height is in its epoch, and at a sealed height it is the block that the seal names.
-//! - Only in a closed generation, whose last height no chain records, may that child be absent.
+//! - That child may be absent only in a closed generation, and only for a sealed block or in an epoch
+//!   without a seal, whose last height no chain records.
 
 use std::ops::Range;
 
 use bexley_types::{
     BlockHeader, BlockHeight, BookGeneration, Digest, FinalizedBlock, Payload, Store, Tier,
-    client_protocol::EpochStart, decode_value,
+    decode_value,
 };
 
+use super::epoch_bounds::EpochBounds;
 use crate::chain::{
     CommitteeLookup, PayloadCheck, backlog::has_bounded_overhead, server::MAX_HISTORY_BLOCK_COUNT,
 };
@@ -20,7 +22,7 @@ pub(super) struct AncestorVerifier<P> {
     pub check_payload: PayloadCheck<P>,
     pub tier: Tier,
     pub find_committee: CommitteeLookup,
-    pub epoch_starts: Vec<EpochStart>,
+    pub epochs: EpochBounds,
     pub committed: (BlockHeight, Digest),
 }
 
@@ -66,7 +68,8 @@ impl<P: Payload> AncestorVerifier<P> {
         }
         let generation = BookGeneration::from_log_height(end_height);
         let last = decode_header::<P>(encoded_blocks.first()?)
-            .filter(|_| generation < BookGeneration::from_log_height(committed_height))?;
+            .filter(|_| generation < BookGeneration::from_log_height(committed_height))
+            .filter(|last| self.epochs.is_trusted_alone(last) == Some(true))?;
         // The empty descendants of an epoch's last block have proofs, but are not in the log.
         let is_in_log = !last.ends_epoch() || last.parent_view.0 == 0 || {
             let parent = encoded_blocks.get(1).and_then(|bytes| decode_header::<P>(bytes));
@@ -81,27 +84,10 @@ impl<P: Payload> AncestorVerifier<P> {
         let header = block.get_header();
         let committee = (self.find_committee)(header.epoch)?;
         let is_valid = header.height == height
-            && self.is_within_epoch(header)
+            && self.epochs.is_within_epoch(header)
             && committee.verify_finality(header, &proof).is_ok()
             && payloads.iter().all(|it| has_bounded_overhead(it) && (self.check_payload)(it));
         is_valid.then(|| header.clone())
-    }
-
-    /// Retired keys can finalize a block of any height. The epoch of `header` has a committee.
-    fn is_within_epoch(&self, header: &BlockHeader) -> bool {
-        let is_after = |start: &EpochStart| match *start {
-            EpochStart::Handover { final_log_height, .. } => header.height > final_log_height,
-            EpochStart::EmptyBooks { book_generation, .. } => {
-                header.height > book_generation.get_anchor_height()
-            }
-        };
-        let contradicts_seal = |start: &EpochStart| {
-            matches!(*start, EpochStart::Handover { final_log_height, final_log_digest }
-                if header.height == final_log_height && header.compute_digest() != final_log_digest)
-        };
-        let mut starts = self.epoch_starts.iter().skip(header.epoch.0 as usize);
-        starts.next().is_none_or(is_after)
-            && starts.next().is_none_or(|next| !is_after(next) && !contradicts_seal(next))
     }
 }
 

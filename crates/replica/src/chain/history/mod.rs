@@ -1,6 +1,8 @@
 //! The stored blocks of a chain: appending, pruning, and an archive's scrubbing and repair.
 
 mod ancestors;
+mod deferred;
+mod epoch_bounds;
 mod pruning;
 mod repair;
 mod retention;
@@ -19,6 +21,7 @@ use rangemap::RangeSet;
 pub(crate) use self::retention::Holders;
 use self::{
     ancestors::decode_header,
+    deferred::DeferredBlocks,
     pruning::Pruner,
     repair::{RepairInputs, Repairer},
     scrub::Scrubber,
@@ -31,6 +34,7 @@ pub(super) struct History<A> {
     pruner: Pruner,
     repairer: Repairer,
     scrubber: Scrubber,
+    deferred: DeferredBlocks,
     /// The end of the stored blocks at the start. A gap can stop the replay before it.
     stored_end: BlockHeight,
     /// The role still needs the blocks from this height on.
@@ -44,6 +48,7 @@ impl<A: Application> History<A> {
             pruner: Pruner::default(),
             repairer: Repairer::default(),
             scrubber: Scrubber::new(A::TIER),
+            deferred: DeferredBlocks::default(),
             stored_end: BlockHeight(0),
             retained_height: None,
             application: PhantomData,
@@ -99,25 +104,55 @@ impl<A: Application> History<A> {
     /// An append discards the blocks above it, of which this node may hold the only copies. Below
     /// `stored_end`, it thus appends only in place of a different block, and leaves a gap to the
     /// repairer. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
+    ///
+    /// A block that this node has not voted for may be deferred: see `store_deferred_blocks`.
     pub fn append_block(
         &mut self,
         context: &mut Context<'_>,
+        application: &A,
         finalized: &FinalizedBlock<A::Payload>,
+        is_in_vote_log: bool,
     ) -> bool {
         let (header, store) = (finalized.block.get_header(), &context.environment.store);
         let height = header.height;
         if height < self.stored_end
+            && self.deferred.get_last_header().is_none()
             && (store.read_block(A::TIER, height))
                 .is_none_or(|bytes| decode_header::<A::Payload>(&bytes).as_ref() == Some(header))
         {
             self.repairer.reset_backoff();
             return false;
         }
-        self.stored_end = BlockHeight(0);
-        self.scrubber.mark_readable(height..height.next());
-        let encoded_block = encode_value(finalized);
-        context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
+        self.deferred.push_block(header.clone(), encode_value(finalized));
+        match is_in_vote_log {
+            true => self.append_deferred_blocks(context),
+            false => self.store_deferred_blocks(context, application),
+        }
         true
+    }
+
+    /// Appends the committed blocks once the last one is not of a retired epoch, or a seal names it.
+    pub fn store_deferred_blocks(&mut self, context: &mut Context<'_>, application: &A) {
+        let Some(last) = self.deferred.get_last_header() else { return };
+        if self.repairer.epochs.is_trusted_alone(last).unwrap_or(application.knows_last_epoch()) {
+            self.append_deferred_blocks(context);
+        }
+    }
+
+    /// An installation replaces the state that they led to.
+    pub fn discard_deferred_blocks(&mut self) {
+        self.deferred.take_blocks();
+    }
+
+    fn append_deferred_blocks(&mut self, context: &mut Context<'_>) {
+        let blocks = self.deferred.take_blocks();
+        if blocks.iter().all(|(header, _)| self.repairer.epochs.is_within_epoch(header)) {
+            self.stored_end = BlockHeight(0);
+            for (BlockHeader { height, .. }, encoded_block) in blocks {
+                self.scrubber.mark_readable(height..height.next());
+                context.outputs.push(Output::AppendBlock { tier: A::TIER, height, encoded_block });
+            }
+        }
     }
 
     /// Returns the prefix of `heights` that this node confirms as an archive, and starts to read
@@ -154,7 +189,11 @@ impl<A: Application> History<A> {
     }
 
     /// It precedes the commits of a poll, so that the store has every committed block.
-    pub fn poll_repair(&mut self, context: &mut Context<'_>, state: &ChainState) {
+    pub fn poll_repair(&mut self, context: &mut Context<'_>, state: &ChainState, application: &A) {
+        // The repairer would trust the ancestors of the committed block.
+        if self.deferred.get_last_header().is_some() || !state.is_intact() {
+            return self.store_deferred_blocks(context, application);
+        }
         let inputs = RepairInputs { state, scrubber: &self.scrubber, pruner: &self.pruner };
         self.repairer.poll::<A>(context, inputs);
         if let Some(heights) = self.repairer.retention.take_due_confirmation(context) {

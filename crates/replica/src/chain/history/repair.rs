@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 
 use super::{
     ancestors::AncestorVerifier,
+    epoch_bounds::EpochBounds,
     pruning::Pruner,
     retention::{PeerHeights, Retention},
     scrub::Scrubber,
@@ -47,8 +48,7 @@ pub(super) struct Repairer {
     pub retention: Retention,
     /// The further nodes that an archive asks for missing blocks.
     history_peers: Vec<NodeKey>,
-    /// Where each epoch of the order log starts, by the ledger.
-    epoch_starts: Vec<EpochStart>,
+    pub epochs: EpochBounds,
 }
 
 /// What the repairer reads of the chain and of the stored blocks.
@@ -67,7 +67,7 @@ pub(crate) struct BlocksInserted {
 
 impl Repairer {
     pub fn set_epochs(&mut self, epoch_starts: Vec<EpochStart>, history_peers: Vec<NodeKey>) {
-        (self.epoch_starts, self.history_peers) = (epoch_starts, history_peers);
+        (self.epochs, self.history_peers) = (EpochBounds(epoch_starts), history_peers);
     }
 
     pub fn reset_backoff(&mut self) {
@@ -218,7 +218,7 @@ impl Repairer {
             check_payload: application.create_payload_check(),
             tier: A::TIER,
             find_committee: application.create_committee_lookup(),
-            epoch_starts: self.epoch_starts.clone(),
+            epochs: self.epochs.clone(),
             committed: (state.get_height(), state.committed.get_digest()),
         };
         self.is_inserting = true;

@@ -361,6 +361,10 @@ impl Application for OrderLogApplication {
     }
 
     /// Only a recent settlement block shows that the epoch's keys may still name a snapshot.
+    fn knows_last_epoch(&self) -> bool {
+        self.is_settlement_ready
+    }
+
     fn is_trusted_tip(&self, tip: &Block) -> bool {
         self.active_epoch.as_ref().is_some_and(|active| active.is_recent)
             && self.is_readable_tip(tip)

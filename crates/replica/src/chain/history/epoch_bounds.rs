@@ -1,0 +1,37 @@
+//! What the ledger says about the order log's epochs, whose retired keys can finalize any block.
+
+use bexley_types::{BlockHeader, client_protocol::EpochStart};
+
+/// Where each epoch starts. It is empty for the settlement chain.
+#[derive(Clone, Default)]
+pub(super) struct EpochBounds(pub Vec<EpochStart>);
+
+impl EpochBounds {
+    /// Returns `false` if the height of `header` is outside its epoch, or a seal names another block.
+    pub fn is_within_epoch(&self, header: &BlockHeader) -> bool {
+        let is_after = |start: &EpochStart| match *start {
+            EpochStart::Handover { final_log_height, .. } => header.height > final_log_height,
+            EpochStart::EmptyBooks { book_generation, .. } => {
+                header.height > book_generation.get_anchor_height()
+            }
+        };
+        let contradicts_seal = |start: &EpochStart| {
+            matches!(*start, EpochStart::Handover { final_log_height, final_log_digest }
+                if header.height == final_log_height && header.compute_digest() != final_log_digest)
+        };
+        let mut starts = self.0.iter().skip(header.epoch.0 as usize);
+        starts.next().is_none_or(is_after)
+            && starts.next().is_none_or(|next| !is_after(next) && !contradicts_seal(next))
+    }
+
+    /// Returns whether a final block counts without a descendant: a seal names it, or its epoch was
+    /// closed without one. Returns `None` if no later epoch is known.
+    pub fn is_trusted_alone(&self, header: &BlockHeader) -> Option<bool> {
+        Some(match *self.0.get(header.epoch.0 as usize + 1)? {
+            EpochStart::Handover { final_log_digest, .. } => {
+                header.compute_digest() == final_log_digest
+            }
+            EpochStart::EmptyBooks { .. } => true,
+        })
+    }
+}
