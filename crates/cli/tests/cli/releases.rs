@@ -135,7 +135,10 @@ fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
     }
     test.call(&format!("cluster stop --node {}", node.name));
     // A damaged vote log, or an index of a new format, adds a directory.
-    assert_eq!(list_names(&directory.join("data")), expected_names, "{}", node.name);
+    let mut names = list_names(&directory.join("data"));
+    // An archive creates this file at its first check of an object.
+    names.retain(|name| name != "history.scrub");
+    assert_eq!(names, expected_names, "{}", node.name);
     let log = fs::read_to_string(directory.join("node.log")).unwrap();
     let chain_count = if node.role == NodeRole::Validator { 1 } else { 2 };
     assert_eq!(log.matches("snapshot_height=").count(), chain_count, "{}", node.name);
