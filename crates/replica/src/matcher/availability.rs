@@ -34,6 +34,10 @@ impl Availability {
         self.refusal.is_none()
     }
 
+    pub fn is_ledger_stale(&self) -> bool {
+        self.is_ledger_stale
+    }
+
     pub fn check_request(&self, now: MonotonicTime, request: &Request) -> Result<(), RequestError> {
         let is_refused = (self.is_ledger_stale || self.disk_pressure.refuses_orders(now))
             && !request.is_cancel_only();

@@ -4,7 +4,8 @@ use std::{panic::resume_unwind, sync::Arc};
 
 use bexley_matching::MatchingEngine;
 use bexley_types::{
-    BlockHeader, Epoch, LogPayload, NodeKey, ReceiptBatch, SECOND_US, SettlementBlock,
+    BlockHeader, BlockHeight, Epoch, LogPayload, MonotonicTime, NodeKey, ReceiptBatch, SECOND_US,
+    SettlementBlock,
 };
 use tracing::{Dispatch, dispatcher};
 
@@ -21,6 +22,8 @@ use crate::{
 
 /// Longer than a running validator takes to answer a node that has just started.
 const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
+/// Without an order log block for this long, the node may have been cut off or paused.
+const LOG_STALL_US: u64 = 3 * SECOND_US;
 
 pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 
@@ -31,6 +34,8 @@ pub(super) struct Chains {
     pub order_log: OrderLogChain,
     /// The application of `order_log`.
     pub books: OrderLogApplication,
+    /// When the startup, or the last stall of the order log, ended.
+    resumed_at: Option<MonotonicTime>,
 }
 
 impl Chains {
@@ -71,7 +76,7 @@ impl Chains {
         let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
-        Ok(Self { settlement, ledger, order_log, books })
+        Ok(Self { settlement, ledger, order_log, books, resumed_at: None })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -87,6 +92,25 @@ impl Chains {
     /// Returns whether the active epoch or the last seal authenticates the committed log block.
     pub fn is_log_trusted(&self) -> bool {
         self.books.is_readable_tip(self.order_log.get_committed())
+    }
+
+    /// Tells the order log which settlement height its ledger should reach. After a start or a stall,
+    /// that is unknown until the validators have had time to answer.
+    pub fn update_settlement_tip(&mut self, context: &Context<'_>) {
+        let (settlement, now) = (&self.settlement, context.now);
+        self.resumed_at
+            .take_if(|_| now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US);
+        let known_at = self.resumed_at.get_or_insert(now).add_us(SETTLEMENT_HALT_US);
+        let is_silent = now.get_us_since(settlement.get_committed_at()) > SETTLEMENT_HALT_US;
+        let header = self.ledger.get_view().finalized_block.get_header();
+        let height = if settlement.is_ready() && !is_silent {
+            header.height
+        } else if now < known_at {
+            BlockHeight(u64::MAX)
+        } else {
+            BlockHeight(settlement.get_height().0 + settlement.count_missing_blocks())
+        };
+        self.books.set_settlement_tip((height, header.timestamp), settlement.is_ready());
     }
 
     /// A node that starts while the validators are down gets no recent settlement block. Its ledger is

@@ -20,7 +20,9 @@ use super::{
         Admission, DeferredRequests, EXPIRY_INTERVAL_US, Inspection, PipelineWork, WaitingRequest,
     },
     predecessors::BatchedRequests,
-    request_pool::{CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures},
+    request_pool::{
+        CheckState, MAX_BATCH_ACTION_COUNT, RequestPool, find_invalid_signatures, has_orders,
+    },
 };
 use crate::{
     Caller, JobPriority, MatcherMessage, PeerMessage, budget::Budget,
@@ -33,6 +35,8 @@ const ACTION_BYTES: usize = 40;
 /// Each action counts as `ACTION_BYTES`, however short it is.
 const _: () = assert!(MAX_REQUEST_BATCH_BYTES / ACTION_BYTES <= MAX_BATCH_ACTION_COUNT);
 const RESEND_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+/// How long a batch with orders may delay the cancels behind it while no block takes orders.
+const MAX_HOLD_US: u64 = 1_000 * MILLISECOND_US;
 /// One bad signature makes its whole group cost four times as much.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 20;
 /// Checking this many signatures takes about as long as the sync that the replica thread awaits.
@@ -390,6 +394,15 @@ impl Ingress {
         }
     }
 
+    /// Gives up on the pending batches if one with orders is overdue, because later cancels would have
+    /// to follow it.
+    pub fn abandon_held_orders(&mut self, context: &mut Context<'_>) {
+        let held = self.pending.iter().find(|pending| has_orders(&pending.batch));
+        if held.is_some_and(|held| context.is_due(held.created_at.add_us(MAX_HOLD_US))) {
+            self.refuse_all(context, RequestError::Overloaded);
+        }
+    }
+
     /// Answers every request that has no result yet. One that is in a batch may still execute, so it
     /// gets `Unavailable` and no refusal.
     pub fn refuse_all(&mut self, context: &mut Context<'_>, error: RequestError) {
@@ -419,7 +432,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        matcher::tests::sign_request,
+        matcher::tests::{create_amend, sign_request},
         tests::{Fixture, START},
     };
 
@@ -432,5 +445,29 @@ mod tests {
         ingress.admission.released.resize_with(256, create_waiting);
         let request_count = ingress.take_next_batch(&mut fixture.create_context()).len();
         assert!((1..=MAX_BATCH_ACTION_COUNT / 256).contains(&request_count), "{request_count}");
+    }
+
+    #[test]
+    fn a_cancel_does_not_follow_an_order_batch_that_no_block_takes() {
+        let (mut fixture, mut ingress, mut pool) =
+            (Fixture::new(), Ingress::new(), RequestPool::new());
+        for (action, expected_count) in
+            [(create_amend(0), 0), (Action::CancelAll { market: None }, 1)]
+        {
+            let (signed, now) = (sign_request(&fixture, vec![action]), fixture.now);
+            let context = &mut fixture.create_context();
+            ingress.abandon_held_orders(context);
+            ingress
+                .add_request(now, Caller { connection_id: 0, call_id: 0 }, signed, Vec::new())
+                .unwrap();
+            ingress.validate_requests(context, |_| true);
+            ingress.start_checks(context, true);
+            ingress.send_new_batches(context, &mut pool, &[], false);
+            assert_eq!(
+                pool.iter_proposable(Default::default(), 4, has_orders).count(),
+                expected_count
+            );
+            fixture.now = now.add_us(MAX_HOLD_US);
+        }
     }
 }

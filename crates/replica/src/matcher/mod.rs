@@ -170,11 +170,7 @@ impl Matcher {
                 SettlementEvent::TransactionsChecked(_) => {}
             }
         }
-        let Chains { settlement, ledger, books, .. } = &mut self.chains;
-        books.set_settlement_tip(
-            ledger.get_view().finalized_block.get_header(),
-            settlement.is_ready(),
-        );
+        self.chains.update_settlement_tip(context);
         self.certifier.discard_resolved(self.chains.ledger.get_next_batch_sequence());
     }
 }
@@ -185,7 +181,7 @@ impl RoleLogic for Matcher {
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
-        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
+        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
         ledger.get_tracker_mut().handle_message(context, settlement, sender, &message);
         match message {
             PeerMessage::Settlement(ChainMessage::CurrentView { epoch, nonce, view }) => {
@@ -211,7 +207,7 @@ impl RoleLogic for Matcher {
         peer: &NodeKey,
         is_connected: bool,
     ) {
-        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
+        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
         settlement.handle_link_change(context, ledger, peer, is_connected);
         order_log.handle_link_change(context, books, peer, is_connected);
     }
@@ -224,7 +220,7 @@ impl RoleLogic for Matcher {
 
     fn handle_completion(&mut self, context: &mut Context<'_>, completion: Completion) {
         let is_starting = self.chains.is_starting();
-        let Chains { settlement, ledger, order_log, books } = &mut self.chains;
+        let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
         match completion {
             Completion::Settlement(completion) if is_starting => {
                 settlement.handle_completion(context, ledger, completion);
@@ -306,7 +302,7 @@ impl RoleLogic for Matcher {
     }
 
     fn get_readiness(&self) -> Readiness {
-        let Chains { settlement, ledger, order_log, books } = &self.chains;
+        let Chains { settlement, ledger, order_log, books, .. } = &self.chains;
         Readiness {
             is_settlement_ready: settlement.is_ready()
                 || settlement.check_readable(ledger, BlockHeight(0)).is_ok(),

@@ -85,6 +85,9 @@ impl Matcher {
         self.handle_order_log_events(context);
         self.speculate_next_block(context);
         let refusal = self.availability.poll(context, &self.chains, &self.membership);
+        if self.availability.is_ledger_stale() {
+            self.ingress.abandon_held_orders(context);
+        }
         let (leader, pool) =
             (self.chains.order_log.get_leader(), self.chains.books.get_request_pool());
         match (refusal, leader) {

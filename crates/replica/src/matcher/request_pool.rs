@@ -91,6 +91,11 @@ pub(super) fn find_invalid_signatures<'a>(
     crypto.find_invalid_ed25519(&requests.map(create_check).collect::<Vec<_>>())
 }
 
+/// Returns whether `batch` holds a request that does more than cancel.
+pub(super) fn has_orders(batch: &RequestBatch) -> bool {
+    batch.get_requests().iter().any(|signed| !signed.request.is_cancel_only())
+}
+
 /// A decoded action can be 24 times as large as its encoding.
 fn count_decoded_bytes(batch: &RequestBatch) -> usize {
     let requests = batch.get_requests();
@@ -211,11 +216,13 @@ impl RequestPool {
     }
 
     /// Yields the valid batches outside `included`, each after its origin's previous one, and within
-    /// its origin's share of a set of `member_count` matchers.
+    /// its origin's share of a set of `member_count` matchers. It omits those that `is_held` selects,
+    /// and their successors.
     pub fn iter_proposable(
         &self,
         mut included: BTreeSet<Digest>,
         member_count: usize,
+        is_held: impl Fn(&RequestBatch) -> bool,
     ) -> impl Iterator<Item = &RequestBatch> {
         let demands =
             self.entries.values().filter_map(|entry| Some((entry.origin?, entry.action_count)));
@@ -232,6 +239,7 @@ impl RequestPool {
             let is_ready = entry.state == CheckState::Valid
                 && is_next
                 && !included.contains(digest)
+                && !is_held(&entry.batch)
                 && shares.try_charge(entry.iter_origins(), entry.action_count);
             (is_ready && included.insert(*digest)).then_some(&entry.batch)
         })

@@ -73,7 +73,7 @@ fn create_batches<const COUNT: usize>(fixture: &Fixture) -> [RequestBatch; COUNT
 }
 
 fn list_proposable(pool: &RequestPool) -> Vec<RequestBatch> {
-    pool.iter_proposable(BTreeSet::new(), 4).cloned().collect()
+    pool.iter_proposable(BTreeSet::new(), 4, |_| false).cloned().collect()
 }
 
 #[test]
@@ -248,7 +248,7 @@ fn a_leader_gives_no_origin_much_more_than_the_median_origin() {
     let proposed = list_proposable(&pool);
     assert_eq!(proposed, Vec::from_iter((0..8).chain([100]).map(create_batch)));
     let included = proposed.iter().map(RequestBatch::get_digest).collect();
-    assert_eq!(pool.iter_proposable(included, 4).count(), 0);
+    assert_eq!(pool.iter_proposable(included, 4, |_| false).count(), 0);
 
     for nonce in 200..220 {
         let origin = Ed25519PublicKey([3 + nonce as u8 % 2; 32]);
@@ -266,7 +266,9 @@ fn limits_an_origin_by_entry_count_and_by_decoded_size() {
             let batch = RequestBatch::new(nonce as u128, requests.clone());
             pool.add_batch(START, BYZANTINE, batch, None, CheckState::Valid);
         }
-        assert!((1..=max_count).contains(&pool.iter_proposable(BTreeSet::new(), 1).count()));
+        assert!(
+            (1..=max_count).contains(&pool.iter_proposable(BTreeSet::new(), 1, |_| false).count())
+        );
     }
 }
 

@@ -1,6 +1,9 @@
 //! After a matcher stall, orders wait for the settlement blocks that became final meanwhile.
 
-use bexley_types::{BlockHeight, LogPayload, OrderLogBlock, SECOND_US, Store, Tier, decode_value};
+use bexley_types::{
+    AccountId, Action, BlockHeight, LogPayload, OrderLogBlock, SECOND_US, Store, Tier,
+    client_protocol::Query, decode_value,
+};
 
 use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{faults::Condition, simulation::Simulation};
@@ -65,5 +68,46 @@ fn orders_execute_while_every_view_of_the_matchers_is_slow() {
             block_count > 10 && order_block_count * 2 > block_count,
             "{order_block_count} of {block_count}"
         );
+    });
+}
+
+/// The validators prune the blocks of a partition, and their only archive is down when it ends. The
+/// matchers still hold order batches, download a snapshot, and cannot bring the log's ledger up to date.
+#[test]
+fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.advance_time(2 * SECOND_US);
+        FIRST_SET.iter().for_each(|node| simulation.nodes[*node].partition_side = *node as u8);
+        simulation.nodes[ARCHIVE].partition_side = 1;
+        simulation.conditions.partition_until_us = simulation.get_now_us() + 40 * SECOND_US;
+        simulation.advance_time(39 * SECOND_US);
+        let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.retire_node(0);
+        simulation.advance_time(SECOND_US);
+        (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
+        simulation.advance_time(3 * SECOND_US);
+        let mut cancels = Vec::new();
+        for _ in 0..20 {
+            let cancel =
+                simulation.sign_request(AccountId(1), vec![Action::CancelAll { market: None }]);
+            cancels.push(cancel.clone());
+            simulation.send_query(Query::SubmitRequest(cancel));
+            simulation.advance_time(SECOND_US / 4);
+        }
+        let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.deploy_node(0);
+        simulation.advance_time(10 * SECOND_US);
+        // Blocks that were proposed before the partition may become final after it.
+        for height in stalled_height.0 + 3..=last_height.0 {
+            for payload in &simulation.read_log_block(BlockHeight(height)).payloads {
+                assert!(!has_orders(payload), "block {height} holds an order");
+                if let LogPayload::Requests(batch) = payload {
+                    cancels.retain(|cancel| !batch.get_requests().contains(cancel));
+                }
+            }
+        }
+        // One request in ten goes to any matcher, which may be the archive.
+        assert!(cancels.len() <= 4, "{} of 20 cancels are in no block", cancels.len());
     });
 }

@@ -68,7 +68,7 @@ pub(crate) struct OrderLogApplication {
     validators: Arc<ValidatorHistory>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
-    /// The height and the timestamp of this node's own ledger.
+    /// The settlement height that the log should reach, and the timestamp of this node's own ledger.
     settlement_tip: (BlockHeight, Timestamp),
     is_settlement_ready: bool,
     /// Of the last committed blocks, oldest first.
@@ -161,8 +161,8 @@ impl OrderLogApplication {
         }
     }
 
-    pub fn set_settlement_tip(&mut self, header: &BlockHeader, is_ready: bool) {
-        self.settlement_tip = (header.height, header.timestamp);
+    pub fn set_settlement_tip(&mut self, tip: (BlockHeight, Timestamp), is_ready: bool) {
+        self.settlement_tip = tip;
         self.is_settlement_ready = is_ready;
     }
 

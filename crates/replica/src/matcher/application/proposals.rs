@@ -15,7 +15,7 @@ use super::{OrderLogApplication, OrderLogEvent};
 use crate::{
     chain::{Branch, CompleteBlock, Verdict},
     context::Context,
-    matcher::request_pool::CheckState,
+    matcher::request_pool::{CheckState, has_orders},
 };
 
 /// A block's payloads, apart from the last one, stay below this size.
@@ -35,11 +35,6 @@ const VOTER_LAG_FACTOR: u64 = 2;
 /// The block interval is the shortest between this many blocks, so that a stall does not raise it.
 const RECENT_TIMESTAMP_COUNT: usize = 5;
 const MAX_BLOCK_INTERVAL_US: u64 = 10 * SECOND_US;
-
-fn has_orders(payload: &LogPayload) -> bool {
-    matches!(payload, LogPayload::Requests(batch)
-        if batch.get_requests().iter().any(|signed| !signed.request.is_cancel_only()))
-}
 
 fn get_content(header: &BlockHeader) -> OrderLogContent {
     *header.as_order_log().expect("the order log holds order log blocks")
@@ -165,11 +160,9 @@ impl OrderLogApplication {
         let member_count = self.committees.values().last().map_or(0, |set| set.get_members().len());
         let requests = self
             .requests
-            .iter_proposable(included, member_count)
+            .iter_proposable(included, member_count, |batch| is_stale && has_orders(batch))
             .cloned()
-            .map(LogPayload::Requests)
-            // A later batch may depend on an omitted one.
-            .take_while(|payload| !(is_stale && has_orders(payload)));
+            .map(LogPayload::Requests);
         let (mut byte_count, mut action_count) = (0, 0);
         (settlement.chain(requests).take(MAX_PAYLOADS_PER_BLOCK))
             .take_while(|payload| {
@@ -213,7 +206,10 @@ impl OrderLogApplication {
             };
         }
         if self.is_ledger_stale(context, parent_height, VOTER_LAG_FACTOR)
-            && proposal.payloads.iter().any(has_orders)
+            && proposal
+                .payloads
+                .iter()
+                .any(|it| matches!(it, LogPayload::Requests(batch) if has_orders(batch)))
         {
             return Verdict::Invalid("the parent's settlement_height lags this node's".into());
         }
