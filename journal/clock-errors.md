@@ -55,7 +55,7 @@ and the backlog rule compares the two chains, which are ahead together.
 
 - The SDK reads a verified order log header while its newest settlement header is over 2 s ahead of the local clock. It counts on from
   that at half speed. An old header only makes a request expire sooner.
-- Python cannot verify an order log header. It takes the gateway's claim, up to 60 s after the settlement header of a verified balance proof.
+- Python does the same with the headers from a gateway's `/time/proof`.
 - The SDK still waits for an ack by the local clock, for up to two minutes, so a `Timeout` is still after the expiry.
 - The adapter is unchanged. Binance defines `recvWindow` by the caller's clock, and at half speed the matchers would enforce twice that.
 

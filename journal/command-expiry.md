@@ -24,7 +24,7 @@ The alternatives were rejected on paper; none was built.
 ## Decisions
 
 - The lifetime is an hour from the later of the local clock and the newest verified header, so a chain whose time is ahead blocks
-  no withdrawal. Python has no such header and uses its own clock.
+  no withdrawal.
 - A command with a chosen nonce has no expiry. Several machines, or a program after a crash, rely on signing the same bytes again.
 - A review found that a default attempt, repeated with its nonce, then had other bytes and was reported as failed. So a command without
   an expiry matches an executed one that differs only in its expiry, and a gateway indexes each command under that digest too.

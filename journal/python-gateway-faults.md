@@ -7,6 +7,7 @@ and the one of the clock is in `test_transactions.py`.
 |---|---|---|---|
 | python-proxy-json-error-hides-order | An order that executed was reported as failed. | Any JSON with a `code` counted as the gateway's. | Only the gateway's codes and fields do. Any other answer, also with status 200, leaves the outcome unknown. |
 | A lead from the code | A refusal of repeated bytes was definite, and `get_order` reported no order before the expiry. | Each call forgot the earlier ones. | The client keeps its requests without an ack. Absence counts only between the expiry and the end of the retention, in the same generation. |
+| lookup-denies-settled-order-after-forced-rotation | After a forced closure, `get_order` reported no order for one that had settled. | `OrderLookup` dropped the generation. | It has `book_generation`. `get_order` raises while the retention of one of the client's requests in an older generation lasts. |
 | A lead from the code | A lagging gateway made `sign_operation` refuse a new owner key. | One read decided. | It waits for a later block, and reads again. |
 | python-cannot-withdraw-without-matchers, last-ack-blocks-withdrawal-without-matchers | A withdrawal failed without matchers. | The read of the nonce waited for the last ack. | It waits for no ack. The gateway also limits its own wait. |
 | deposit-repeat-after-issuer-rotation-credits-twice | The advice after `sequence_used` paid twice. | The refusal was passed on even if the lookup had failed. | That reason needs a negative lookup. The guide says to store the `reference`. |

@@ -117,6 +117,16 @@ def test_forgotten_order_is_not_reported_as_missing(gateway, client, trader, seq
         client.get_order(0, 9)
 
 
+def test_acked_order_is_not_reported_as_missing_after_a_closure(gateway, client, trader):
+    client.submit_request(signed := trader.sign_actions([PLACE]))
+    times = [signed.request.expires_at + delay_us for delay_us in (1, bexley.DAY_US)]
+    lookups = [{"sequence": 1 << 40, "time_us": time_us} for time_us in times]
+    gateway.set_answers("/accounts/0/orders/9", *lookups)
+    with pytest.raises(RequestOutcomeUnknownError):
+        client.get_order(0, 9)
+    assert client.get_order(0, 9).order is None
+
+
 def test_owner_command_waits_for_no_ack(gateway, trader):
     trader.submit_action(bexley.CancelAll())
     gateway.routes["/accounts/0"] = create_account(KEY.public_key)

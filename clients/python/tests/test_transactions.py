@@ -300,6 +300,26 @@ def test_equal_deposits_of_one_sequence_do_not_merge(cluster, client, trader):
     assert get_available(client, trader) == 1005
 
 
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_explicit_nonce_leaves_an_equal_payment_pending(cluster, client, trader, is_relayed):
+    first = trader.execute_operation(WITHDRAWAL, nonce=0)
+    digest = execute_without_answer(client, trader, is_relayed)
+    assert trader.execute_operation(WITHDRAWAL, nonce=0) == first
+    if is_relayed:
+        observer = Client(cluster.gateway_url, cluster.genesis)
+        wait_until(lambda: observer.find_transaction(digest))
+        trader.execute_operation(WITHDRAWAL, nonce=2)
+    assert trader.execute_operation(WITHDRAWAL).digest == digest
+    assert get_available(client, trader) == (700 if is_relayed else 800)
+
+
+def test_submitted_lock_is_not_confirmed_by_one_with_another_deadline(client, trader):
+    deadline = client.get_ledger_time() + bexley.DAY_US
+    trader.execute_operation(bexley.Lock(0, 100, deadline))
+    with pytest.raises(TransactionOutcomeUnknownError):
+        client.submit_transaction(trader.sign_operation(bexley.Lock(0, 100, deadline + 1), nonce=0))
+
+
 def test_repetition_accepts_the_epoch_of_its_first_submission(client, trader, monkeypatch):
     digest = execute_without_answer(client, trader, is_relayed=True)
     monkeypatch.setattr(client._verifier, "get_validator_epoch", lambda: 1)

@@ -1,11 +1,14 @@
-"""Aggregate BLS certificates and proofs of possession. Signatures are in G1, and keys in G2."""
+"""Quorum certificates and proofs of possession. BLS signatures are in G1, and keys in G2."""
 
+import contextlib
 import functools
 import operator
 import secrets
 from dataclasses import dataclass
 from typing import TypeVar
 
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
 
 from .codec import U16, U64, Bytes48, encode_borsh
@@ -15,7 +18,7 @@ from .hashes import HashDomain, hash_bytes
 from .signing import SigningDomain, create_message
 
 SETTLEMENT_TIER = b"\0"
-_ORDER_LOG_TIER = b"\1"
+ORDER_LOG_TIER = b"\1"
 _SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _MIN_COMMITTEE_SIZE = 4
@@ -33,14 +36,8 @@ def verify_certificate(
     members: list[Member], message: bytes, certificate: AggregateCertificate
 ) -> int:
     """Returns the signer count. Raises `ProofError` unless a quorum signed `message`."""
-    member_count = len(members)
-    bitmap = int.from_bytes(certificate.signers, "little")
-    if len(certificate.signers) != (member_count + 7) // 8 or bitmap >> member_count:
-        raise ProofError(f"the signer bitmap does not match {member_count} members")
-    keys = [member.bls_key for index, member in enumerate(members) if bitmap >> index & 1]
-    quorum_size = member_count - (member_count - 1) // 3
-    if len(keys) < quorum_size:
-        raise ProofError(f"the certificate has {len(keys)} signers; the quorum is {quorum_size}")
+    keys = [member.bls_key for member in _list_signers(members, certificate.signers)]
+    _check_quorum(members, len(keys))
     signature = _decode_point(G1Point, certificate.signature)
     key = functools.reduce(operator.add, map(_decode_key, keys))
     if key == G2Point.identity():
@@ -49,6 +46,32 @@ def verify_certificate(
     if not GT.pairing_check([-signature, message_point], [G2Point(), key]):
         raise ProofError("the aggregate signature is invalid")
     return len(keys)
+
+
+def verify_signature_list(
+    members: list[Member], message: bytes, signers: bytes, signatures: list[bytes]
+) -> int:
+    """Like `verify_certificate`, for the matchers' Ed25519 votes."""
+    valid_count = 0
+    for member, signature in zip(_list_signers(members, signers), signatures, strict=False):
+        with contextlib.suppress(InvalidSignature):
+            Ed25519PublicKey.from_public_bytes(member.node_key).verify(signature, message)
+            valid_count += 1
+    _check_quorum(members, valid_count)
+    return valid_count
+
+
+def _list_signers(members: list[Member], signers: bytes) -> list[Member]:
+    bitmap = int.from_bytes(signers, "little")
+    if len(signers) != (len(members) + 7) // 8 or bitmap >> len(members):
+        raise ProofError(f"the signer bitmap does not match {len(members)} members")
+    return [member for index, member in enumerate(members) if bitmap >> index & 1]
+
+
+def _check_quorum(members: list[Member], signer_count: int) -> None:
+    quorum_size = len(members) - (len(members) - 1) // 3
+    if signer_count < quorum_size:
+        raise ProofError(f"the certificate has {signer_count} signers; the quorum is {quorum_size}")
 
 
 def verify_genesis_members(genesis: GenesisHeader) -> None:
@@ -60,7 +83,7 @@ def verify_genesis_members(genesis: GenesisHeader) -> None:
     registration_id = hash_bytes(HashDomain.GENESIS, name)
     for role, tier, members in [
         ("validator", SETTLEMENT_TIER, genesis.validators),
-        ("matcher", _ORDER_LOG_TIER, genesis.matchers.members),
+        ("matcher", ORDER_LOG_TIER, genesis.matchers.members),
     ]:
         if len({member.bls_key for member in members}) < max(len(members), _MIN_COMMITTEE_SIZE):
             raise ProofError(f"the genesis has under 4 {role}s, or repeats a {role}'s bls_key")

@@ -1,6 +1,5 @@
 """A blocking client of one or more gateways. It verifies fills and transaction outcomes."""
 
-import contextlib
 import json
 import secrets
 import threading
@@ -8,10 +7,13 @@ import time
 import urllib.parse
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
+from pathlib import Path
 from typing import Any, TypeVar
 
 from . import views
 from .actions import Request, SignedRequest
+from .anchor import AnchorFile
+from .chain_clock import ChainClock, is_ahead
 from .codec import decode_json, encode_borsh
 from .errors import (
     BexleyError,
@@ -47,21 +49,13 @@ from .verifier import VerifiedFill, VerifiedTransaction, Verifier
 
 # The gateway can learn of a failure before it has indexed the block.
 _FAILURE_PROOF_TIMEOUT_S = 5
-# A smaller lead of the order log's time leaves a request most of its lifetime.
-_MIN_LEAD_US = 2_000_000
-# How far a gateway's claim of that time may exceed the time of a verified settlement block.
-_MAX_UNVERIFIED_LEAD_US = 60_000_000
 _AMBIGUOUS_ERROR_CODES = frozenset({"connection_failed", "internal", "outcome_unknown"})
 # After these, the book generation or the log's time may have changed.
 _REFRESH_ERROR_CODES = frozenset({"outcome_unknown", "request_refused", "request_rejected"})
-# While a chain is ahead of this machine's clock, a reading of its time is used for this long.
-_CLOCK_REFRESH_INTERVAL_S = 5
 # A request's last attempt ends within `result_retention_us`, so that a lookup can follow.
 _LAST_ATTEMPT_TIMEOUT_S = 10
 # An index that is further behind its gateway has an old ledger clock.
 _MAX_INDEX_LAG_BLOCKS = 100
-# The bits of a log height above these are its book generation.
-_GENERATION_HEIGHT_BITS = 40
 
 _Result = TypeVar("_Result")
 
@@ -70,28 +64,40 @@ class Client:
     """Reads wait for this client's earlier writes, and retry temporary errors for `timeout_s`."""
 
     def __init__(
-        self, gateway_url: str | Sequence[str], genesis: GenesisHeader, timeout_s: float = 30
+        self,
+        gateway_url: str | Sequence[str],
+        genesis: GenesisHeader,
+        timeout_s: float = 30,
+        anchor_directory: str | Path | None = None,
     ) -> None:
-        """With a list of URLs, calls and subscriptions move to the next when one fails."""
+        """With a list of URLs, calls and subscriptions move to the next when one fails.
+
+        `anchor_directory` defaults to that of the file from which `genesis` was read.
+        """
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._next_sequences: dict[int, int] = {}
         self._next_nonces: dict[int, int] = {}
         self._rules_version = 1
-        # The validator epoch at each transaction's first submission. An older one cannot hold it.
+        # The validator epoch at each transaction's first submission. Older keys are not trusted.
         self._first_epochs: dict[bytes, int] = {}
         self._counter_lock = threading.Lock()
         # The transactions of this client's traders whose outcome no call has returned.
         self.pending_digests: set[bytes] = set()
         self._genesis, self._verifier = genesis, Verifier(genesis)
         self._handover_lock = threading.Lock()
-        # The log's time and the settlement chain's, or 0 unless ahead, and when they were read.
-        self._clock_reading = (0, 0, time.monotonic())
+        self._clock = ChainClock()
         self._book_generation = 0
         self._is_refresh_due = False
         self._refresh_lock = threading.Lock()
+        # By account and book generation, the greatest `expires_at` of the acked requests.
+        self._acked_expiries: dict[int, dict[int, int]] = {}
         self._unresolved_requests = UnresolvedRequests()
         self.chain_id = self._verifier.chain_id
+        directory = anchor_directory or genesis.directory
+        self._anchor = AnchorFile(Path(directory), self.chain_id) if directory else None
+        if self._anchor:
+            self._anchor.load_handovers(self._verifier)
         urls = [gateway_url] if isinstance(gateway_url, str) else gateway_url
         self._gateways = Gateways(urls, self.chain_id, timeout_s)
         self.get_status()
@@ -113,38 +119,24 @@ class Client:
         """Returns the time from which to compute an expiry: the local one, unless the order log
         is ahead of that."""
         self._refresh_if_due()
-        return self._get_cached_log_time()
+        return self._clock.get_log_time()
 
     def get_settlement_time(self) -> UnixTime:
         """Like `get_log_time`, for the chain on which a transaction expires."""
         self._refresh_if_due()
-        _, settlement_time, read_at = self._clock_reading
-        return _advance_time(settlement_time, read_at)
+        return self._clock.get_settlement_time()
 
-    def refresh_log_clock(self, status: views.Status, timeout_s: float | None = None) -> None:
+    def refresh_log_clock(self, status: views.Status) -> None:
         """Needs a proof, or a false gateway could obtain requests that are valid much later."""
-        log_time = settlement_time = 0
-        min_time = UnixTime.now() + _MIN_LEAD_US
-        if max(status.log_time_us, status.settlement_time_us) > min_time:
-            body = self._call_with_retries("/accounts/0/proof", timeout_s=timeout_s)
-            proof = decode_json(views.Encoded, body).borsh
-            block_time = self._run_verifier(lambda: self._verifier.verify_block_time(proof))
-            if block_time > min_time:
-                max_time = block_time + _MAX_UNVERIFIED_LEAD_US
-                log_time = min(status.log_time_us, max_time)
-                settlement_time = min(status.settlement_time_us, max_time)
-        self._clock_reading = (log_time, settlement_time, time.monotonic())
+        self._retry_call(lambda: self._read_clock(status))
 
     def get_ledger_time(self) -> LedgerTime:
         """Returns the ledger clock, from which a lock deadline is computed."""
-        claimed_time = self._wait_for_status(
-            _has_current_ledger, "a current ledger"
-        ).ledger_clock_us
+        status = self._wait_for_status(_has_current_ledger, "a current ledger")
+        self.refresh_log_clock(status)
         # It is at most the time since genesis, so a false gateway cannot lock funds for years.
-        if claimed_time > self.get_settlement_time() - self._genesis.timestamp + _MIN_LEAD_US:
-            self.refresh_log_clock(self.get_status())
-        max_time = max(self.get_settlement_time() - self._genesis.timestamp, 0)
-        return min(claimed_time, LedgerTime(max_time))
+        max_time = max(self._clock.get_settlement_time() - self._genesis.timestamp, 0)
+        return min(status.ledger_clock_us, LedgerTime(max_time))
 
     def list_assets(self) -> list[views.Asset]:
         """No `next_deposit_sequence` is one that this client's deposits have used."""
@@ -211,6 +203,7 @@ class Client:
             body = self._read(f"/accounts/{account}/orders/{client_order_id}")
             lookup = decode_json(views.OrderLookup, body)
             if request is None:
+                self._check_generation(account, client_order_id, lookup)
                 return lookup
             if lookup.order or self._is_absence_final(request, lookup):
                 self._unresolved_requests.remove_order(account, client_order_id)
@@ -273,7 +266,7 @@ class Client:
         request = signed.request
         while True:
             is_last = (
-                self._get_cached_log_time() + FAILOVER_TIMEOUT_S * 1_000_000 > request.expires_at
+                self._clock.get_log_time() + FAILOVER_TIMEOUT_S * 1_000_000 > request.expires_at
             )
             try:
                 ack = self._post_request(
@@ -285,7 +278,7 @@ class Client:
                 # Both a gateway with a stale order log and a forced closure cause this code.
                 if error.code == "outcome_unknown":
                     is_temporary = self.get_book_generation() <= request.book_generation
-                retry_at = self._get_cached_log_time() + round(error.retry_after_s * 1e6)
+                retry_at = self._clock.get_log_time() + round(error.retry_after_s * 1e6)
                 if retry_at > request.expires_at or not is_temporary:
                     if failure is error:
                         raise
@@ -295,8 +288,13 @@ class Client:
                 self._record_ack(request, ack)
                 return ack
 
-    def submit_transaction(self, transaction: Transaction) -> VerifiedTransaction:
-        """Returns once a verified block holds the transaction, which executes at most once."""
+    def submit_transaction(
+        self, transaction: Transaction, *, ignore_lock_deadline: bool = False
+    ) -> VerifiedTransaction:
+        """Returns once a verified block holds the transaction, which executes at most once.
+
+        With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline.
+        """
         if isinstance(transaction, SignedOwnerCommand):
             check_operation(transaction.command.operation, self._genesis)
         digest, refusal = compute_transaction_digest(transaction), None
@@ -307,7 +305,7 @@ class Client:
             refusal = error
         timeout_s = min(self._timeout_s, _FAILURE_PROOF_TIMEOUT_S) if refusal else self._timeout_s
         try:
-            digests = list_lookup_digests(transaction)
+            digests = list_lookup_digests(transaction, ignore_lock_deadline)
             verified = self._retry_call(
                 lambda: self._fetch_outcome(digests), ["not_found"], timeout_s
             )
@@ -318,8 +316,7 @@ class Client:
                 refusal = None
             raise TransactionOutcomeUnknownError(digest, refusal or error) from error
         if verified.validator_epoch < known_epoch:
-            message = f"the proof is of validator epoch {verified.validator_epoch}, which had ended"
-            raise TransactionOutcomeUnknownError(digest, ProofError(message))
+            self._confirm_retired_block(digest, verified, known_epoch)
         self.record_final_transaction(transaction)
         self._first_epochs.pop(digest, None)
         if reason := verified.failure_reason:
@@ -360,7 +357,7 @@ class Client:
 
     def _read_status(self, timeout_s: float | None = None) -> views.Status:
         status = self._gateways.select_gateway(timeout_s)
-        acked_generation = self._min_log_height >> _GENERATION_HEIGHT_BITS
+        acked_generation = self._min_log_height >> views.GENERATION_HEIGHT_BITS
         self._book_generation = max(status.book_generation, acked_generation)
         return status
 
@@ -374,19 +371,26 @@ class Client:
             time.sleep(RETRY_INTERVAL_S)
         return status
 
-    def _get_cached_log_time(self) -> UnixTime:
-        log_time, _, read_at = self._clock_reading
-        return _advance_time(log_time, read_at)
+    def _read_clock(self, status: views.Status, timeout_s: float | None = None) -> None:
+        times = (0, 0)
+        if is_ahead(max(status.log_time_us, status.settlement_time_us)):
+            try:
+                proof = decode_json(views.Encoded, self._call("/time/proof", None, timeout_s)).borsh
+                times = self._run_verifier(lambda: self._verifier.verify_time_proof(proof))
+            except GatewayError as error:
+                if error.code != "not_found":
+                    raise
+        self._clock = ChainClock(*times)
 
     def _refresh_if_due(self) -> None:
         """After a failure it keeps the last values, which may still serve for a cancel."""
         with self._refresh_lock:
-            log_time, settlement_time, read_at = self._clock_reading
-            is_old = time.monotonic() - read_at > _CLOCK_REFRESH_INTERVAL_S
-            if self._is_refresh_due or (is_old and (log_time or settlement_time)):
+            if self._is_refresh_due or self._clock.is_outdated():
                 self._is_refresh_due = False
-                with contextlib.suppress(BexleyError):
-                    self.refresh_log_clock(self._read_status(FAILOVER_TIMEOUT_S), RETRY_INTERVAL_S)
+                try:
+                    self._read_clock(self._read_status(FAILOVER_TIMEOUT_S), FAILOVER_TIMEOUT_S)
+                except BexleyError:
+                    self._clock = self._clock.postpone_refresh()
 
     def _post_request(self, signed: SignedRequest, timeout_s: float) -> views.RequestAck:
         borsh = encode_borsh(signed)
@@ -398,6 +402,9 @@ class Client:
     def _record_ack(self, request: Request, ack: views.RequestAck) -> None:
         with self._counter_lock:
             self._min_log_height = max(self._min_log_height, ack.log_height)
+            expiries = self._acked_expiries.setdefault(request.account, {})
+            generation = request.book_generation
+            expiries[generation] = max(expiries.get(generation, 0), request.expires_at)
         self._unresolved_requests.remove_request(request)
 
     def _record_request_error(self, request: Request, error: GatewayError) -> GatewayError:
@@ -410,8 +417,16 @@ class Client:
             return RequestOutcomeUnknownError(request.list_client_order_ids(), error)
         return error
 
+    def _check_generation(self, account: int, order_id: int, lookup: views.OrderLookup) -> None:
+        """A forced closure discards the orders whose retention has not ended."""
+        min_expiry = lookup.time_us - self._genesis.parameters.result_retention_us
+        for generation, expires_at in self._acked_expiries.get(account, {}).copy().items():
+            if not lookup.order and generation < lookup.book_generation and expires_at > min_expiry:
+                cause = GatewayError("not_found", f"book_generation {generation} has ended")
+                raise RequestOutcomeUnknownError([order_id], cause)
+
     def _is_absence_final(self, request: Request, lookup: views.OrderLookup) -> bool:
-        generation = lookup.sequence >> _GENERATION_HEIGHT_BITS
+        generation = lookup.book_generation
         retention_end = request.expires_at + self._genesis.parameters.result_retention_us
         if generation > request.book_generation:
             message = f"book_generation {request.book_generation} has ended"
@@ -438,6 +453,24 @@ class Client:
         self._min_height = max(self._min_height, verified.height)
         return verified
 
+    def _confirm_retired_block(
+        self, digest: bytes, verified: VerifiedTransaction, min_epoch: int
+    ) -> None:
+        """Retired keys can sign any block, so their certificate alone proves no outcome."""
+
+        def fetch_range(height: int) -> bytes:
+            body = self._call_with_retries(f"/headers/{height}/proof", ["not_found"])
+            return decode_json(views.Encoded, body).borsh
+
+        try:
+            self._run_verifier(
+                lambda: self._verifier.verify_descendants(verified, min_epoch, fetch_range)
+            )
+        except BexleyError as error:
+            epoch = verified.validator_epoch
+            message = f"the proof is of validator epoch {epoch}, which had ended, and {error}"
+            raise TransactionOutcomeUnknownError(digest, ProofError(message)) from error
+
     def _run_verifier(self, verify: Callable[[], _Result]) -> _Result:
         """Follows the validators to the proof's epoch, if that is new."""
         try:
@@ -450,6 +483,8 @@ class Client:
                         raise
                     for handover in page:
                         self._verifier.add_handover(handover.borsh)
+                if self._anchor:
+                    self._anchor.store_handovers(self._verifier.list_handovers())
         return verify()
 
     def _get_newest_cursor(self, topic: str) -> str | None:
@@ -497,11 +532,6 @@ class Client:
     def _call(self, path: str, borsh: bytes | None = None, timeout_s: float | None = None) -> Any:
         body = None if borsh is None else json.dumps({"borsh": borsh.hex()}).encode()
         return self._gateways.call_path(path, body, timeout_s)
-
-
-def _advance_time(chain_time: int, read_at: float) -> UnixTime:
-    """A chain that is ahead of the true time advances at half speed."""
-    return max(UnixTime.now(), UnixTime(chain_time + (time.monotonic() - read_at) * 1e6 / 2))
 
 
 def _has_current_ledger(status: views.Status) -> bool:

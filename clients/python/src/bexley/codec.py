@@ -7,6 +7,7 @@ dataclasses that each have a `VARIANT_INDEX`. No decoder allocates more than its
 import dataclasses
 import enum
 import functools
+import re
 import types
 import typing
 from collections.abc import Callable
@@ -242,7 +243,23 @@ def _create_json_converter(schema: Any) -> Callable[[Any], Any]:
         case "option", item_type:
             convert_item = _create_json_converter(item_type)
             return lambda value: None if value is None else convert_item(value)
+        case "union", variants:
+            classes = {to_snake_case(it.__name__): it for it in variants.values()}
+            return lambda value: _convert_json_variant(classes, value)
         case "struct", fields:
             parts = [(name, _create_json_converter(it)) for name, it in fields.items()]
             return lambda value: schema(*[convert(value.get(name)) for name, convert in parts])
     return check_class
+
+
+def _convert_json_variant(classes: dict[str, Any], value: Any) -> Any:
+    """A variant is its name, or an object from its name to its fields or its only field."""
+    [(name, fields)] = [(value, {})] if isinstance(value, str) else value.items()
+    field_names = list(_get_field_types(classes[name]))
+    if len(field_names) == 1:
+        fields = {field_names[0]: fields}
+    return _create_json_converter(classes[name])(fields)
+
+
+def to_snake_case(class_name: str) -> str:
+    return re.sub(r"\B([A-Z])", r"_\1", class_name).lower()

@@ -3,12 +3,11 @@
 Transactions have no length prefix, so finding one in a block needs the layout of every kind.
 """
 
-import re
 from dataclasses import dataclass, make_dataclass
 from typing import Any, ClassVar, Union, get_args
 
 from .certificates import AggregateCertificate
-from .codec import U8, U16, U32, U64, Bytes32, Bytes64
+from .codec import U8, U16, U32, U64, Bytes32, Bytes64, to_snake_case
 from .genesis import MatcherSet
 from .transactions import SignedDeposit, SignedIssuerCommand, SignedOwnerCommand, Transaction
 from .validators import HandoverProof, ValidatorChange
@@ -107,7 +106,7 @@ class Failure:
 
     def get_reason(self) -> str:
         """Returns the protocol's name of the error, such as `insufficient_funds`."""
-        return re.sub(r"\B([A-Z])", r"_\1", type(self.error).__name__).lower()
+        return to_snake_case(type(self.error).__name__)
 
 
 @dataclass(frozen=True)

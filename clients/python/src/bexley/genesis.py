@@ -3,7 +3,7 @@
 import json
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import ClassVar, Self
 
 from .codec import U16, U32, U64, Bytes32, Bytes48, Bytes96, UnixTime64, decode_json
 from .errors import CodecError
@@ -56,6 +56,8 @@ class GenesisHeader:
     validators: list[Member]
     matchers: MatcherSet
     state_root: Bytes32
+    # That of the file, which also holds the anchor. It is no field, so it is not encoded.
+    directory: ClassVar[Path | None] = None
 
     def __post_init__(self) -> None:
         if self.protocol_version != PROTOCOL_VERSION:
@@ -64,7 +66,9 @@ class GenesisHeader:
     @classmethod
     def read_file(cls, path: str | Path) -> Self:
         """Reads `genesis.json`. Obtain that file from the operators, not from a gateway."""
-        return decode_json(cls, json.loads(Path(path).read_text("utf-8-sig")))
+        genesis = decode_json(cls, json.loads(Path(path).read_text("utf-8-sig")))
+        object.__setattr__(genesis, "directory", Path(path).absolute().parent)
+        return genesis
 
     def compute_chain_id(self) -> bytes:
         return hash_value(HashDomain.GENESIS, self)

@@ -19,6 +19,7 @@ class HashDomain(IntEnum):
     TRANSACTION_LIST = 7
     MATCHER_SET = 8
     MERKLE_ROOT = 11
+    MATCHER_SET_LIST = 12
 
 
 def hash_bytes(domain: HashDomain, data: bytes) -> bytes:

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .codec import U16, U32
+from .codec import U16, Bytes32
 from .executed import ExecutedTransaction
 from .genesis import MatcherSet
 from .hashes import MerklePath
@@ -45,17 +45,22 @@ class TransactionProof:
 
 
 @dataclass(frozen=True)
-class CheckpointHeader:
+class FinalHeader:
     header: BlockHeader
-    path: MerklePath
+    proof: FinalityProof
 
 
 @dataclass(frozen=True)
-class BalanceProof:
-    protocol_version: U16
-    account: U32
-    header: BlockHeader
+class TimeProof:
+    settlement: FinalHeader
+    matcher_set_digests: list[Bytes32]
+    matcher_set: MatcherSet
+    order_log: FinalHeader | None
+
+
+@dataclass(frozen=True)
+class HeaderRange:
+    """`proof` is that of the last header."""
+
+    headers: list[BlockHeader]
     proof: FinalityProof
-    chunk: bytes
-    path: MerklePath
-    checkpoint_header: CheckpointHeader | None

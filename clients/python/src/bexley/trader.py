@@ -139,13 +139,18 @@ class Trader:
             self._remove_attempts(key)
             attempts = []
         is_new_payment = not attempts and nonce is None
-        if not attempts or nonce not in (None, attempts[0].command.nonce):
-            has_expiry = attempts and isinstance(attempts[0].command.operation, ExpiringOperation)
-            if has_expiry and nonce is not None:
-                # Without an expiry, another process's equal payment would count as this one.
-                signed = self._sign_command(nonce, self._add_expiry(operation))
-            else:
-                signed = self.sign_operation(operation, nonce)
+        if not attempts:
+            attempts = self._pending_commands[key] = [self.sign_operation(operation, nonce)]
+        elif nonce is not None and nonce != attempts[0].command.nonce:
+            if nonce < attempts[0].command.nonce or not self._is_nonce_lost(attempts):
+                # It is another payment than the pending one, which stays pending.
+                signed = self._sign_command(nonce, operation)
+                return self._client.submit_transaction(signed, ignore_lock_deadline=True)
+            # Without an expiry, another process's equal payment would count as this one.
+            has_expiry = isinstance(attempts[0].command.operation, ExpiringOperation)
+            signed = self._sign_command(
+                nonce, self._add_expiry(operation) if has_expiry else operation
+            )
             self._remove_attempts(key)
             attempts = self._pending_commands[key] = [signed]
         try:
@@ -154,7 +159,9 @@ class Trader:
             # The caller has not seen the results of these lookups.
             self._client.pending_digests.update(map(compute_transaction_digest, attempts))
         try:
-            verified = self._client.submit_transaction(command)
+            verified = self._client.submit_transaction(
+                command, ignore_lock_deadline=not is_new_payment
+            )
         except GatewayError as error:
             if error.code == "transaction_failed":
                 self._remove_attempts(key)
@@ -165,6 +172,16 @@ class Trader:
             message = f"transaction {verified.digest.hex()} used nonce {command.command.nonce}"
             raise GatewayError("transaction_failed", message, "sequence_used")
         return verified
+
+    def _is_nonce_lost(self, attempts: list[SignedOwnerCommand]) -> bool:
+        """Returns whether the gateway claims that another transaction has used their nonce."""
+        if self._client.get_ledger_account(self.account).next_nonce <= attempts[0].command.nonce:
+            return False
+        digests = list(map(compute_transaction_digest, attempts))
+        try:
+            return not any(map(self._client.find_transaction, digests))
+        finally:
+            self._client.pending_digests.update(digests)
 
     def _remove_attempts(self, key: OwnerOperation) -> None:
         for signed in self._pending_commands.pop(key, []):

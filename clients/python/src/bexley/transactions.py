@@ -216,11 +216,14 @@ def compute_issuer_digest(transaction: SignedDeposit | SignedIssuerCommand) -> b
     return hash_bytes(HashDomain.TRANSACTION, b"\xfe" + encode_borsh(command))
 
 
-def list_lookup_digests(transaction: Transaction) -> list[bytes]:
+def list_lookup_digests(
+    transaction: Transaction, ignore_lock_deadline: bool = False
+) -> list[bytes]:
     """A command without an expiry has also executed if one has that differs only in its times."""
     match transaction:
         case SignedOwnerCommand(command) if not isinstance(command.operation, ExpiringOperation):
-            return list_intent_digests(command)
+            digests = list_intent_digests(command)
+            return digests if ignore_lock_deadline else digests[-1:]
         case SignedDeposit() | SignedIssuerCommand():
             return [compute_transaction_digest(transaction), compute_issuer_digest(transaction)]
     return [compute_transaction_digest(transaction)]

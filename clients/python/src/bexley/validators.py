@@ -55,11 +55,34 @@ class ValidatorHandover:
     proof: HandoverProof
 
 
+def create_finalize_message(
+    chain_id: bytes, tier: bytes, header: BlockHeader, proof: FinalityProof
+) -> bytes:
+    """Returns what a quorum must have signed, or raises `ProofError` for another block's proof."""
+    digest = hash_value(HashDomain.BLOCK, header)
+    for descendant in proof.descendants:
+        if descendant.parent_digest != digest:
+            raise ProofError(f"block {descendant.height} is not a descendant")
+        digest = hash_value(HashDomain.BLOCK, descendant)
+    certificate = proof.certificate
+    vote = certificate.vote
+    if not isinstance(vote, Finalize) or vote.digest != digest:
+        raise ProofError(f"the certificate does not finalize block digest {digest.hex()}")
+    if certificate.epoch != header.epoch:
+        role = "validator" if tier == SETTLEMENT_TIER else "matcher"
+        raise ProofError(f"the certificate is not of {role} epoch {header.epoch}")
+    payload = tier + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
+    return create_message(SigningDomain.VOTE, chain_id, payload)
+
+
 class ValidatorHistory:
     def __init__(self, genesis: GenesisHeader) -> None:
         self._chain_id = genesis.compute_chain_id()
         self._sets = [genesis.validators]
         self._ends: list[EpochEndContent] = []
+        self.handovers: list[ValidatorHandover] = []
+        # The blocks that the handovers name, which retired keys therefore cannot replace.
+        self.handover_digests: set[bytes] = set()
 
     def get_epoch(self) -> int:
         """Returns the newest known epoch."""
@@ -79,6 +102,8 @@ class ValidatorHistory:
         digest = hash_value(HashDomain.MATCHER_SET, MatcherSet(epoch + 1, members))
         if digest != header.content.next_set_digest:
             raise ProofError("the handover's change gives another set than the header names")
+        self.handovers.append(handover)
+        self.handover_digests |= {hash_value(HashDomain.BLOCK, header), header.parent_digest}
         self._sets.append(members)
         self._ends.append(header.content)
 
@@ -96,20 +121,9 @@ class ValidatorHistory:
         return self._verify_signers(header, proof)
 
     def _verify_signers(self, header: BlockHeader, proof: FinalityProof) -> int:
-        digest = hash_value(HashDomain.BLOCK, header)
-        for descendant in proof.descendants:
-            if descendant.parent_digest != digest:
-                raise ProofError(f"block {descendant.height} is not a descendant")
-            digest = hash_value(HashDomain.BLOCK, descendant)
+        message = create_finalize_message(self._chain_id, SETTLEMENT_TIER, header, proof)
         certificate = proof.certificate
-        vote = certificate.vote
-        if not isinstance(vote, Finalize) or vote.digest != digest:
-            raise ProofError(f"the certificate does not finalize block digest {digest.hex()}")
-        if certificate.epoch != header.epoch:
-            raise ProofError(f"the certificate is not of validator epoch {header.epoch}")
         if not isinstance(certificate.signature, AggregateSignature):
             raise ProofError("the finality certificate is not an aggregate")
-        payload = SETTLEMENT_TIER + encode_borsh(certificate.epoch, U64) + encode_borsh(vote, Vote)
-        message = create_message(SigningDomain.VOTE, self._chain_id, payload)
         members = self._sets[header.epoch]
         return verify_certificate(members, message, certificate.signature.certificate)

@@ -3,18 +3,25 @@
 The step numbers are those of "Verifying proofs" in docs/protocol.md.
 """
 
+import contextlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from typing import TypeVar
 
-from .certificates import verify_certificate, verify_genesis_members
-from .codec import decode_borsh, decode_postcard, encode_borsh
+from .certificates import (
+    ORDER_LOG_TIER,
+    verify_certificate,
+    verify_genesis_members,
+    verify_signature_list,
+)
+from .codec import Bytes32, decode_borsh, decode_postcard, encode_borsh
 from .errors import CodecError, ProofError
 from .executed import AnyTransaction, ExecutedTransaction, Failure
 from .genesis import GenesisHeader
 from .hashes import HashDomain, hash_bytes, hash_value
-from .headers import BatchRun, SettlementContent
-from .proofs import BalanceProof, BatchExtract, BlockExtract, FillProof, TransactionProof
+from .headers import BatchRun, OrderLogContent, SettlementContent, SignatureList
+from .proofs import BatchExtract, BlockExtract, FillProof, HeaderRange, TimeProof, TransactionProof
 from .receipts import (
     FeeRates,
     Fill,
@@ -34,7 +41,9 @@ from .transactions import (
     compute_issuer_digest,
     list_intent_digests,
 )
-from .validators import ValidatorHandover, ValidatorHistory
+from .validators import ValidatorHandover, ValidatorHistory, create_finalize_message
+
+_Proof = TypeVar("_Proof")
 
 
 @dataclass(frozen=True)
@@ -65,11 +74,19 @@ class VerifiedTransaction:
     digest: bytes
     failure_reason: str | None
     validator_epoch: int
+    block_digest: bytes
 
 
 def _require(condition: bool, message: str) -> None:
     if not condition:
         raise ProofError(message)
+
+
+def _decode_proof(schema: type[_Proof], proof_bytes: bytes) -> _Proof:
+    try:
+        return decode_borsh(schema, proof_bytes)
+    except CodecError as error:
+        raise ProofError(str(error)) from error
 
 
 class Verifier:
@@ -84,6 +101,10 @@ class Verifier:
         """Returns the newest epoch whose validators are known."""
         return self._validators.get_epoch()
 
+    def list_handovers(self) -> list[bytes]:
+        """Returns the arguments of `add_handover` so far."""
+        return [encode_borsh(handover) for handover in self._validators.handovers]
+
     def add_handover(self, handover_bytes: bytes) -> None:
         """Verifies the Borsh `ValidatorHandover` that ends that epoch, or raises `ProofError`."""
         try:
@@ -93,10 +114,7 @@ class Verifier:
 
     def verify_fill_proof(self, proof_bytes: bytes) -> VerifiedFill:
         """Verifies a Borsh `FillProof`, or raises `ProofError`. Check the result's `fill_id`."""
-        try:
-            proof = decode_borsh(FillProof, proof_bytes)
-        except CodecError as error:
-            raise ProofError(str(error)) from error
+        proof = _decode_proof(FillProof, proof_bytes)
         version, block, matchers = proof.protocol_version, proof.block, proof.matcher_set
         _require(version == PROTOCOL_VERSION, f"protocol_version {version} is unsupported")
         content = block.header.content
@@ -134,21 +152,65 @@ class Verifier:
             validator_epoch=block.header.epoch,
         )
 
-    def verify_block_time(self, proof_bytes: bytes) -> int:
-        """Returns the timestamp of the final header in a balance proof, or raises `ProofError`."""
-        try:
-            block = decode_borsh(BalanceProof, proof_bytes)
-        except CodecError as error:
-            raise ProofError(str(error)) from error
-        self._validators.verify_finality(block.header, block.proof)
-        return block.header.timestamp
+    def verify_time_proof(self, proof_bytes: bytes) -> tuple[int, int]:
+        """Returns the times of the order log and the settlement chain, with 0 for an unproven one.
+
+        Raises `ProofError` if the settlement header is not final.
+        """
+        proof = _decode_proof(TimeProof, proof_bytes)
+        header, log_time = proof.settlement.header, 0
+        self._validators.verify_finality(header, proof.settlement.proof)
+        if header.epoch < self.get_validator_epoch():
+            return 0, 0  # Retired keys can sign any timestamp.
+        # The headers disagree during a rotation of the matchers, which must not stop a withdrawal.
+        with contextlib.suppress(ProofError):
+            log_time = self._verify_log_time(proof)
+        return log_time, header.timestamp
+
+    def _verify_log_time(self, proof: TimeProof) -> int:
+        content, matchers, tip = proof.settlement.header.content, proof.matcher_set, proof.order_log
+        encoded_digests = encode_borsh(proof.matcher_set_digests, list[Bytes32])
+        _require(
+            isinstance(content, SettlementContent)
+            and content.matcher_sets_digest
+            == hash_bytes(HashDomain.MATCHER_SET_LIST, encoded_digests)
+            and proof.matcher_set_digests[-1:] == [hash_value(HashDomain.MATCHER_SET, matchers)],
+            "matcher_set is not the newest set of matcher_sets_digest",
+        )
+        if not (
+            tip
+            and tip.header.epoch == matchers.epoch
+            and isinstance(tip.header.content, OrderLogContent)
+            and isinstance(votes := tip.proof.certificate.signature, SignatureList)
+        ):
+            raise ProofError(f"the proof has no order log header of epoch {matchers.epoch}")
+        message = create_finalize_message(self.chain_id, ORDER_LOG_TIER, tip.header, tip.proof)
+        verify_signature_list(matchers.members, message, votes.signers, votes.signatures)
+        return tip.header.timestamp
+
+    def verify_descendants(
+        self, transaction: VerifiedTransaction, min_epoch: int, fetch_range: Callable[[int], bytes]
+    ) -> None:
+        """Raises `ProofError` unless parent digests link the transaction's block to a handover, or
+        to a block of `min_epoch` or later. `fetch_range` takes the first height of a range."""
+        height, digest = transaction.height, transaction.block_digest
+        while digest not in self._validators.handover_digests:
+            page = _decode_proof(HeaderRange, fetch_range(height + 1))
+            _require(bool(page.headers), f"the range from height {height + 1} is empty")
+            for header in page.headers:
+                is_child = (header.height, header.parent_digest) == (height + 1, digest)
+                _require(is_child, f"block {header.height} does not follow block {height}")
+                height, digest = header.height, hash_value(HashDomain.BLOCK, header)
+                if digest in self._validators.handover_digests:
+                    return
+            # It also limits a forged range to the heights of its epoch.
+            self._validators.verify_finality(header, page.proof)
+            if header.epoch >= min_epoch:
+                return
 
     def verify_transaction_proof(self, digest: bytes, proof_bytes: bytes) -> VerifiedTransaction:
         """Verifies the `proof` of `/v1/transactions/{digest}`, or raises `ProofError`."""
-        try:
-            block = decode_borsh(TransactionProof, proof_bytes)
-        except CodecError as error:
-            raise ProofError(str(error)) from error
+        block = _decode_proof(TransactionProof, proof_bytes)
         encoded_list = encode_borsh(block.transactions, list[ExecutedTransaction])
         list_digest = hash_bytes(HashDomain.TRANSACTION_LIST, encoded_list)
         _require(
@@ -168,7 +230,12 @@ class Verifier:
                 reason = outcome.get_reason() if isinstance(outcome, Failure) else None
                 account = executed.get_credited_account()
                 return VerifiedTransaction(
-                    block.header.height, account, executed_digest, reason, block.header.epoch
+                    block.header.height,
+                    account,
+                    executed_digest,
+                    reason,
+                    block.header.epoch,
+                    hash_value(HashDomain.BLOCK, block.header),
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 

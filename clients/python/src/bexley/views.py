@@ -5,6 +5,9 @@ from dataclasses import dataclass
 from .actions import SelfTradeMode, Side
 from .codec import LedgerTime64, UnixTime64
 
+# The bits of a log height above these are its book generation.
+GENERATION_HEIGHT_BITS = 40
+
 
 @dataclass(frozen=True)
 class Status:
@@ -123,6 +126,11 @@ class OrderLookup:
     order: Order | None
     time_us: UnixTime64
     sequence: int
+
+    @property
+    def book_generation(self) -> int:
+        """The answer says nothing about the requests of another one."""
+        return self.sequence >> GENERATION_HEIGHT_BITS
 
 
 @dataclass(frozen=True)
