@@ -10,6 +10,11 @@
   archives first, then its grid row and up to 8 of the members that leave, and gives up on silent peers after 5 s. Asking the
   whole set was rejected: 1,000 members would open a million links. Waiting for every peer was rejected too, because a dead one
   would block its own replacement. The archives must also list every older block of the generation.
+- **Failed attempt:** An independent model tester broke the first version twice. It counted pruned blocks as held, so the search
+  started at a block without a stored child, and no fetch verified (pruned-child-blocks-retention). A node now prunes nothing
+  while it searches. It also needed every required archive's answer, so a restart during one archive's outage copied the whole
+  chain from an unlisted archive (member-copies-whole-history). One archive's list now ends a member's search. With all of them
+  down, that copy still happens.
 - **Cost:** A member that starts from a snapshot during an archive outage copies the unpruned blocks. Its report can wait up to 5
   s for a dead peer. A block that only silent peers hold is still not copied.
 - **Test:** Simulator `replacing_one_validator_at_a_time_keeps_the_blocks_that_a_stopped_archive_lacks`; replica

@@ -223,7 +223,13 @@ impl<A: Application> History<A> {
         archive: NodeKey,
         heights: Range<BlockHeight>,
     ) {
-        self.pruner.handle_durable_heights::<A>(context, state, archive, heights);
+        // Only a stored child vouches for a fetched block, so the blocks above a gap stay.
+        let may_prune = self.is_history_retained(context, state);
+        if let Some(pruned) =
+            self.pruner.handle_durable_heights::<A>(context, state, archive, heights, may_prune)
+        {
+            self.repairer.retention.record_pruning(state, pruned);
+        }
     }
 
     pub fn handle_stored_heights(&mut self, peer: NodeKey, runs: Vec<Range<BlockHeight>>) {

@@ -8,7 +8,6 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bexley_types::{BlockHeight, MonotonicTime, NodeKey, SECOND_US};
-use rangemap::RangeSet;
 
 use crate::{
     ChainMessage, Output,
@@ -31,8 +30,6 @@ pub(super) struct Pruner {
     snapshot_end: BlockHeight,
     /// Each archive's report and its arrival time, by the `first_height` of an open query.
     durable_ends: BTreeMap<BlockHeight, BTreeMap<NodeKey, (BlockHeight, MonotonicTime)>>,
-    /// What this process has pruned.
-    pruned: RangeSet<BlockHeight>,
     /// Enough archives have confirmed the block before this height.
     archived_end: BlockHeight,
     unconfirmed_round_count: u32,
@@ -54,10 +51,6 @@ impl Pruner {
 
     pub fn get_archived_end(&self) -> BlockHeight {
         self.archived_end
-    }
-
-    pub fn get_pruned_heights(&self) -> &RangeSet<BlockHeight> {
-        &self.pruned
     }
 
     /// Returns whether a round is due, and if so schedules the next.
@@ -102,38 +95,35 @@ impl Pruner {
         A::send_message(context, state.list_archive_keys(), request);
     }
 
-    /// `archive` reports that it durably holds `heights`.
+    /// `archive` reports that it durably holds `heights`. Returns the heights that this prunes.
     pub fn handle_durable_heights<A: Application>(
         &mut self,
         context: &mut Context<'_>,
         state: &ChainState,
         archive: NodeKey,
         heights: Range<BlockHeight>,
-    ) {
+        may_prune: bool,
+    ) -> Option<Range<BlockHeight>> {
         let archives = state.list_archive_keys();
         let reports = self.durable_ends.get_mut(&heights.start);
-        let Some(reports) = reports.filter(|_| archives.contains(&archive)) else { return };
+        let reports = reports.filter(|_| archives.contains(&archive))?;
         reports.insert(archive, (heights.end, context.now));
         reports.retain(|reporter, (_, received_at)| {
             archives.contains(reporter)
                 && context.now.get_us_since(*received_at) <= MAX_REPORT_AGE_US
         });
         let ends = reports.values().map(|(end, _)| *end).collect();
-        let Some(confirmed_end) =
-            find_confirmed_end(state, ends).filter(|end| *end > heights.start)
-        else {
-            return;
-        };
+        let confirmed_end = find_confirmed_end(state, ends).filter(|end| *end > heights.start)?;
         self.archived_end = self.archived_end.max(confirmed_end);
-        let end_height = self.snapshot_end.min(confirmed_end);
-        if end_height > heights.start && !state.config.is_archive {
-            self.durable_ends.remove(&heights.start);
-            if self.durable_ends.is_empty() {
-                self.unconfirmed_round_count = 0;
-            }
-            let heights = heights.start..end_height;
-            self.pruned.insert(heights.clone());
-            context.outputs.push(Output::PruneBlocks { tier: A::TIER, heights });
+        let heights = heights.start..self.snapshot_end.min(confirmed_end);
+        if heights.is_empty() || state.config.is_archive || !may_prune {
+            return None;
         }
+        self.durable_ends.remove(&heights.start);
+        if self.durable_ends.is_empty() {
+            self.unconfirmed_round_count = 0;
+        }
+        context.outputs.push(Output::PruneBlocks { tier: A::TIER, heights: heights.clone() });
+        Some(heights)
     }
 }

@@ -90,8 +90,7 @@ impl Repairer {
             true => Some(BlockHeight(1)..inputs.state.get_height().next()),
             false => self.retention.find_unarchived_heights(inputs, held),
         };
-        let covered = held | inputs.pruner.get_pruned_heights();
-        required.iter().flat_map(|heights| covered.gaps(heights)).collect()
+        required.iter().flat_map(|heights| held.gaps(heights)).collect()
     }
 
     pub fn poll<A: Application>(&mut self, context: &mut Context<'_>, inputs: RepairInputs<'_>) {
@@ -191,6 +190,7 @@ impl Repairer {
         };
         context.schedule_poll(context.now.add_us(REQUEST_TIMEOUT_US));
         self.requests.record_request(context.now, (peer, heights.clone()));
+        self.retention.record_request();
         A::send_message(context, [peer], ChainMessage::GetAncestors { heights });
         true
     }

@@ -21,6 +21,8 @@ const CONFIRMATION_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 const MEMBER_QUERY_DELAY_US: u64 = SECOND_US;
 /// A dead peer must not delay its own replacement for longer.
 const MEMBER_SEARCH_TIMEOUT_US: u64 = 5 * SECOND_US;
+/// The same for a peer that lists a block and does not deliver it.
+const OFFER_TIMEOUT_US: u64 = 30 * SECOND_US;
 
 /// The nodes that may hold blocks which the archives lack.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -44,6 +46,8 @@ pub(super) struct Retention {
     searched_end: BlockHeight,
     /// The start of the current search, or its last insertion.
     progress_at: Option<MonotonicTime>,
+    /// Whether a peer has listed a block of this search.
+    has_offer: bool,
     /// The archives are asked for the block before this height. It does not descend with the
     /// fetched blocks, because an archive confirms an old block only at the second request.
     confirmation_end: BlockHeight,
@@ -74,15 +78,15 @@ impl Retention {
         inputs: RepairInputs<'_>,
         held: &RangeSet<BlockHeight>,
     ) -> Option<Range<BlockHeight>> {
-        let (height, covered) =
-            (inputs.state.get_height(), held | inputs.pruner.get_pruned_heights());
-        let held_start = covered.get(&height).map_or(height.next(), |run| run.start);
+        let height = inputs.state.get_height();
+        let held_start = held.get(&height).map_or(height.next(), |run| run.start);
         let heights = self.searched_end.max(get_generation_start(inputs.state))..held_start;
         (!heights.is_empty() && self.has_holders()).then_some(heights)
     }
 
     /// An archive fills its gaps newest first, so its confirmation of one block says nothing about the
-    /// older ones. It must also list them all.
+    /// older ones. It must also list them all. A member takes one archive's list, or it would copy the
+    /// archived blocks again at each restart during another archive's outage.
     pub fn skip_archived_heights(
         &mut self,
         state: &ChainState,
@@ -90,13 +94,25 @@ impl Retention {
         answers: &PeerHeights,
     ) {
         let start = self.searched_end.max(get_generation_start(state));
-        let ends = (state.list_archive_keys().iter())
+        let ends: Vec<_> = (state.list_archive_keys().iter())
             .filter_map(|archive| answers.get(archive)?.iter().find(|run| run.contains(&start)))
             .map(|run| run.end)
             .collect();
-        if let Some(listed_end) = find_confirmed_end(state, ends) {
-            self.searched_end = self.searched_end.max(listed_end.min(pruner.get_archived_end()));
+        let archived_end = match self.holders {
+            Holders::Members(_) => ends.into_iter().max().map(|end| end.min(self.confirmation_end)),
+            _ => find_confirmed_end(state, ends).map(|end| end.min(pruner.get_archived_end())),
+        };
+        self.searched_end = self.searched_end.max(archived_end.unwrap_or_default());
+    }
+
+    pub fn record_pruning(&mut self, state: &ChainState, heights: Range<BlockHeight>) {
+        if heights.start <= self.searched_end.max(get_generation_start(state)) {
+            self.searched_end = self.searched_end.max(heights.end);
         }
+    }
+
+    pub fn record_request(&mut self) {
+        self.has_offer = true;
     }
 
     /// Ends the search for `heights`, unless a holder that has not answered may have the last of them.
@@ -122,8 +138,9 @@ impl Retention {
                 peers.iter().filter(has_nothing).count() >= compute_quorum_size(peers.len())
             }
             Holders::Members(peers) => {
-                peers.iter().all(|peer| has_nothing(&peer))
-                    || duration_us > MEMBER_SEARCH_TIMEOUT_US
+                let timeout_us =
+                    if self.has_offer { OFFER_TIMEOUT_US } else { MEMBER_SEARCH_TIMEOUT_US };
+                peers.iter().all(|peer| has_nothing(&peer)) || duration_us > timeout_us
             }
         };
         if has_ended {
@@ -136,7 +153,7 @@ impl Retention {
     }
 
     pub fn stop_search(&mut self) {
-        self.progress_at = None;
+        (self.progress_at, self.has_offer) = (None, false);
     }
 
     pub fn record_insertion(&mut self, now: MonotonicTime) {

@@ -57,7 +57,13 @@ fn count_confirmations_until_pruning(
     (1..=listed_count).find(|byte| {
         let archive = create_archive(*byte).node_key;
         context.now = context.now.add_us(interval_us);
-        pruner.handle_durable_heights::<Settlement>(context, &state, archive, heights.clone());
+        pruner.handle_durable_heights::<Settlement>(
+            context,
+            &state,
+            archive,
+            heights.clone(),
+            true,
+        );
         context.outputs.iter().any(|output| matches!(output, Output::PruneBlocks { .. }))
     })
 }
@@ -95,7 +101,7 @@ fn a_successor_fetches_the_blocks_below_those_that_the_archives_confirm() {
     let (archive, last_heights) = (create_archive(1).node_key, BlockHeight(99)..BlockHeight(100));
     let (context, mut pruner) = (&mut fixture.create_context(), Pruner::default());
     pruner.request_confirmation::<Settlement>(context, &state, last_heights.clone());
-    pruner.handle_durable_heights::<Settlement>(context, &state, archive, last_heights);
+    pruner.handle_durable_heights::<Settlement>(context, &state, archive, last_heights, true);
     let scrubber = &Scrubber::new(Tier::Settlement);
     let inputs = RepairInputs { state: &state, scrubber, pruner: &pruner };
     for (runs, expected) in [(&[(1, 40), (60, 100)][..], Some(40)), (&[(1, 100)], None)] {
@@ -106,4 +112,26 @@ fn a_successor_fetches_the_blocks_below_those_that_the_archives_confirm() {
         let heights = retention.find_unarchived_heights(inputs, &Default::default());
         assert_eq!(heights.map(|heights| heights.start.0), expected);
     }
+}
+
+#[test]
+fn a_member_searches_from_its_stored_blocks_until_one_archive_lists_the_rest() {
+    let mut fixture = Fixture::new();
+    let mut state = create_state(&fixture, 3, 3, &[]);
+    state.committed =
+        Block::from_header(BlockHeader { height: BlockHeight(99), ..state.get_header().clone() });
+    let (context, pruner) = (&fixture.create_context(), &Pruner::default());
+    let scrubber = &Scrubber::new(Tier::Settlement);
+    let inputs = RepairInputs { state: &state, scrubber, pruner };
+    let held = [BlockHeight(80)..BlockHeight(100)].into_iter().collect();
+    let mut retention = Retention::default();
+    retention.set_holders(Holders::Members(vec![Ed25519PublicKey([9; 32])]));
+    // A pruned block cannot vouch for its parent.
+    retention.record_pruning(&state, BlockHeight(60)..BlockHeight(80));
+    let heights = retention.find_unarchived_heights(inputs, &held).unwrap();
+    assert_eq!(heights, BlockHeight(1)..BlockHeight(80));
+    retention.skip_unavailable_heights(context, &state, heights, &Default::default());
+    let runs = std::iter::once(BlockHeight(1)..BlockHeight(100)).collect();
+    retention.skip_archived_heights(&state, pruner, &[(create_archive(1).node_key, runs)].into());
+    assert_eq!(retention.find_unarchived_heights(inputs, &held), None);
 }
