@@ -13,8 +13,7 @@ from .protocol import GENERATION_SIZE, SECOND_US, UNLOCK_MARKET, compute_digest
 
 MAX_REQUEST_LIFETIME_US = 60 * SECOND_US
 CANCEL_ACTIONS = ("Cancel", "CancelAll", "ScheduleCancelAll")
-MIN_CATCH_UP_FACTOR = 4
-MIN_STEADY_DURATION_US = 5_000_000
+MAX_AGE_WINDOW_US = 5_000_000
 
 
 class MatchingModel:
@@ -76,15 +75,23 @@ class MatchingModel:
 
     def update_ledger_age(self, parent_height: int) -> None:
         """Applies the embedded settlement block after `parent_height`."""
+        if parent_height not in self.ledger_states:  # The record starts after genesis.
+            return
         now, parent_time = self.log_time, self.ledger_states[parent_height]["timestamp"]
-        step_us = self.ledger_states[parent_height + 1]["timestamp"] - parent_time
-        current_at, block_at, steady_since = self.ledger_age or (min(parent_time, now), now, now)
-        has_gap = now - block_at > self.parameters["receipt_ttl_us"] // 2
-        steady_since = now if has_gap else min(steady_since + step_us // MIN_CATCH_UP_FACTOR, now)
-        if now - steady_since >= MIN_STEADY_DURATION_US:
-            self.ledger_age = now, now, now - MIN_STEADY_DURATION_US
-        else:
-            self.ledger_age = min(current_at + step_us, now), now, steady_since
+        time = self.ledger_states[parent_height + 1]["timestamp"]
+        initial_age = min(parent_time, now), parent_time, now
+        current_at, start_time, started_at = self.ledger_age or initial_age
+        current_at = min(current_at + time - parent_time, now)
+        period_us = min(self.parameters["receipt_ttl_us"] // 4, MAX_AGE_WINDOW_US)
+        if now // period_us != started_at // period_us:
+            if now - started_at > period_us // 2:
+                speed_percent = (time - start_time) * 100 // (now - started_at)
+                if 150 <= speed_percent <= 250:
+                    current_at = now
+                elif 33 <= speed_percent <= 300:
+                    current_at = max(current_at, min(time, now))
+            start_time, started_at = time, now
+        self.ledger_age = current_at, start_time, started_at
 
     def fire_cancel_triggers(self) -> None:
         for account, trigger_at in list(self.cancel_triggers.items()):

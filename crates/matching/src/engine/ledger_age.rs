@@ -37,13 +37,18 @@ impl LedgerAge {
         let step_us = timestamp.get_us_since(self.ledger_timestamp);
         self.current_at = self.current_at.add_us(step_us).min(log_time);
         self.ledger_timestamp = timestamp;
-        let window_us = log_time.get_us_since(self.window_start.1);
-        if window_us < (receipt_ttl_us / MIN_WINDOWS_PER_RECEIPT_TTL).clamp(1, MAX_WINDOW_US) {
+        // Windows start at multiples of the period, so they do not depend on older blocks.
+        let period_us = (receipt_ttl_us / MIN_WINDOWS_PER_RECEIPT_TTL).clamp(1, MAX_WINDOW_US);
+        let (start_timestamp, started_at) = self.window_start;
+        if log_time.0 / period_us == started_at.0 / period_us {
             return;
         }
-        let speed_percent =
-            timestamp.get_us_since(self.window_start.0).saturating_mul(100) / window_us;
         self.window_start = (timestamp, log_time);
+        let window_us = log_time.get_us_since(started_at);
+        if window_us <= period_us / 2 {
+            return;
+        }
+        let speed_percent = timestamp.get_us_since(start_timestamp).saturating_mul(100) / window_us;
         if LOG_AHEAD_SPEED_PERCENT.contains(&speed_percent) {
             self.current_at = log_time;
         } else if STEADY_SPEED_PERCENT.contains(&speed_percent) {

@@ -45,7 +45,7 @@ fn an_old_ledger_stops_orders_although_its_time_is_ahead() {
     assert!((0..200).all(|_| !embed_block(exchange, SECOND_US)));
     exchange.execute_block(400 * SECOND_US, Vec::new());
     assert!((0..400).all(|_| embed_block(exchange, BLOCK_INTERVAL_US)));
-    assert!((0..7).any(|_| !embed_block(exchange, SECOND_US)));
+    assert!((0..11).any(|_| !embed_block(exchange, SECOND_US)));
 }
 
 #[test]
