@@ -44,9 +44,7 @@ These were made by reasoning, without building the alternatives.
 MinIO finds a flipped bit itself, and answers with a server error instead of wrong bytes. So an object also counts as damaged if its
 read fails while the server answers another request. A false verdict costs only a fetch from a peer, or lasts until the next check.
 
-With the server down, `proof fill` for a new fill timed out in three of five test runs. Its search reads at least 64 blocks back, and
-on that short chain with one-second checkpoints some had already moved. With the default checkpoint delay, a moved block is at least 20 s
-old. The proof of an old fill does need a working store or another archive.
+The proof of an old fill needs a working store or another archive. That of a new fill [does not](fill-proof-needs-old-blocks.md).
 
 ## Audit
 

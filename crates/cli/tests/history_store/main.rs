@@ -31,14 +31,6 @@ fn get_prefix(test: &TestCluster, name: &str) -> String {
     format!("{}/{node_key}", test.cluster.genesis.compute_chain_id())
 }
 
-/// It fetches no proof, whose search reads at least 64 blocks, some of which have moved here.
-fn buy_and_settle(test: &TestCluster) {
-    let read_balances = || test.call("account show --account 1")["account"]["balances"].clone();
-    let balances = read_balances();
-    test.place_order(1, "buy", 1);
-    wait_until("the fill has settled", || read_balances() != balances);
-}
-
 #[test]
 fn trades_and_keeps_its_blocks_while_the_server_is_down_or_paused() {
     let mut server = Server::start();
@@ -53,7 +45,7 @@ fn trades_and_keeps_its_blocks_while_the_server_is_down_or_paused() {
             read_metric(&test, name, "history_failures_total") > 1.0
         });
     }
-    buy_and_settle(&test);
+    test.buy_and_prove();
     test.assert_call_failure("export fills --output fills.csv", "the history store did not supply");
     assert!(!segments.is_empty() && segments.iter().all(|path| path.exists()));
     server.start_process();
@@ -66,7 +58,7 @@ fn trades_and_keeps_its_blocks_while_the_server_is_down_or_paused() {
         test.start_nodes(None);
     }
     let segments = list_sealed_segments(&test);
-    buy_and_settle(&test);
+    test.buy_and_prove();
     assert!(!segments.is_empty() && segments.iter().all(|path| path.exists()));
     server.send_signal(Signal::CONT);
     move_blocks(&test);

@@ -1,7 +1,7 @@
 //! Feeds a [`FillTracker`] from two subscriptions. The final blocks alone give every event except
 //! `Void`; the certified receipts make `Certified` arrive earlier.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
     BlockExtract, BlockHeight, CertifiedExtract, FillId, Tier,
@@ -9,7 +9,7 @@ use bexley_types::{
 };
 use tokio::{
     sync::{Mutex, mpsc, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -46,6 +46,7 @@ impl FillEvent {
 pub(super) struct MarketReader {
     reader: ChainReader,
     start_height: BlockHeight,
+    read_timeout: Duration,
 }
 
 impl MarketReader {
@@ -59,7 +60,8 @@ impl MarketReader {
         let mut reader =
             ChainReader::new(client.clone(), Some(cursor.next_fill.market), start_height);
         reader.progress = progress;
-        let mut market_reader = Self { reader, start_height };
+        let read_timeout = client.directory.options.attempt_timeout;
+        let mut market_reader = Self { reader, start_height, read_timeout };
         if cursor.height_hint.is_none() {
             market_reader.search_backward(cursor.next_fill).await;
         }
@@ -84,11 +86,19 @@ impl MarketReader {
     async fn search_backward(&mut self, fill: FillId) {
         let (mut end, mut window_length) = (self.start_height.0, FIRST_WINDOW_LENGTH);
         let mut is_found = false;
-        while end > FIRST_HEIGHT.0 && !is_found {
+        'windows: while end > FIRST_HEIGHT.0 && !is_found {
             let start = end.saturating_sub(window_length).max(FIRST_HEIGHT.0);
             self.reader.seek_height(BlockHeight(start));
+            let timeout_duration = if end - start > 1 { self.read_timeout } else { Duration::MAX };
             for height in (start..end).map(BlockHeight) {
-                match find_first_fill(&*self.reader.read_unverified().await) {
+                let Ok(block) = timeout(timeout_duration, self.reader.read_unverified()).await
+                else {
+                    // The window may start at unavailable blocks, and still have the fill above them.
+                    window_length = 1;
+                    self.reader.fail_over("a block did not arrive").await;
+                    continue 'windows;
+                };
+                match find_first_fill(&block) {
                     Some(first) if first <= fill => (self.start_height, is_found) = (height, true),
                     Some(_) => self.start_height = self.start_height.min(height),
                     None => {}

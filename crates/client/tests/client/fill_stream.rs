@@ -237,3 +237,12 @@ async fn recovers_the_omitted_receipt_of_a_silent_market() {
         () = commit_blocks => {}
     }
 }
+
+#[tokio::test]
+async fn finds_a_recent_fill_while_older_blocks_are_unavailable() {
+    let cluster = MockCluster::start().await;
+    commit_fill_pairs(&cluster, 0..2, 10);
+    let client = cluster.connect().await;
+    cluster.update(|state| state.unavailable_end = BlockHeight(11));
+    expect_settled(&mut open_stream(&client, 3, None), 0, 3..5).await;
+}

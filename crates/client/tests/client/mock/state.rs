@@ -98,6 +98,8 @@ pub struct ClusterState {
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
+    /// No node can read the blocks below this height, as during an outage of the history store.
+    pub unavailable_end: BlockHeight,
     pub block_permit_count: usize,
     order_read_count: usize,
     /// Every node's answer to `GetBalanceProof`.
@@ -146,6 +148,7 @@ impl ClusterState {
             refused_request_ids: BTreeSet::new(),
             block_source: None,
             unsubscribe_count: 0,
+            unavailable_end: BlockHeight(0),
             block_permit_count: 0,
             order_read_count: 0,
             balance_proof: None,
@@ -374,6 +377,11 @@ impl ClusterState {
             }
             Subscription::OrderLog { .. } => return vec![Response::Error(CallError::Unsupported)],
         };
+        if from_height < self.unavailable_end {
+            return vec![Response::Error(CallError::Unavailable {
+                reason: "the store is down".into(),
+            })];
+        }
         let blocks = self.blocks.iter().skip(from_height.0 as usize - 1 + *item_count);
         let is_throttled = self.faults[node] == Fault::ThrottlesBlocks;
         let blocks = blocks.take(if is_throttled { self.block_permit_count } else { usize::MAX });
