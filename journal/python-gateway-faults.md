@@ -13,7 +13,7 @@ and the one of the clock is in `test_transactions.py`.
 | deposit-repeat-after-issuer-rotation-credits-twice | The advice after `sequence_used` paid twice. | The refusal was passed on even if the lookup had failed. | That reason needs a negative lookup. The guide says to store the `reference`. |
 | python-stays-on-stale-gateway | A lock deadline came from a ledger time that was 40 s old. | `/status` has no error code. | `get_status` selects a ready gateway, and `get_ledger_time` refuses an old value. |
 | python-order-stream-stale-generation | No quote traded after a forced closure. | Only `submit_actions` read the generation again. | The client holds it, and reads it after any path's failure. |
-| python-clock-behind-expired | Requests expired 20 s after the last reading of the log's time. | The reading advances at half speed. | It is read again after 5 s while a chain is ahead. |
+| python-clock-behind-expired | Requests expired 20 s after the last reading of the log's time. | The reading advances at half speed. | It is read again after 5 s while a chain is ahead. A trading key's expiry is checked against it. |
 | python-single-gateway-no-resend | A silent connection lost a cancel. | With one URL, an attempt had all of `timeout_s`. | An attempt has 3 s, and the last one 10 s. |
 | python-subscription-failover-unknown-cursor | A failover ended the subscription. | `unknown_cursor` was permanent. | It is retried, on the next gateway. |
 | python-subscription-hangs-on-large-snapshot | A snapshot of 110,000 orders never arrived, and no timeout came. | A limit of 16 MiB, and reconnections without a deadline | The limit is 512 MiB and raises `CodecError`. Reconnections count toward `timeout_s`. |

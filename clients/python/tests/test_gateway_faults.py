@@ -202,7 +202,7 @@ def test_large_snapshot_arrives_or_is_refused(client, monkeypatch):
         with client.subscribe("orders:0") as subscription:
             assert subscription.receive_message(TIMEOUT_S).type == "snapshot"
         monkeypatch.setattr("bexley.stream.MAX_RESPONSE_BYTES", 1 << 20)
-        with client.subscribe("orders:0") as subscription, pytest.raises(bexley.CodecError):
+        with pytest.raises(bexley.CodecError), client.subscribe("orders:0") as subscription:
             subscription.receive_message(TIMEOUT_S)
 
 

@@ -3,8 +3,19 @@
 from dataclasses import replace
 
 import pytest
+from cluster_support import ACCOUNT_SEED
 
-from bexley import DAY_US, Client, ProofError, UnixTime, Verifier
+from bexley import (
+    DAY_US,
+    Client,
+    GatewayError,
+    ProofError,
+    SigningKey,
+    Trader,
+    TradingKey,
+    UnixTime,
+    Verifier,
+)
 from bexley.codec import decode_borsh, encode_borsh
 from bexley.proofs import TimeProof
 
@@ -51,3 +62,12 @@ def test_claim_of_a_gateway_adds_nothing_to_the_verified_time(cluster, monkeypat
     client.refresh_log_clock(replace(status, log_time_us=false_time, settlement_time_us=false_time))
     assert status.log_time_us <= client.get_log_time() <= get_time()
     assert status.settlement_time_us <= client.get_settlement_time() <= get_time()
+
+
+def test_key_that_has_expired_on_the_order_log_is_refused(cluster, monkeypatch):
+    client, get_time = Client(cluster.gateway_url, cluster.genesis), UnixTime.now
+    monkeypatch.setattr(UnixTime, "now", lambda: get_time() + -DAY_US)
+    trader = Trader(client, 63, SigningKey.derive_test_key(ACCOUNT_SEED, 63))
+    operation = TradingKey(SigningKey.generate().public_key, UnixTime.now() + DAY_US // 2)
+    with pytest.raises(GatewayError, match="in the past"):
+        trader.execute_operation(operation)

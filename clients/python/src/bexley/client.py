@@ -296,7 +296,7 @@ class Client:
         With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline.
         """
         if isinstance(transaction, SignedOwnerCommand):
-            check_operation(transaction.command.operation, self._genesis)
+            check_operation(transaction.command.operation, self._genesis, self.get_log_time())
         digest, refusal = compute_transaction_digest(transaction), None
         known_epoch = self._first_epochs.setdefault(digest, self._verifier.get_validator_epoch())
         try:

@@ -229,14 +229,15 @@ def list_lookup_digests(
     return [compute_transaction_digest(transaction)]
 
 
-def check_operation(operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader) -> None:
+def check_operation(
+    operation: OwnerOperation | ExpiringOperation, genesis: GenesisHeader, now: UnixTime
+) -> None:
     """Raises the error `transaction_failed` for an operation that must not be sent."""
-    now = UnixTime.now()
     # The ledger clock is at most the time since genesis.
     max_deadline = max(now - genesis.timestamp, 0) + _MAX_LOCK_DURATION_US
     match operation:
         case ExpiringOperation(_, inner_operation):
-            return check_operation(inner_operation, genesis)
+            return check_operation(inner_operation, genesis, now)
         case Withdraw(_, _, destination) if not destination.strip():
             message = "destination is empty, so the issuer could not pay the withdrawal"
         case Withdraw(_, _, destination) if any(
