@@ -83,8 +83,9 @@ impl Directory {
             return;
         }
         let (validators, ledger) = (self.get_validators(), self.get_cached_ledger());
-        let members = (validators.get_members().iter())
-            .chain(ledger.epochs.last().into_iter().flat_map(|it| &it.matcher_set.members));
+        // A former member may still be an archive.
+        let members = (validators.get_members().iter().chain(&self.genesis.validators))
+            .chain(ledger.epochs.iter().flat_map(|it| &it.matcher_set.members));
         let archives = ledger.settlement_archives.iter().chain(&ledger.order_log_archives);
         let mut listed_keys: BTreeSet<_> =
             members.map(|it| it.node_key).chain(archives.map(|it| it.node_key)).collect();

@@ -68,3 +68,17 @@ fn every_member_moves_without_governance_and_an_old_anchor_expires() {
     let audit = test.run_json("audit --rematch --genesis genesis.json");
     assert_eq!((&audit["fill_count"], &audit["validator_count"]), (&json!(3), &json!(4)));
 }
+
+#[test]
+fn an_archive_moves_after_it_has_left_the_matchers() {
+    let (mut test, ports) = (TestCluster::start("--standby-matchers 4"), reserve_ports(1).unwrap());
+    test.call("admin rotate-matchers");
+    let names = ["matcher-0".to_owned()];
+    move_nodes(&mut test, &names, ports.base_port);
+    test.start_nodes(Some(&names[0]));
+    wait_until("a client has the archive's record", || {
+        test.is_call_successful("ledger")
+            && read_anchor(&test)
+                .is_some_and(|anchor| anchor["address_records"].as_array().unwrap().len() == 1)
+    });
+}
