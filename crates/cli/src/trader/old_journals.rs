@@ -22,11 +22,12 @@ use super::{
 
 const INDEX_FILE: &str = "old-journals.json";
 
-/// The replaceable keys in the old files. It is built once, by reading all of them.
+/// The replaceable keys in the old files. An earlier release may add files at any time.
 #[derive(Default, Serialize, Deserialize)]
 struct OldJournalIndex {
     issuer_keys: BTreeSet<(AssetId, Ed25519PublicKey)>,
     /// The deposits without an idempotency key that an identical command would repeat.
+    #[serde(skip)]
     deposits: Vec<Value>,
 }
 
@@ -74,12 +75,17 @@ fn remove_owner(command: &Value) -> Value {
 }
 
 impl OldJournalIndex {
-    fn load_or_build(directory: &Path) -> Result<Self> {
+    /// Reads every file if `issuer` is new, or for `deposits`, which are not stored.
+    fn load_or_build(
+        directory: &Path,
+        issuer: (AssetId, Ed25519PublicKey),
+        needs_deposits: bool,
+    ) -> Result<Self> {
         let path = directory.join(INDEX_FILE);
-        if let Ok(index) = read_json(&path) {
+        let mut index: Self = read_json(&path).unwrap_or_default();
+        if !index.issuer_keys.insert(issuer) && !needs_deposits {
             return Ok(index);
         }
-        let mut index = Self::default();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "jsonl") {
@@ -96,7 +102,7 @@ impl OldJournalIndex {
         let bytes = read_file(path)?;
         let Some(issuer) = find_issuer(&bytes) else { return Ok(()) };
         self.issuer_keys.insert((issuer.asset, issuer.issuer_key));
-        if let Some(Record { command, .. }) = find_live_record(&bytes, false)
+        if let Some(Record { command, arguments: None, .. }) = find_live_record(&bytes, false)
             && path.ends_with(
                 RepeatOptions::default().compute_file_name(&json!(issuer.issuer_key), &command),
             )
@@ -116,9 +122,14 @@ impl IssuerPayment {
         repeat: &RepeatOptions,
     ) -> Result<(Value, Value)> {
         let directory = create_journal_directory(client.get_chain_id())?;
-        let index = OldJournalIndex::load_or_build(&directory)
-            .with_context(|| format!("cannot index {}", directory.display()))?;
         let has_key = repeat.idempotency_key.is_some();
+        let needs_deposits = !has_key && self.account.is_some();
+        let index = OldJournalIndex::load_or_build(
+            &directory,
+            (self.asset, self.issuer_key),
+            needs_deposits,
+        )
+        .with_context(|| format!("cannot index {}", directory.display()))?;
         let old_keys = index.issuer_keys.iter().filter(|(asset, _)| *asset == self.asset);
         let issuer_keys = [self.issuer_key].into_iter().chain(old_keys.map(|(_, key)| *key));
         let old_commands = (index.deposits.iter())
@@ -129,7 +140,7 @@ impl IssuerPayment {
                 let bytes = read_file(&directory.join(repeat.compute_file_name(&payer, command)))?;
                 let Some(record) = find_live_record(&bytes, has_key) else { continue };
                 if record.command == self.command
-                    || self.credits_same_account(client, &record).await?
+                    || self.credits_same_account(client, &record, has_key).await?
                 {
                     return Ok((payer, record.command));
                 }
@@ -153,6 +164,7 @@ impl IssuerPayment {
         &self,
         client: &Client,
         record: &Record<TransactionStage>,
+        has_key: bool,
     ) -> Result<bool> {
         if record.arguments.is_some() || !self.differs_only_in_owner(&record.command) {
             return Ok(false);
@@ -161,7 +173,18 @@ impl IssuerPayment {
             Stage::Executed { outcome: (effect, _), .. } => Some(*effect),
             Stage::Pending(pending) => {
                 let owner_key = serde_json::from_value(record.command["deposit"]["owner"].clone())?;
-                find_effect(client, pending, owner_key).await?
+                if client
+                    .get_account_credentials(AccountSelector::OwnerKey(owner_key))
+                    .await?
+                    .is_some()
+                {
+                    return Ok(false);
+                }
+                match find_effect(client, pending).await? {
+                    // It has credited nobody, so only an idempotency key can tie it to this command.
+                    None => return Ok(has_key),
+                    effect => effect,
+                }
             }
             Stage::Unsigned => None,
         };
@@ -171,17 +194,14 @@ impl IssuerPayment {
     }
 }
 
-/// Returns the effect of a deposit to an `owner_key` that owns no account now, if it has executed.
+/// Returns the effect of a deposit, if it has executed.
 async fn find_effect(
     client: &Client,
     pending: &PendingTransaction,
-    owner_key: Ed25519PublicKey,
 ) -> Result<Option<TransactionEffect>> {
     let signed = pending.transaction.get_issuer_authorization().context("expected a deposit")?;
     let issuer = client.get_issuer_credentials(signed.asset).await?;
-    if issuer.is_none_or(|issuer| issuer.next_deposit_sequence <= signed.deposit_sequence)
-        || client.get_account_credentials(AccountSelector::OwnerKey(owner_key)).await?.is_some()
-    {
+    if issuer.is_none_or(|issuer| issuer.next_deposit_sequence <= signed.deposit_sequence) {
         return Ok(None);
     }
     // Its sequence is used, so this executes nothing.

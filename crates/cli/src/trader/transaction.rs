@@ -165,15 +165,20 @@ pub async fn submit_once(
                 ));
             }
         };
+        let lock_digest = transaction.compute_lock_digest().filter(|_| journal.has_fixed_sequence);
         // The block may hold a replaced attempt, or a command with another expiry or lock deadline.
         if let Ok(FinalTransaction { height, .. })
         | Err(ClientError::TransactionFailed { height: Some(height), .. }) = outcome
-            && (!replaced.is_empty() || (outcome.is_ok() && lookup_digest != digest))
+            && (!replaced.is_empty()
+                || lock_digest.is_some()
+                || (outcome.is_ok() && lookup_digest != digest))
         {
             let record = (client.find_sequence_consumer(&transaction, height).await)
                 .context("the outcome is final; repeat the same command to read it")?
                 .with_context(|| format!("block {height} does not hold the payment's sequence"))?;
-            if outcome.is_ok() || replaced.contains(&record.transaction) {
+            let is_same_lock =
+                lock_digest.is_some() && record.transaction.compute_lock_digest() == lock_digest;
+            if outcome.is_ok() || is_same_lock || replaced.contains(&record.transaction) {
                 digest = record.transaction.compute_digest();
                 is_own = journal.claim_digest(digest, claim_token)?;
                 outcome =

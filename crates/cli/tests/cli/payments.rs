@@ -194,6 +194,23 @@ fn edit_journals(test: &TestCluster, edit: impl Fn(&mut Vec<Value>)) {
     }
 }
 
+/// Leaves the files as an earlier release writes them, after this one has indexed none.
+fn remove_aliases(test: &TestCluster) {
+    edit_journals(test, |records| {
+        records
+            .iter_mut()
+            .for_each(|record| drop(record.as_object_mut().unwrap().remove("arguments")));
+    });
+    for entry in fs::read_dir(list_journals(test)[0].parent().unwrap()).unwrap() {
+        let path = entry.unwrap().path();
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some("alias") => fs::remove_file(path).unwrap(),
+            Some("json") => fs::write(path, r#"{ "issuer_keys": [], "deposits": [] }"#).unwrap(),
+            _ => {}
+        }
+    }
+}
+
 fn replace_keys(test: &TestCluster) {
     test.create_key("new.key");
     test.call("account set-owner-key --key alice.key --new-key new.key");
@@ -219,20 +236,12 @@ fn finds_an_earlier_releases_journal_after_both_keys_were_replaced() {
         .map(|arguments| format!("{deposit} --amount {arguments}"));
     let results = commands.each_ref().map(|command| test.call(command));
     replace_keys(&test);
+    remove_aliases(&test);
     edit_journals(&test, |records| {
-        records
-            .iter_mut()
-            .for_each(|record| drop(record.as_object_mut().unwrap().remove("arguments")));
         if records[0]["command"]["deposit"]["funds"]["amount"] == "7" {
             records.truncate(1);
         }
     });
-    for entry in fs::read_dir(list_journals(&test)[0].parent().unwrap()).unwrap() {
-        let path = entry.unwrap().path();
-        if path.extension().is_some_and(|extension| extension == "alias" || extension == "json") {
-            fs::remove_file(path).unwrap();
-        }
-    }
     for (command, result) in commands.iter().zip(&results).take(3) {
         assert_eq!(test.call(command), *result, "{command}");
     }
@@ -247,8 +256,10 @@ fn finds_an_earlier_releases_journal_after_both_keys_were_replaced() {
 fn signs_an_unsent_deposit_again_with_the_current_keys() {
     let test = start_with_account();
     let account = get_account(&test)["account"].clone();
-    let deposit = format!("account deposit --account {account} --asset 0 --amount 5");
+    let deposit =
+        format!("account deposit --account {account} --asset 0 --amount 5 --idempotency-key a");
     test.call(&deposit);
+    remove_aliases(&test);
     // The journal becomes that of a deposit that no validator has received.
     edit_journals(&test, |records| {
         records.truncate(1);
@@ -267,4 +278,13 @@ fn prints_the_first_result_for_a_chosen_nonce_after_the_repetition_window() {
     let first = test.call(transfer);
     edit_journals(&test, |records| records.last_mut().unwrap()["recorded_at"] = json!(0));
     assert_eq!(test.call(transfer), first);
+}
+
+#[test]
+fn repeats_a_lock_by_its_nonce_on_another_machine() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 10 --key alice.key --nonce 0";
+    let first = test.call(lock);
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    assert_eq!(test.call(lock), first);
 }

@@ -1,8 +1,8 @@
 //! What a final block says about a transaction.
 
 use bexley_types::{
-    Block, BlockHeight, ErrorCode, ExecutedTransaction, LedgerTime, OwnerOperation, Transaction,
-    TransactionError, TransactionOutcome,
+    Block, BlockHeight, ErrorCode, ExecutedTransaction, Transaction, TransactionError,
+    TransactionOutcome,
 };
 
 /// An outcome, after the height of the block that determined it.
@@ -30,15 +30,6 @@ pub fn has_consumed_sequence(executed: &ExecutedTransaction) -> bool {
         | (_, Transaction::Seal { .. }) => false,
         _ => true,
     }
-}
-
-/// A caller computes a new lock deadline for each attempt.
-pub fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
-    let mut operation = operation.clone();
-    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
-        *lock_deadline = LedgerTime(0);
-    }
-    operation
 }
 
 /// Returns whether the two need the same nonce or `deposit_sequence`, so that at most one executes.
@@ -69,13 +60,9 @@ fn infer_outcome(
         }
         (Owner { command, .. }, Owner { command: other, .. }) => (
             // See `Transaction::compute_lookup_digest`.
-            match command.expires_at {
-                Some(_) => command == other,
-                None => {
-                    (command.account, command.nonce, remove_times(&command.operation))
-                        == (other.account, other.nonce, remove_times(&other.operation))
-                }
-            },
+            (command.account, command.nonce, &command.operation)
+                == (other.account, other.nonce, &other.operation)
+                && command.expires_at.is_none_or(|time| other.expires_at == Some(time)),
             command.nonce,
         ),
         (Governance { proposal, .. }, Governance { proposal: other, .. }) => {

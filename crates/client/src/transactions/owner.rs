@@ -9,7 +9,6 @@ use bexley_types::{
     client_protocol::AccountSelector, create_owner_key_message,
 };
 
-use super::outcome::remove_times;
 use crate::{
     AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
 };
@@ -19,6 +18,15 @@ const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
 /// The commands that may have executed, each with the first height that can hold it.
 #[derive(Default)]
 pub struct PendingCommands(Vec<(OwnerOperation, Transaction, BlockHeight)>);
+
+/// A caller computes a new lock deadline for each attempt.
+fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
+    let mut operation = operation.clone();
+    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
+        *lock_deadline = LedgerTime(0);
+    }
+    operation
+}
 
 impl Trader {
     pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);

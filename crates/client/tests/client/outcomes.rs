@@ -246,7 +246,7 @@ async fn pays_again_after_a_lookup_returned_the_outcome() {
 }
 
 #[tokio::test]
-async fn ignores_the_deadline_of_a_lock_that_is_repeated_by_nonce() {
+async fn reports_no_success_for_a_lock_with_another_deadline() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
     let trader = create_trader(&cluster, client.clone());
@@ -255,8 +255,8 @@ async fn ignores_the_deadline_of_a_lock_that_is_repeated_by_nonce() {
         client.submit_transaction(trader.sign_operation(lock, Some(0)).await.unwrap()).await
     };
     let first = submit_lock(Amount(1), LedgerTime(1)).await.unwrap();
-    assert_eq!(submit_lock(Amount(1), LedgerTime(2)).await, Ok(first));
-    assert!(submit_lock(Amount(2), LedgerTime(1)).await.is_err());
+    assert_eq!(submit_lock(Amount(1), LedgerTime(1)).await, Ok(first));
+    assert!(submit_lock(Amount(1), LedgerTime(2)).await.is_err());
 }
 
 #[tokio::test]
