@@ -127,15 +127,15 @@ impl Client {
     }
 
     /// Returns the outcome of `transaction` in the block `height` of retired validators, if parent
-    /// digests link that block to their handover. Their keys could sign any other block.
+    /// digests link that block to one of the current validators. Their keys could sign any other block.
     pub(super) async fn confirm_retired_outcome(
         &self,
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Option<FinalOutcome> {
         let handovers = self.get_verifier().get_handovers();
-        let last = handovers.iter().map(|it| &it.proof.header).find(|it| it.height >= height)?;
-        let mut blocks = pin!(self.stream_block_range(height..last.height.next()));
+        let last_height = handovers.last()?.proof.header.get_epoch_end()?.last_height;
+        let mut blocks = pin!(self.stream_block_range(height..last_height.next().next()));
         let duration = self.directory.options.operation_timeout;
         let first = timeout(duration, blocks.next()).await.ok()??;
         let mut digest = first.block.get_header().compute_digest();
@@ -146,7 +146,7 @@ impl Client {
             }
             digest = header.compute_digest();
         }
-        find_outcome(transaction, &first.block).filter(|_| digest == last.compute_digest())
+        find_outcome(transaction, &first.block)
     }
 
     /// Searches backward from the newest block for a successful transaction.
