@@ -102,6 +102,8 @@ pub(crate) struct Conditions {
     /// A side then still receives from the sides above it.
     pub is_partition_one_way: bool,
     pub receipts_held_until_us: u64,
+    /// No chunk of a settlement snapshot arrives until then.
+    pub chunks_held_until_us: u64,
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
     crashes_at_proposal: bool,
@@ -329,6 +331,9 @@ impl Simulation {
                     self.events.schedule_after(0, Event::EraseValidatorDisk);
                 }
                 return true;
+            }
+            PeerMessage::Settlement(ChainMessage::Chunks { .. }) => {
+                return self.get_now_us() >= self.conditions.chunks_held_until_us;
             }
             PeerMessage::ReceiptBatch(_) => {
                 return self.get_now_us() >= self.conditions.receipts_held_until_us;

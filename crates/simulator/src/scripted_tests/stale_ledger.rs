@@ -75,6 +75,10 @@ fn orders_execute_while_every_view_of_the_matchers_is_slow() {
 /// matchers still hold order batches, download a snapshot, and cannot bring the log's ledger up to date.
 #[test]
 fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
+    [0, 15 * SECOND_US].into_iter().for_each(check_stale_ledger);
+}
+
+fn check_stale_ledger(download_us: u64) {
     run_script(false, |simulation| {
         simulation.archives.insert(Tier::Settlement, vec![0]);
         simulation.advance_time(2 * SECOND_US);
@@ -86,7 +90,8 @@ fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
         simulation.retire_node(0);
         simulation.advance_time(SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
-        simulation.advance_time(3 * SECOND_US);
+        simulation.conditions.chunks_held_until_us = simulation.get_now_us() + download_us;
+        simulation.advance_time(download_us + 3 * SECOND_US);
         let mut cancels = Vec::new();
         for _ in 0..20 {
             let cancel =
