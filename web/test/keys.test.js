@@ -125,6 +125,9 @@ test("two tabs open one demo account, even if a read fails", async (context) => 
   const otherPage = await page.context().newPage();
   otherPage.setDefaultTimeout(TIMEOUT_MS);
   await offerDemoKey(otherPage, released);
+  // A write to localStorage can reach another tab late. Here it never does.
+  await page.evaluate(() => (Storage.prototype.getItem = () => null));
+  await otherPage.addInitScript(() => (Storage.prototype.getItem = () => null));
   await otherPage.goto(cluster.url);
   await page.context().route(/v1\/rules/, (route) => route.abort(), { times: 1 });
   release();
