@@ -98,6 +98,8 @@ class Account:
     balances: list[Balance]
     cancel_all_time_us: UnixTime64 | None
     fee_tier: FeeTier | None
+    # 0 if the gateway has no order log: `reserved`, `pending` and the scheduled cancel are unknown.
+    log_height: int | None
 
 
 @dataclass(frozen=True)
