@@ -394,7 +394,9 @@ def test_adapter_and_client_fail_over(cluster, tmp_path):
             cluster.start()
 
 
-def write_certificate(path, *, is_authority=False, address="127.0.0.1", validity_days=1):
+def write_certificate(
+    path, *, is_authority=False, address="127.0.0.1", validity_days=1, purposes=()
+):
     """Writes a self-signed certificate and its key."""
     key, now = Ed25519PrivateKey.generate(), datetime.datetime.now(datetime.UTC)
     name = x509.Name.from_rfc4514_string("CN=test")
@@ -402,6 +404,8 @@ def write_certificate(path, *, is_authority=False, address="127.0.0.1", validity
     times = [now + datetime.timedelta(days=days) for days in (-2, validity_days)]
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *times)
     builder = builder.add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+    if purposes:
+        builder = builder.add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
     certificate = builder.add_extension(addresses, critical=False).sign(key, None)
     pem, pkcs8 = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     key_bytes = key.private_bytes(pem, pkcs8, serialization.NoEncryption())
@@ -411,7 +415,11 @@ def write_certificate(path, *, is_authority=False, address="127.0.0.1", validity
 def test_trusted_certificate_needs_the_name_and_validity(cluster, tmp_path, monkeypatch):
     adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate_file := tmp_path / "gateway.pem"))
-    for options in [{"address": "127.0.0.2"}, {"validity_days": -1}]:
+    for options in [
+        {"address": "127.0.0.2"},
+        {"validity_days": -1},
+        {"purposes": [x509.OID_CLIENT_AUTH]},
+    ]:
         write_certificate(certificate_file, is_authority=True, **options)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(certificate_file)
@@ -421,9 +429,16 @@ def test_trusted_certificate_needs_the_name_and_validity(cluster, tmp_path, monk
             assert (result.returncode, "certificate" in result.stderr) == (1, True), result.stderr
 
 
-@pytest.mark.parametrize("is_authority", [False, True])
-def test_gateway_behind_tls(cluster, tmp_path, monkeypatch, is_authority):
-    write_certificate(certificate_file := tmp_path / "gateway.pem", is_authority=is_authority)
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"is_authority": True},
+        {"is_authority": True, "purposes": [x509.OID_CLIENT_AUTH, x509.OID_SERVER_AUTH]},
+    ],
+)
+def test_gateway_behind_tls(cluster, tmp_path, monkeypatch, options):
+    write_certificate(certificate_file := tmp_path / "gateway.pem", **options)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate_file)
     adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))

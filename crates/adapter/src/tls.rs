@@ -12,6 +12,11 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::ParsedCertificate,
 };
+use x509_cert::{
+    Certificate,
+    der::{Decode, oid::db::rfc5280::ID_KP_SERVER_AUTH},
+    ext::pkix::ExtendedKeyUsage,
+};
 
 /// Trusts the system's certificates, or those in `SSL_CERT_FILE`.
 pub fn create_tls_config() -> ClientConfig {
@@ -42,6 +47,17 @@ struct SelfSignedVerifier {
     trusted_certificates: Vec<CertificateDer<'static>>,
 }
 
+/// A certificate without an extended key usage is valid for every purpose.
+fn verify_server_purpose(certificate: &CertificateDer<'_>) -> Result<(), CertificateError> {
+    let usage = Certificate::from_der(certificate)
+        .and_then(|it| it.tbs_certificate().get_extension::<ExtendedKeyUsage>())
+        .map_err(|_| CertificateError::BadEncoding)?;
+    match usage.is_none_or(|(_, usage)| usage.0.contains(&ID_KP_SERVER_AUTH)) {
+        true => Ok(()),
+        false => Err(CertificateError::InvalidPurpose),
+    }
+}
+
 impl ServerCertVerifier for SelfSignedVerifier {
     fn verify_server_cert(
         &self,
@@ -52,11 +68,12 @@ impl ServerCertVerifier for SelfSignedVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         match self.inner.verify_server_cert(certificate, intermediates, name, ocsp_response, now) {
-            // webpki checks the validity period before this, and the name after it.
+            // webpki checks the validity period before this, and the purpose and name after it.
             Err(Error::InvalidCertificate(CertificateError::Other(error)))
                 if matches!(error.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
                     && self.trusted_certificates.contains(certificate) =>
             {
+                verify_server_purpose(certificate)?;
                 verify_server_name(&ParsedCertificate::try_from(certificate)?, name)?;
                 Ok(ServerCertVerified::assertion())
             }
