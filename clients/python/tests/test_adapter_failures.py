@@ -107,6 +107,20 @@ def test_forced_rotation_expires_orders_and_keeps_history(cluster, adapter):
         assert [int(trade["id"]) for trade in trades] == expected_ids
 
 
+def test_order_that_only_its_fills_show_is_not_reported_as_absent(cluster, adapter):
+    adapter.kill()
+    adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=10_000, quantity_lots=2000)
+    cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 1).fill_ids[0])
+    cluster.run_command("admin rotate-matchers --force")
+    wait_until(lambda: cluster.client.get_status().log_height >= 2**40)
+    adapter.restart()
+    [trade] = adapter.call_signed("GET", "myTrades").json()
+    query = f"orderId={trade['orderId']}"
+    assert adapter.call_signed("GET", "order", query).json()["code"] == -2026
+    assert adapter.call_signed("GET", "myTrades", query).json() == [trade]
+    assert adapter.call_signed("GET", "order", "orderId=1").json()["code"] == -2013
+
+
 def test_order_does_not_execute_after_its_receive_window(cluster, adapter):
     query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9&newClientOrderId=late"
     with ThreadPoolExecutor() as executor, cluster.pause_nodes("matcher"):
@@ -176,6 +190,29 @@ def test_settlement_halt_does_not_fire_the_switch(cluster, adapter):
         end_us = cluster.client.get_status().log_time_us + 23_000_000
         wait_until(lambda: cluster.client.get_status().log_time_us > end_us)
         wait_for_order(adapter, order, "NEW", "0.000")
+
+
+def test_order_does_not_outlive_the_request_for_its_switch(cluster, adapter):
+    """The first order's request for a switch expires after 10 s, and later orders after that."""
+    query = "side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=9"
+    adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 9, {"timeInForce": "IOC"})
+    with (
+        ThreadPoolExecutor(25) as executor,
+        cluster.pause_nodes("matcher-2"),
+        cluster.pause_nodes("matcher-3"),
+    ):
+        resume_time = time.monotonic() + 10.3
+        for _ in range(25):
+            executor.submit(adapter.call_signed, "POST", "order", query)
+            time.sleep(0.15)
+        time.sleep(max(0, resume_time - 1.5 - time.monotonic()))
+        adapter.kill()
+        last_expiry_us = time.time_ns() // 1000 + 10_000_000
+        time.sleep(1.5)
+    wait_until(lambda: cluster.client.get_status().log_time_us > last_expiry_us)
+    # In this order, a switch that fires between the reads does not fail the test.
+    trigger_us = cluster.client.get_account(adapter.market).cancel_all_time_us
+    assert trigger_us is not None or cluster.client.get_book(adapter.market).bids == []
 
 
 def test_user_stream_is_closed_without_a_gateway(cluster, adapter):

@@ -10,13 +10,16 @@ mod tests;
 use std::{convert::Infallible, time::Duration};
 
 use bexley_client::ClientError;
-use bexley_types::{Action, ActionError, Timestamp};
+use bexley_types::{Action, ActionError, BookGeneration, Timestamp};
 use parking_lot::Mutex;
 use schedule::{Renewal, RenewalInput, Schedule};
-use tokio::time::sleep;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::{
-    error::{ApiError, ApiResult},
+    error::{ApiError, ApiResult, Code},
     orders::OrderStore,
     state::{AdapterState, SharedState},
     time::get_time_us,
@@ -34,6 +37,8 @@ pub struct CancelSwitch {
     timeout: Option<Duration>,
     /// Its holder submits, so that the matchers get the changes in order.
     schedule: Mutex<Schedule>,
+    /// The outcome of the last renewal, for the order that waits for it.
+    renewal_outcome: watch::Sender<ApiResult<()>>,
     /// Held for the whole of a client's call.
     countdown_lock: tokio::sync::Mutex<()>,
     /// This machine's time at the gateway's last healthy answer.
@@ -46,6 +51,7 @@ impl CancelSwitch {
         Ok(Self {
             timeout,
             schedule: stored.unwrap_or_default().into(),
+            renewal_outcome: watch::Sender::new(Ok(())),
             countdown_lock: Default::default(),
             last_answer_us: get_time_us().into(),
         })
@@ -86,18 +92,38 @@ pub async fn observe_switch(state: &AdapterState) -> ApiResult<Infallible> {
     }
 }
 
-/// Returns once a switch is queued for an order that is stored and about to be submitted, with the
-/// time at which it fires.
-pub async fn wait_for_switch(state: &SharedState, expires_at_us: u64) -> ApiResult<Option<u64>> {
+/// For an order that is stored and about to be submitted. Returns once the matchers of its
+/// `book_generation` have acked a switch, with the earliest time at which that may fire.
+pub async fn wait_for_switch(
+    state: &SharedState,
+    book_generation: BookGeneration,
+    expires_at_us: u64,
+) -> ApiResult<Option<u64>> {
+    let mut outcomes = state.switch.renewal_outcome.subscribe();
     loop {
-        if renew_switch(state) || state.switch.timeout.is_none() {
-            return Ok(state.switch.timeout.and(state.switch.schedule.lock().get_earliest_us()));
+        let is_unblocked = renew_switch(state);
+        if state.switch.timeout.is_none() {
+            return Ok(None);
+        }
+        let trigger_us = state.switch.schedule.lock().get_acked_trigger_us(book_generation);
+        let now_us = state.client.get_log_time().0;
+        if is_unblocked && trigger_us > Some(now_us) {
+            return Ok(trigger_us);
         }
         state.check_synced()?;
-        if state.client.get_log_time().0 >= expires_at_us {
+        if now_us >= expires_at_us {
             return Err(ApiError::for_receive_window());
+        } else if state.client.get_book_generation() != book_generation {
+            let message = "A forced rotation came first, and the order was not sent.";
+            return Err(ApiError::new(Code::ServerBusy, message));
         }
-        sleep(ORDER_RETRY_INTERVAL).await;
+        // The order is not sent, so an ambiguous error would misreport it.
+        if timeout(ORDER_RETRY_INTERVAL, outcomes.changed()).await.is_ok()
+            && let Err(error) = &*outcomes.borrow()
+            && !error.is_ambiguous()
+        {
+            return Err(error.clone());
+        }
     }
 }
 
@@ -117,7 +143,9 @@ fn renew_switch(state: &SharedState) -> bool {
     let renewal = schedule.plan_renewal(&input);
     if let Renewal::Submit { trigger_us } = renewal {
         let expires_at_us = state.compute_expiry_us(u64::MAX);
-        tokio::spawn(submit_trigger(state, &mut schedule, trigger_us, expires_at_us));
+        let outcome = submit_trigger(state, &mut schedule, trigger_us, expires_at_us);
+        let sender = state.switch.renewal_outcome.clone();
+        tokio::spawn(async move { sender.send_replace(outcome.await) });
     }
     renewal != Renewal::Blocked
 }
@@ -155,10 +183,12 @@ fn submit_trigger(
     trigger_us: Option<u64>,
     expires_at_us: u64,
 ) -> impl Future<Output = ApiResult<()>> + use<> {
-    schedule.start_request();
+    let book_generation = state.client.get_book_generation();
+    let index = schedule.start_request(book_generation, trigger_us);
     state.orders.set_metadata(SCHEDULE_KEY, schedule);
     let action = Action::ScheduleCancelAll { trigger_at: trigger_us.map(Timestamp) };
-    let (state, outcome) = (state.clone(), state.submit_action(action, expires_at_us));
+    let outcome = state.submit_in_generation(action, expires_at_us, book_generation);
+    let state = state.clone();
     async move {
         let mut result = outcome.await;
         if let Err(ClientError::Action(ActionError::TimeInPast)) = result {
@@ -167,7 +197,7 @@ fn submit_trigger(
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot change the cancel schedule");
         }
-        state.switch.schedule.lock().finish_request(result.as_ref().ok().map(|ack| ack.0));
+        state.switch.schedule.lock().finish_request(index, result.as_ref().ok().map(|ack| ack.0));
         Ok(result.map(drop)?)
     }
 }

@@ -73,6 +73,7 @@ pub enum Code {
     NoSuchOrder = -2013,
     BadApiKeyFormat = -2014,
     RejectedApiKey = -2015,
+    OrderArchived = -2026,
     AmendRejected = -2038,
     WrongClientOrderId = -2039,
 }

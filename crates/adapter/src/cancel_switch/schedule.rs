@@ -1,5 +1,7 @@
 //! The cancel schedule that the matchers should hold. It does no I/O, and its times are log times.
 
+use std::collections::BTreeMap;
+
 use bexley_api::Account;
 use bexley_types::BookGeneration;
 use serde::{Deserialize, Serialize};
@@ -15,17 +17,28 @@ pub struct Schedule {
     /// No renewal is sent meanwhile, because it would have to assume an outcome.
     #[serde(default)]
     pending_countdown: Option<PendingCountdown>,
-    /// The generation in which the matchers hold the trigger, or `None` if they may hold another.
+    /// The generation in which the trigger was requested, or `None` if the matchers may hold another.
     #[serde(skip)]
     armed_generation: Option<BookGeneration>,
     /// Whether they may hold a trigger that should be removed.
     #[serde(skip)]
     has_failed_request: bool,
+    /// By request index: what each one's ack would prove.
     #[serde(skip)]
-    unanswered_count: usize,
+    unanswered_bounds: BTreeMap<u64, TriggerBound>,
+    #[serde(skip)]
+    acked_bound: TriggerBound,
     /// The order log height of the last ack.
     #[serde(skip)]
     acked_height: u64,
+}
+
+/// The matchers of `book_generation` hold a schedule that does not fire before `trigger_us`,
+/// whichever later requests execute. With `None`, they may hold no schedule.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct TriggerBound {
+    book_generation: BookGeneration,
+    trigger_us: Option<u64>,
 }
 
 /// A client's change whose outcome is not known yet.
@@ -64,9 +77,10 @@ impl Schedule {
         select_earliest(self.adapter_deadline_us, self.client_deadline_us)
     }
 
-    /// Returns the earliest time at which the switch may fire.
-    pub fn get_earliest_us(&self) -> Option<u64> {
-        select_earliest(self.get_trigger_us(), self.pending_countdown.and_then(|it| it.trigger_us))
+    /// Returns the time up to which an order of `book_generation` executes behind a schedule.
+    /// Only an ack proves one, because a request can expire or be refused while later ones execute.
+    pub fn get_acked_trigger_us(&self, book_generation: BookGeneration) -> Option<u64> {
+        self.acked_bound.trigger_us.filter(|_| self.acked_bound.book_generation == book_generation)
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -92,7 +106,9 @@ impl Schedule {
             }
             (new_us, old_us) => new_us != old_us,
         };
-        let is_armed = self.armed_generation == Some(input.book_generation);
+        let may_have_fired = self.unanswered_bounds.is_empty()
+            && self.acked_bound.trigger_us.is_some_and(|trigger_us| trigger_us <= input.now_us);
+        let is_armed = self.armed_generation == Some(input.book_generation) && !may_have_fired;
         let needs_none = self.get_trigger_us().is_none() && !self.has_failed_request;
         if !is_due && (is_armed || needs_none) {
             return Renewal::NotDue;
@@ -126,25 +142,39 @@ impl Schedule {
         self.pending_countdown = previous;
     }
 
-    pub fn start_request(&mut self) {
-        self.unanswered_count += 1;
+    /// Returns the index for `finish_request`.
+    pub fn start_request(
+        &mut self,
+        book_generation: BookGeneration,
+        trigger_us: Option<u64>,
+    ) -> u64 {
+        for bound in self.unanswered_bounds.values_mut().chain([&mut self.acked_bound]) {
+            bound.trigger_us = bound.trigger_us.min(trigger_us);
+        }
+        let index = self.unanswered_bounds.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.unanswered_bounds.insert(index, TriggerBound { book_generation, trigger_us });
+        index
     }
 
     /// `acked_height` is `None` if the request failed.
-    pub fn finish_request(&mut self, acked_height: Option<u64>) {
-        self.unanswered_count -= 1;
+    pub fn finish_request(&mut self, index: u64, acked_height: Option<u64>) {
+        let bound = self.unanswered_bounds.remove(&index).expect("start_request gave the index");
         match acked_height {
-            Some(height) => self.acked_height = self.acked_height.max(height),
+            Some(height) => {
+                self.acked_height = self.acked_height.max(height);
+                self.acked_bound = self.acked_bound.max(bound);
+            }
             None => (self.armed_generation, self.has_failed_request) = (None, true),
         }
     }
 
     /// Compares it with the matchers' schedule. Returns whether a stored field has changed.
     pub fn apply_account(&mut self, account: &Account) -> bool {
-        if self.unanswered_count > 0 || account.log_height.0 < self.acked_height {
+        if !self.unanswered_bounds.is_empty() || account.log_height.0 < self.acked_height {
             return false;
         }
         let (held_us, time_us) = (account.cancel_all_time_us.map(|it| it.0), account.log_time_us.0);
+        self.acked_bound.trigger_us = self.acked_bound.trigger_us.min(held_us);
         let pending = self.pending_countdown;
         if let Some(countdown) = pending {
             if time_us <= countdown.expires_at_us {

@@ -80,8 +80,45 @@ fn failed_removal_is_repeated() {
     for acked_height in [None, Some(1)] {
         let renewal = schedule.plan_renewal(&RenewalInput { deadline_us: None, ..input });
         assert_eq!(renewal, Submit { trigger_us: None });
-        schedule.start_request();
-        schedule.finish_request(acked_height);
+        let index = schedule.start_request(BookGeneration(0), None);
+        schedule.finish_request(index, acked_height);
     }
     assert_eq!(schedule.plan_renewal(&RenewalInput { deadline_us: None, ..input }), NotDue);
+}
+
+#[test]
+fn only_an_ack_of_the_generation_proves_a_trigger() {
+    let (mut schedule, generation) = (Schedule::default(), BookGeneration(0));
+    for (trigger_us, acked_height, expected_us) in
+        [(40, None, None), (41, Some(1), Some(41)), (51, None, Some(41)), (30, None, Some(30))]
+    {
+        let index = schedule.start_request(generation, Some(trigger_us));
+        assert!(schedule.get_acked_trigger_us(generation) <= expected_us);
+        schedule.finish_request(index, acked_height);
+        assert_eq!(schedule.get_acked_trigger_us(generation), expected_us);
+    }
+    assert_eq!(schedule.get_acked_trigger_us(BookGeneration(1)), None);
+    observe_trigger(&mut schedule, 1, None);
+    assert_eq!(schedule.get_acked_trigger_us(generation), None);
+}
+
+#[test]
+fn ack_proves_no_trigger_after_a_later_removal() {
+    let (mut schedule, generation) = (Schedule::default(), BookGeneration(0));
+    let indexes = [Some(40), None, Some(41)].map(|it| schedule.start_request(generation, it));
+    for (index, expected_us) in indexes.into_iter().zip([None, None, Some(41)]) {
+        schedule.finish_request(index, Some(1));
+        assert_eq!(schedule.get_acked_trigger_us(generation), expected_us);
+    }
+}
+
+#[test]
+fn elapsed_trigger_is_replaced_before_the_next_renewal() {
+    let (mut schedule, generation) = (Schedule::default(), BookGeneration(0));
+    schedule.plan_renewal(&create_input(0));
+    let index = schedule.start_request(generation, Some(40));
+    schedule.finish_request(index, Some(1));
+    observe_trigger(&mut schedule, 1, Some(3));
+    assert_eq!(schedule.plan_renewal(&create_input(2)), NotDue);
+    assert_eq!(schedule.plan_renewal(&create_input(3)), Submit { trigger_us: Some(43) });
 }

@@ -128,6 +128,11 @@ pub async fn get_order(
         Some((record, _)) if record.is_open() => {
             Err(ApiError::new(Code::Timeout, "The order's execution status is not known yet."))
         }
+        // Its fills prove that it executed, but not its quantity or whether it was filled.
+        Some((record, _)) if record.terms.is_none() => Err(ApiError::new(
+            Code::OrderArchived,
+            "The order has executed, but only its trades are retained; query myTrades with its orderId.",
+        )),
         None if selector.order_id.is_some() && selector.name.is_some() => Err(ApiError::new(
             Code::WrongClientOrderId,
             "Client order ID is not correct for this order ID.",

@@ -147,7 +147,7 @@ impl OrderRequest {
         slot.wait_for_predecessors().await;
         let mut expires_at_us = expires_at_us;
         if !record.is_immediate() {
-            let trigger_us = wait_for_switch(state, expires_at_us).await;
+            let trigger_us = wait_for_switch(state, book_generation, expires_at_us).await;
             let trigger_us = trigger_us.map_err(|error| record_failure(state, key, error))?;
             // The order must not execute after its switch has fired.
             if let Some(trigger_us) = trigger_us.filter(|time_us| *time_us < expires_at_us) {
