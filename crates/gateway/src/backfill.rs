@@ -1,4 +1,4 @@
-//! Adds the transactions that an index from release 0.1.0 lacks, while the gateway serves.
+//! Adds the transactions and digests that an index of an earlier release lacks, while the gateway serves.
 
 use std::time::Duration;
 

@@ -12,7 +12,8 @@ use super::{
     writes::encode_value,
 };
 
-const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height";
+/// A release that adds a kind of digest changes this key, so that earlier blocks are indexed again.
+const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height_v2";
 
 /// Of the copies of one transaction, the least is the one to report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
         .collect()
 }
 
-/// An index from release 0.1.0 has no entry, and no transaction of a block up to `written_height`.
+/// An index of an earlier release has no entry, and lacks digests of the blocks up to `written_height`.
 pub(super) fn load_unindexed_height(
     metadata: &Keyspace,
     written_height: BlockHeight,

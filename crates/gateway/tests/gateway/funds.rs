@@ -97,7 +97,7 @@ fn an_index_without_transactions_numbers_old_withdrawals_first() {
     let database = fjall::Database::builder(directory).open().unwrap();
     let open_keyspace = |name| database.keyspace(name, Default::default).unwrap();
     database.delete_keyspace(open_keyspace("funds")).unwrap();
-    open_keyspace("metadata").remove("unindexed_transaction_height").unwrap();
+    open_keyspace("metadata").remove("unindexed_transaction_height_v2").unwrap();
     drop(database);
     withdraw_funds(&gateway, 0, 2);
     gateway.restart_gateway(false);

@@ -58,7 +58,9 @@ fn an_index_without_transactions_gets_them_from_the_archives() {
     let database = fjall::Database::builder(directory).open().unwrap();
     let open_keyspace = |name| database.keyspace(name, Default::default).unwrap();
     database.delete_keyspace(open_keyspace("transactions")).unwrap();
-    open_keyspace("metadata").remove("unindexed_transaction_height").unwrap();
+    open_keyspace("metadata").remove("unindexed_transaction_height_v2").unwrap();
+    // The previous release recorded with this key that its fewer kinds of digest were complete.
+    open_keyspace("metadata").insert("unindexed_transaction_height", [0]).unwrap();
     drop(database);
     gateway.cluster.lock().first_local_height = BlockHeight(3);
     gateway.restart_gateway(false);
