@@ -17,7 +17,7 @@ json_types! {
         /// The settlement height of the ledger's fields.
         pub height: Uint64,
         /// The order log height of the matchers' fields. It is 0 if the order log is halted and the
-        /// gateway cannot read it at `min_log_height`: `locked` is then the ledger's, and `reserved` and `pending` are 0.
+        /// gateway cannot read it: `locked` is then the ledger's, and `reserved` and `pending` are 0.
         pub log_height: Uint64,
         /// The time of that order log block.
         pub log_time_us: Uint64,

@@ -87,9 +87,13 @@ async fn read_account(
     let (mut height, mut view) = read_ledger_account(state, selector, min_height).await?;
     let min_log_height = to_height(parameters.min_log_height);
     let (position, trading) = match state.get_trading_account(view.account, min_log_height).await {
-        // Without a matcher quorum, a restarted follower cannot read its order log, and a running one
-        // may never reach `min_log_height`. A withdrawal needs only the ledger's fields.
-        Err(error) if error.code == ErrorCode::Syncing && state.is_log_halted() => {
+        // Without a matcher quorum, a restarted follower cannot read its order log. A withdrawal
+        // needs only the ledger's fields, but they omit the write of any `min_log_height`.
+        Err(error)
+            if error.code == ErrorCode::Syncing
+                && min_log_height.0 == 0
+                && state.is_log_halted() =>
+        {
             (LogPosition::default(), None)
         }
         result => result?,

@@ -159,7 +159,8 @@ fn an_account_is_served_from_the_ledger_while_a_halted_order_log_is_unreadable()
     for name in ["log_height", "log_time_us", "log_settlement_height"] {
         expected[name] = "0".into();
     }
-    assert_eq!(gateway.get_json("/v1/accounts/1?min_log_height=1"), expected);
+    assert_eq!(gateway.get_json("/v1/accounts/1"), expected);
+    assert_eq!(gateway.call("/v1/accounts/1?min_log_height=1", None, 503)["code"], "syncing");
 }
 
 #[test]
@@ -189,13 +190,4 @@ fn an_account_read_does_not_wait_for_matchers_that_are_cut_off_from_the_validato
         gateway.execute_actions(SELLER, [Action::CancelAll { market: None }]);
         gateway.send_call("/v1/accounts/1?min_height=2", None).0 == 200
     });
-}
-
-#[test]
-fn an_account_read_does_not_wait_for_an_ack_that_a_halted_order_log_lacks() {
-    let gateway = TestGateway::start();
-    gateway.cluster.lock().staleness.is_log_stale = true;
-    let path = "/v1/accounts/1?min_log_height=1000";
-    wait_until("it is served", || gateway.send_call(path, None).0 == 200);
-    assert_eq!(gateway.get_json(path)["log_height"], "0");
 }
