@@ -6,6 +6,7 @@
 - **Cause:** A socket read decoded all of its 16,384 frames before the first was handled, which closes the connection. That is 1.5
   s of CPU time. On an idle machine the node keeps up with the sender, so no backlog forms.
 - **Fix:** A read decodes at most 576 frames ahead. The same case then took 0.49, 0.35 and 0.45 s, at a load average of 190 on 32
-  cores. The probe is unchanged.
+  cores. The node can now close a session before the probe has
+  sent all of it, so the probe accepts that after the first TLS record. Its limits and its load are unchanged.
 - **Cost:** One copy of the rest of a read that holds more than 576 frames.
 - **Test:** Network `decodes_a_bounded_number_of_frames_ahead`.
