@@ -9,5 +9,6 @@
   trigger or any that was requested since. A refusal of the schedule is the order's error. Limiting the order to the expiry
   of the unanswered request was rejected, because it does not cover a refusal. `bexley order schedule-cancel-all --renew` is not
   affected: it places no orders, and reports only an acked schedule.
-- **Cost:** One more round trip for a quote when the adapter has no switch.
+- **Cost:** One more round trip for a quote when the adapter has no switch. On a loaded machine, the median of 20 such quotes was
+  54 ms, and that of the next quotes 26 ms.
 - **Test:** `test_order_does_not_outlive_the_request_for_its_switch`, `only_an_ack_of_the_generation_proves_a_trigger`.

@@ -2,6 +2,7 @@
 
 import hmac
 import json
+import re
 import resource
 import shutil
 import threading
@@ -11,6 +12,7 @@ from urllib.parse import urlencode
 
 import ccxt
 import pytest
+import requests
 from adapter_support import run_proxy
 from cluster_support import TIMEOUT_S, run_cluster, wait_until
 from websockets.exceptions import ConnectionClosed
@@ -119,6 +121,52 @@ def test_order_that_only_its_fills_show_is_not_reported_as_absent(cluster, adapt
     assert adapter.call_signed("GET", "order", query).json()["code"] == -2026
     assert adapter.call_signed("GET", "myTrades", query).json() == [trade]
     assert adapter.call_signed("GET", "order", "orderId=1").json()["code"] == -2013
+
+
+def test_fill_page_of_a_lagging_gateway_does_not_close_an_order(cluster, adapter):
+    """As behind a load balancer, the fill pages are older than the other answers."""
+    order = adapter.exchange.create_order(adapter.symbol, "limit", "buy", 3, 10)
+    adapter.kill()
+    url = f"{cluster.gateway_url}/v1/accounts/{adapter.market}/fills?after=start"
+    stale_page, is_current = requests.get(url, timeout=TIMEOUT_S).content, threading.Event()
+    cluster.client.get_fill_proof(adapter.place_native_order(Side.SELL, 10, 1).fill_ids[0])
+    cluster.run_command("admin rotate-matchers --force")
+    wait_until(lambda: cluster.client.get_status().log_height >= 2**40)
+
+    def replace_pages(data):
+        if is_current.is_set():
+            return data
+        return re.sub(rb'\{"fills":.*', lambda page: stale_page.ljust(len(page[0])), data)
+
+    with run_proxy(cluster.gateway_url, replace_pages) as adapter.gateway_url:
+        adapter.restart()
+        assert adapter.fetch_order(order)["info"]["status"] == "NEW"
+        is_current.set()
+        wait_for_order(adapter, order, "EXPIRED", "1.000")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="AmendTotal must name a price")
+def test_amend_keeps_a_price_that_another_client_has_just_set(cluster, adapter):
+    is_amended = threading.Event()
+
+    def delay_price_change(data):
+        if b"orders_update" in data and b'"price_ticks":"9000"' in data:
+            is_amended.wait(TIMEOUT_S)
+        return data
+
+    with run_proxy(cluster.gateway_url, delay_price_change) as adapter.gateway_url:
+        adapter.restart()
+        order_id = int(adapter.exchange.create_order(adapter.symbol, "limit", "buy", 3, 10)["id"])
+        adapter.owner.amend_order(
+            adapter.market, order_id, price_ticks=9000, total_quantity_lots=3000
+        )
+        response = adapter.call_signed(
+            "PUT", "order/amend/keepPriority", f"orderId={order_id}&newQty=2"
+        )
+        is_amended.set()
+    response.raise_for_status()
+    wait_until(lambda: cluster.client.get_status().log_height >= response.json()["executionId"])
+    assert cluster.client.get_book(adapter.market).bids == [[9000, 2000]]
 
 
 def test_order_does_not_execute_after_its_receive_window(cluster, adapter):

@@ -52,6 +52,9 @@ json_types! {
         pub next_cursor: Option<FillId>,
         /// On a page without a cursor: the newest fills that are certified and not yet final.
         pub certified: Vec<Fill>,
+        /// The page reflects every settlement block up to this height. Releases before rules
+        /// version 3 omit it.
+        pub indexed_height: Option<Uint64>,
     }
 
     /// An aggregate BLS signature.

@@ -65,10 +65,10 @@ impl FillReader {
     }
 }
 
-/// Returns once every fill that the gateway has indexed is counted.
-pub async fn wait_for_fills(state: &AdapterState) -> ApiResult<()> {
+/// Returns once every fill that the gateway has indexed, up to `min_height` at least, is counted.
+pub async fn wait_for_fills(state: &AdapterState, min_height: u64) -> ApiResult<()> {
     let read = async {
-        while !read_new_fills(state).await? {
+        while !read_new_fills(state, min_height).await? {
             sleep(RETRY_INTERVAL).await;
         }
         Ok(())
@@ -76,8 +76,9 @@ pub async fn wait_for_fills(state: &AdapterState) -> ApiResult<()> {
     timeout(CALL_TIMEOUT, read).await.map_err(ApiError::for_gateway)?
 }
 
-/// Returns `false` if it stopped at a fill that cannot be counted yet.
-pub(super) async fn read_new_fills(state: &AdapterState) -> ApiResult<bool> {
+/// Returns `false` if it stopped at a fill that cannot be counted yet, or if the last page is of
+/// a height below `min_height`. Behind a load balancer, it may be older than an earlier answer.
+pub(super) async fn read_new_fills(state: &AdapterState, min_height: u64) -> ApiResult<bool> {
     let mut reader = state.fill_reader.lock().await;
     loop {
         let cursor =
@@ -106,7 +107,7 @@ pub(super) async fn read_new_fills(state: &AdapterState) -> ApiResult<bool> {
             }
         }
         if page.next_cursor.is_none() {
-            return Ok(true);
+            return Ok(page.indexed_height.is_none_or(|height| height.0 >= min_height));
         }
     }
 }

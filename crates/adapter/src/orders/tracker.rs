@@ -99,7 +99,7 @@ fn mark_absent_orders(state: &AdapterState, snapshot: &OrderList) -> ApiResult<(
 
 async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> ApiResult<Infallible> {
     loop {
-        let mut has_all_fills = read_new_fills(state).await?;
+        let mut has_all_fills = read_new_fills(state, 0).await?;
         let status = state.gateway.check_health().await?;
         look_up_orders(state, &status).await?;
         follow_book_generation(state, &status).await?;
@@ -109,7 +109,7 @@ async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> Api
         while Instant::now() < deadline {
             let wake_at = if has_all_fills { deadline } else { Instant::now() + FILL_RETRY_DELAY };
             if timeout_at(wake_at, fill_signal.notified()).await.is_ok() || !has_all_fills {
-                has_all_fills = read_new_fills(state).await?;
+                has_all_fills = read_new_fills(state, 0).await?;
             }
         }
     }
@@ -189,7 +189,7 @@ async fn drain_closed_orders(state: &AdapterState) -> ApiResult<()> {
     // `pending` omits the fills up to this height, which the gateway's index may not have reached.
     let height = account.log_settlement_height.0;
     state.gateway.wait_for_status(|status| status.indexed_height.0 >= height).await?;
-    if !read_new_fills(state).await? {
+    if !read_new_fills(state, height).await? {
         return Ok(());
     }
     records.iter().try_for_each(|OrderRecord { key, log_height, .. }| {

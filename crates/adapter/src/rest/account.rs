@@ -208,7 +208,8 @@ pub async fn list_own_trades(
     }
     let fills = query.list_pair_fills(&state.gateway, &listings, record.as_ref()).await?;
     // This assigns each of those fills to its order, and waits until its proceeds can be spent.
-    wait_for_fills(&state).await?;
+    let height = fills.iter().filter_map(|(fill, _)| fill.height).map(|height| height.0).max();
+    wait_for_fills(&state, height.unwrap_or(0)).await?;
     let trades = fills.iter().map(|(fill, listing)| {
         let order_id = state.orders.get_fill_order_id(fill)?;
         Ok(OwnFill::new(fill, state.account).format_trade(listing, order_id, unit))

@@ -4,7 +4,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use bexley_api::{ApiError, ApiResult, ErrorCode, Fill, FillId, FillPage};
+use bexley_api::{ApiError, ApiResult, ErrorCode, Fill, FillId, FillPage, Uint64};
 use bexley_types::AccountId;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -94,6 +94,7 @@ async fn read_page(
             PageRange::Before(None)
         }
     };
+    let indexed_height = Some(Uint64(state.index.get_height().0));
     let page = state.read_index(move |index| index.list_fills(scope, range, limit)).await?;
     let reaches_present = match range {
         PageRange::After(_) => page.next_cursor.is_none(),
@@ -108,6 +109,7 @@ async fn read_page(
         fills: page.items.iter().map(Fill::from).collect(),
         next_cursor: page.next_cursor.map(FillId),
         certified: certified.iter().map(Fill::from).collect(),
+        indexed_height,
     }))
 }
 

@@ -97,6 +97,10 @@ fn the_index_is_the_same_after_a_restart_missed_blocks_and_a_rebuild() {
                      markets/0/candles?interval_s=1&limit=1000 markets/0/candles?interval_s=3600";
         let mut bodies: Vec<_> =
             paths.split_whitespace().map(|path| gateway.get_json(&format!("/v1/{path}"))).collect();
+        // Each read follows further blocks, of which a fill page states the height.
+        for page in &mut bodies[..2] {
+            assert!(page["indexed_height"].take().is_string());
+        }
         bodies.push(gateway.get_json("/v1/status")["fill_count"].take());
         bodies
     };
