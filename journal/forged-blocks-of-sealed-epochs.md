@@ -6,7 +6,9 @@
 - **Cause:** A node appended each block as it committed it, before a seal could contradict it. An archive took any certified block of a
   closed generation without its child.
 - **Fix:** A node defers a block of a sealed epoch, or any block while its ledger is behind, until a trusted descendant follows. A block
-  in its vote log is stored at once, because compaction relies on that. An archive takes a block without its child only if a seal names
+  in its vote log is stored at once, because compaction relies on that. So is any block of an epoch in which it votes: two
+  simulator seeds (52310 with `--rotate-validators`, and 2701110056) showed a voter that acked or signed for a block that no node had stored.
+  An archive takes a block without its child only if a seal names
   it, or its epoch has no seal. Checking stored blocks downward from each seal was rejected: after each restart, one old request would
   make the archive read a whole epoch.
 - **Cost:** Up to 64 MiB of memory; a node that lags by more fetches those blocks twice. If every copy of a sealed epoch's block is

@@ -84,8 +84,12 @@ impl<A: Application> Chain<A> {
             self.server.announce_block(context, &proven, &finalized.payloads, is_proposer);
             let is_in_vote_log = (self.backlog.get_pool().get_block(&finalized.block.get_digest()))
                 .is_some_and(|pooled| pooled.is_logged());
+            // A voter acks and signs for the block, and deferral protects it from nothing.
+            let is_voter = self.voter.is_voting()
+                && self.voter.get_committee().is_some_and(|it| it.get_epoch() == header.epoch);
+            let is_trusted = is_in_vote_log || is_voter;
             self.resumes_replay =
-                !self.history.append_block(context, application, &finalized, is_in_vote_log);
+                !self.history.append_block(context, application, &finalized, is_trusted);
             context.increment_counter(A::METRIC_NAMES.blocks, 1);
             let skipped_view_count =
                 header.view.0.saturating_sub(header.parent_view.0).saturating_sub(1);

@@ -105,13 +105,13 @@ impl<A: Application> History<A> {
     /// `stored_end`, it thus appends only in place of a different block, and leaves a gap to the
     /// repairer. Returns `false` if it did not append, so that stored blocks may follow `finalized`.
     ///
-    /// A block that this node has not voted for may be deferred: see `store_deferred_blocks`.
+    /// Unless `is_trusted`, the block may be deferred: see `store_deferred_blocks`.
     pub fn append_block(
         &mut self,
         context: &mut Context<'_>,
         application: &A,
         finalized: &FinalizedBlock<A::Payload>,
-        is_in_vote_log: bool,
+        is_trusted: bool,
     ) -> bool {
         let (header, store) = (finalized.block.get_header(), &context.environment.store);
         let height = header.height;
@@ -124,7 +124,7 @@ impl<A: Application> History<A> {
             return false;
         }
         self.deferred.push_block(header.clone(), encode_value(finalized));
-        match is_in_vote_log {
+        match is_trusted {
             true => self.append_deferred_blocks(context),
             false => self.store_deferred_blocks(context, application),
         }

@@ -360,11 +360,11 @@ impl Application for OrderLogApplication {
         std::iter::once(requests).chain(settlement).map(Command::Run).collect()
     }
 
-    /// Only a recent settlement block shows that the epoch's keys may still name a snapshot.
     fn knows_last_epoch(&self) -> bool {
         self.is_settlement_ready
     }
 
+    /// Only a recent settlement block shows that the epoch's keys may still name a snapshot.
     fn is_trusted_tip(&self, tip: &Block) -> bool {
         self.active_epoch.as_ref().is_some_and(|active| active.is_recent)
             && self.is_readable_tip(tip)
