@@ -24,6 +24,8 @@ use crate::{
 const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
 /// Without an order log block for this long, the node may have been cut off or paused.
 const LOG_STALL_US: u64 = 3 * SECOND_US;
+/// Without settlement data for this long, the validators count as down, whatever blocks are missing.
+const SETTLEMENT_OUTAGE_US: u64 = 5 * SECOND_US;
 
 pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 
@@ -36,6 +38,8 @@ pub(super) struct Chains {
     pub books: OrderLogApplication,
     /// When the startup, or the last stall of the order log, ended.
     resumed_at: Option<MonotonicTime>,
+    /// When a node outside the matchers last sent settlement data.
+    pub settlement_received_at: MonotonicTime,
 }
 
 impl Chains {
@@ -76,7 +80,14 @@ impl Chains {
         let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
-        Ok(Self { settlement, ledger, order_log, books, resumed_at: None })
+        Ok(Self {
+            settlement,
+            ledger,
+            order_log,
+            books,
+            resumed_at: None,
+            settlement_received_at: context.now,
+        })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -107,6 +118,8 @@ impl Chains {
             header.height
         } else if now < known_at {
             BlockHeight(u64::MAX)
+        } else if now.get_us_since(self.settlement_received_at) > SETTLEMENT_OUTAGE_US {
+            header.height
         } else {
             BlockHeight(settlement.get_height().0 + settlement.count_missing_blocks())
         };

@@ -71,6 +71,30 @@ fn orders_execute_while_every_view_of_the_matchers_is_slow() {
     });
 }
 
+/// The matchers learn of later final blocks, and cannot fetch those before them.
+#[test]
+fn orders_execute_in_a_partition_that_let_some_announcements_pass() {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
+        simulation.conditions.partition_until_us = simulation.get_now_us() + 20 * SECOND_US;
+        for (is_one_way, duration_us) in
+            [(false, SECOND_US / 2), (true, SECOND_US / 2), (false, 8 * SECOND_US)]
+        {
+            simulation.conditions.is_partition_one_way = is_one_way;
+            simulation.advance_time(duration_us);
+        }
+        let first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.advance_time(5 * SECOND_US);
+        let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.advance_time(7 * SECOND_US);
+        (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
+        assert!((first_height.0..last_height.0).any(|height| {
+            simulation.read_log_block(BlockHeight(height)).payloads.iter().any(has_orders)
+        }));
+    });
+}
+
 /// The validators prune the blocks of a partition, and their only archive is down when it ends. The
 /// matchers still hold order batches, download a snapshot, and cannot bring the log's ledger up to date.
 #[test]

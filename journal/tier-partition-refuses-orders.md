@@ -1,0 +1,13 @@
+# Matchers refused orders throughout a partition between the tiers
+
+- **Found by:** the script certified-fill-absent-after-gateway-restart, which got no ack in 2 of 7 runs after [orders were held
+  back on a stale ledger](revoked-key-trades-after-matcher-stall.md).
+- **Symptom:** In 8 of 14 partitions, every order got `Overloaded`, although the log advanced.
+- **Cause:** Some announcements still arrived as the partition began. The matchers knew of final blocks that they could not fetch,
+  and so held orders back.
+- **Fix:** After 5 s without settlement data, the validators count as down, and the matchers trade on their last ledger. A first
+  guess was a block that had reached only one matcher. Forwarding it to the leader was dropped, because that matcher's next term
+  as leader already ends that case.
+- **Cost:** Orders can pause for 5 s at the start of a partition. A key that is revoked during one trades until it ends, or until
+  backpressure starts.
+- **Test:** Simulator `orders_execute_in_a_partition_that_let_some_announcements_pass`.
