@@ -16,6 +16,8 @@ code; none is a formal proof.
 | Many addresses or accounts can take a node's capacity. | Identities cost nothing. Members and configured followers have their own share. |
 | A default ack, balance or book is one node's claim. | One party's answer proves nothing. Quorum acks and proofs exist, at the cost of a wait. |
 | A refused command can be submitted later. | Signed bytes stay valid until their expiry or sequence ends. A deposit records a payment that was made, so it must not expire. |
+| Without an idempotency key, a reported payment is refused again for only 12 hours. | The same line can also be a new payment, such as a daily one. A key or an unknown outcome protects it without limit. |
+| Orders match during a settlement stall, until backpressure starts. | No matcher can tell a stall from a slow block at once, and the fills do not expire meanwhile. |
 | A wiped matcher loads no snapshot while the validators are down. | Only they say which set is active, and a retired set could sign a false snapshot. |
 | A long archive outage stops pruning, and then orders. | The alternative is to delete blocks that too few disks hold. |
 | Certified fills expire in a long partition between the tiers, and a forced closure voids some. | The validators cannot tell dead matchers from unreachable ones, and must refund locked funds. |

@@ -234,15 +234,10 @@ def test_files_may_start_with_a_byte_order_mark(tmp_path, vectors, vector_genesi
     assert bexley.GenesisHeader.read_file(genesis_path) == vector_genesis
 
 
-def test_account_read_includes_the_acked_orders(gateway, second_gateway, genesis):
+def test_account_read_leaves_a_gateway_without_an_order_log(gateway, second_gateway, genesis):
     client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
-    gateway.set_answers("/requests", ACK)
-    Trader(client, 0, KEY).submit_action(bexley.CancelAll())
     account = create_account(KEY.public_key)
     gateway.routes["/accounts/0"] = account | {"log_height": "0"}
     gateway.status |= STALE_STATUS
     second_gateway.routes["/accounts/0"] = account | {"log_height": ACK["log_height"]}
     assert client.get_account(0).log_height == int(ACK["log_height"])
-    second_gateway.routes["/accounts/0"] = account | {"log_height": "0"}
-    with pytest.raises(GatewayError, match="log_height"):
-        client.get_account(0)

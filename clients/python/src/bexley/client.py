@@ -183,18 +183,15 @@ class Client:
         return decode_json(views.PriceBands, self.get_json(f"/markets/{market}/price-bands"))
 
     def get_account(self, account: int) -> views.Account:
-        """Raises `unavailable` if no gateway has this client's last ack."""
+        """Raises `syncing` if no gateway has this client's last ack."""
 
         def read_account() -> views.Account:
             body = self._read(f"/accounts/{account}", min_height=self._min_height)
             return decode_json(views.Account, body)
 
-        min_log_height, view = self._min_log_height, read_account()
+        view = read_account()
         if view.log_height == 0 and not self.get_status().is_log_stale:
             view = read_account()
-        if view.log_height == 0 < min_log_height:
-            message = f"no gateway has log_height {min_log_height}; use get_ledger_account"
-            raise GatewayError("unavailable", message)
         return view
 
     def get_ledger_account(self, account: int) -> views.Account:
