@@ -15,9 +15,7 @@ def run_case(is_control):
         cluster.run_json_command(f"{LOCK} --nonce 0 --duration-s 600")
         cluster.environment["HOME"] = str(cluster.root_directory / "second-machine")
         try:
-            result = cluster.run_json_command(
-                f"{LOCK} --nonce {int(is_control)} --duration-s {LONG_DURATION_S}"
-            )
+            result = cluster.run_json_command(f"{LOCK} --nonce {int(is_control)} --duration-s {LONG_DURATION_S}")
         except CommandError as error:
             if is_control or "already used" not in str(error):
                 raise
