@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use bexley_ledger::{Ledger, ReplayPosition};
 use bexley_types::{
-    BatchBody, BatchHeader, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES, MAX_BLOCK_BATCH_BYTES,
-    MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload, Receipt, ReceiptBatch,
-    ReceiptBody, RulesVersion, Timestamp,
+    BatchBody, BatchHeader, BookGeneration, Digest, FeeRates, Fill, MAX_BATCH_BODY_BYTES,
+    MAX_BLOCK_BATCH_BYTES, MAX_FILLS_PER_RECEIPT, MAX_PAYLOADS_PER_BLOCK, MarketId, Payload,
+    Receipt, ReceiptBatch, ReceiptBody, RulesVersion, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -40,6 +40,7 @@ struct MarketCursor {
 pub struct BatchCursor {
     next_batch_sequence: u64,
     last_header_digest: Digest,
+    /// Zero until the generation's first batch.
     last_closed_at: Timestamp,
     next_unlock_sequence: u64,
     /// An upper bound on the open batch's body.
@@ -228,9 +229,23 @@ impl Batcher {
 
     /// Does nothing if the open batch is empty.
     pub fn close_batch(&mut self, template: &BatchHeader) {
-        if self.open_receipts.is_empty() {
-            return;
+        if !self.open_receipts.is_empty() {
+            self.issue_batch(template);
         }
+    }
+
+    /// From rules version 3, closes the first batch after a forced closure at once, even if it is
+    /// empty, because settlement checkpoints and pruning pause until that batch is final.
+    pub fn close_first_batch(&mut self, (template, rules_version): (&BatchHeader, RulesVersion)) {
+        if self.cursor.last_closed_at == Timestamp(0)
+            && template.book_generation > BookGeneration(0)
+            && rules_version >= RulesVersion::V3
+        {
+            self.issue_batch(template);
+        }
+    }
+
+    fn issue_batch(&mut self, template: &BatchHeader) {
         let cursor = &mut self.cursor;
         let (mut body, mut bytes) = (BatchBody::default(), Vec::new());
         for receipt in self.open_receipts.drain(..) {

@@ -219,6 +219,9 @@ impl MatchingEngine {
         if closes_batch || is_close_due {
             clearing.batcher.close_batch(&clearing.template);
         }
+        clearing
+            .batcher
+            .close_first_batch((&clearing.template, clearing.ledger.get_rules_version()));
         (clearing.scan_budget, clearing.sweep_budget) = Default::default();
         LogBlockResult {
             results,

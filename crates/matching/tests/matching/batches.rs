@@ -154,3 +154,23 @@ fn a_batch_that_a_stall_kept_open_has_the_time_of_its_fills() {
     assert_eq!(batches.map(|it| it.get_header().log_time).collect::<Vec<_>>(), match_times);
     assert_eq!(exchange.settle_batches(3), [ReceiptOutcome::Settled; 3]);
 }
+
+#[test]
+fn later_generation_starts_with_one_empty_batch_from_rules_version_3() {
+    for (rules_version, expected_count) in [(RulesVersion::V2, 0), (RulesVersion::V3, 1)] {
+        let mut exchange = Exchange::with_config(|config| config.rules_version = rules_version);
+        assert_eq!(exchange.execute_block(1, Vec::new()).closed_batches, []);
+        exchange.start_second_generation();
+        for _ in 0..3 {
+            exchange.restart_engine();
+            exchange.execute_block(BLOCK_INTERVAL_US, Vec::new());
+            assert_eq!(exchange.unsubmitted_batches.len(), expected_count);
+        }
+        assert_eq!(exchange.settle_batches(1), []);
+        assert!(exchange.engine.get_unresolved_batches().is_empty());
+
+        exchange.enter_order(ALICE, create_ask(1, 100, 1));
+        exchange.enter_order(BOB, create_bid(1, 100, 1));
+        assert_eq!(exchange.settle_batches(1), [ReceiptOutcome::Settled]);
+    }
+}

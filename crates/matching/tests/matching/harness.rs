@@ -154,6 +154,20 @@ impl Exchange {
         self.commit_transaction(self.chain.create_proposal(operation)).unwrap();
     }
 
+    /// Closes epoch 0 by force, and starts a new set with empty books.
+    pub fn start_second_generation(&mut self) {
+        let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
+        self.commit_proposal(GovernanceOperation::CloseEpoch {
+            epoch,
+            expected_status,
+            drain_period_us: 0,
+        });
+        let schedule = self.chain.create_schedule(4..8);
+        self.commit_transaction(schedule).unwrap();
+        self.header = BlockHeader::create_order_log_anchor(&self.chain.header, Epoch(1));
+        self.engine = MatchingEngine::new(self.chain.ledger.clone(), &self.header);
+    }
+
     pub fn restore_engine(&self, chunks: &[Vec<u8>]) -> Result<MatchingEngine, RestoreError> {
         let genesis = &self.chain.genesis;
         let mut restorer = EngineRestorer::new(genesis.header.clone(), genesis.crypto.clone());

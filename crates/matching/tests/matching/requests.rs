@@ -134,17 +134,7 @@ fn invalid_request_gets_a_typed_error_and_is_not_recorded() {
 fn request_of_an_older_generation_never_executes() {
     let mut exchange = Exchange::new();
     let request = create_ioc_request(&mut exchange, 1);
-    let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
-    exchange.commit_proposal(GovernanceOperation::CloseEpoch {
-        epoch,
-        expected_status,
-        drain_period_us: 0,
-    });
-    let schedule = exchange.chain.create_schedule(4..8);
-    exchange.commit_transaction(schedule).unwrap();
-    exchange.header = BlockHeader::create_order_log_anchor(&exchange.chain.header, Epoch(1));
-    exchange.engine =
-        bexley_matching::MatchingEngine::new(exchange.chain.ledger.clone(), &exchange.header);
+    exchange.start_second_generation();
     exchange.restart_engine();
     let book_generation = BookGeneration(1);
     assert_eq!(

@@ -80,6 +80,20 @@ fn an_order_log_archive_skips_a_book_start_that_no_peer_has() {
 }
 
 #[test]
+fn validators_prune_after_a_forced_closure_without_trading() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.clients.is_stopped = true;
+        simulation.activate_newest_rules();
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        simulation.wait_for_ledger_pruning(3);
+    });
+}
+
+#[test]
 fn a_halted_chain_resumes_by_replay_if_no_peer_has_the_published_snapshot() {
     run_script(false, |simulation| {
         simulation.archives.insert(TIER, vec![0, 1]);

@@ -10,7 +10,7 @@ use super::{ARCHIVE, FIRST_SET, run_script};
 use crate::{cluster::NodeId, simulation::Simulation};
 
 impl Simulation {
-    fn activate_newest_rules(&mut self) {
+    pub(super) fn activate_newest_rules(&mut self) {
         self.advance_time(SECOND_US);
         if self.scenario.first_rules_version < RulesVersion::NEWEST {
             self.propose_rules();
