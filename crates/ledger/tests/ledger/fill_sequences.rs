@@ -13,14 +13,27 @@ fn create_numbered_trade(sequence: u64, fill_sequence: u64) -> Receipt {
 
 #[test]
 fn a_settled_or_expired_fill_sequence_is_never_reused() {
-    let mut chain = create_chain();
+    assert_unique_fill_sequences(RulesVersion::NEWEST);
+}
+
+/// A known issue. Released rules cannot change.
+#[test]
+#[should_panic(expected = "a receipt reuses or skips a fill_sequence")]
+fn rules_version_2_never_reuses_a_fill_sequence() {
+    assert_unique_fill_sequences(RulesVersion::V2);
+}
+
+fn assert_unique_fill_sequences(rules_version: RulesVersion) {
+    let mut chain =
+        TestChain::new(create_crypto(), TestConfig { rules_version, ..create_config() });
     assert_eq!(settle_receipts(&mut chain, &[create_trade(0)]), [Settled]);
     let batch = chain.create_batch(&[create_trade(1)]);
     chain.advance_clock(TTL_US + 1);
     assert_eq!(list_outcomes(&chain.commit_block(0, &[], &[batch]).unwrap()), [Expired]);
     chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
     let receipts = [0, 1, 2, 4, u64::MAX].map(|first| create_numbered_trade(2, first));
-    assert_eq!(settle_receipts(&mut chain, &receipts), [UNEXPECTED; 5]);
+    let outcomes = settle_receipts(&mut chain, &receipts);
+    assert_eq!(outcomes, [UNEXPECTED; 5], "a receipt reuses or skips a fill_sequence");
     assert_eq!(settle_receipts(&mut chain, &[create_trade(2)]), [Settled]);
 }
 

@@ -185,27 +185,39 @@ fn a_history_refuses_forged_handovers() {
 #[test]
 fn old_reports_do_not_end_the_epoch_and_cannot_be_replayed() {
     for rules_version in [RulesVersion::V2, RulesVersion::V3] {
-        let mut chain =
-            TestChain::new(create_crypto(), TestConfig { rules_version, ..TestConfig::default() });
-        let (change, next) = chain.create_validator_change(4..8);
-        assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
-        let old_reports = [0, 1].map(|index| chain.create_readiness_report(&next, index));
-        chain.commit_block(0, &old_reports, &[]).unwrap();
-        chain.advance_clock(11 * SECOND_US);
-        let activation = RulesActivation { version: RulesVersion::V3, height: BlockHeight(0) };
-        run_proposal(&mut chain, GovernanceOperation::ActivateRules(activation)).unwrap();
-        chain.advance_clock(1);
-        assert_eq!(chain.commit_transaction(chain.create_readiness_report(&next, 2)), APPLIED);
-        assert!(!chain.header.ends_epoch());
-
-        chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
-        for report in old_reports {
-            assert_eq!(chain.commit_transaction(report), Err(ErrorCode::UnexpectedReport.into()));
-        }
-        let reports = [0, 1, 3].map(|index| chain.create_readiness_report(&next, index));
-        chain.commit_block(0, &reports[..1], &[]).unwrap();
-        chain.advance_clock(10 * SECOND_US);
-        chain.commit_block(0, &reports[1..], &[]).unwrap();
-        assert!(chain.header.ends_epoch());
+        assert_old_reports_expire(rules_version, RulesVersion::V3);
     }
+}
+
+/// A known issue. Released rules cannot change.
+#[test]
+#[should_panic(expected = "obsolete readiness reports ended the epoch")]
+fn rules_version_2_discards_old_readiness_reports() {
+    assert_old_reports_expire(RulesVersion::V2, RulesVersion::V2);
+}
+
+/// The first two reports execute under `rules_version`, and the third under `final_version`.
+fn assert_old_reports_expire(rules_version: RulesVersion, final_version: RulesVersion) {
+    let mut chain =
+        TestChain::new(create_crypto(), TestConfig { rules_version, ..TestConfig::default() });
+    let (change, next) = chain.create_validator_change(4..8);
+    assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
+    let old_reports = [0, 1].map(|index| chain.create_readiness_report(&next, index));
+    chain.commit_block(0, &old_reports, &[]).unwrap();
+    chain.advance_clock(11 * SECOND_US);
+    let activation = RulesActivation { version: final_version, height: BlockHeight(0) };
+    run_proposal(&mut chain, GovernanceOperation::ActivateRules(activation)).unwrap();
+    chain.advance_clock(1);
+    assert_eq!(chain.commit_transaction(chain.create_readiness_report(&next, 2)), APPLIED);
+    assert!(!chain.header.ends_epoch(), "obsolete readiness reports ended the epoch");
+
+    chain.ledger = chain.genesis.restore_ledger(encode_state(&chain.ledger)).unwrap();
+    for report in old_reports {
+        assert_eq!(chain.commit_transaction(report), Err(ErrorCode::UnexpectedReport.into()));
+    }
+    let reports = [0, 1, 3].map(|index| chain.create_readiness_report(&next, index));
+    chain.commit_block(0, &reports[..1], &[]).unwrap();
+    chain.advance_clock(10 * SECOND_US);
+    chain.commit_block(0, &reports[1..], &[]).unwrap();
+    assert!(chain.header.ends_epoch());
 }
