@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    future::ready,
     ops::Range,
     path::{Path, PathBuf},
     time::Duration,
@@ -38,6 +39,12 @@ pub(crate) struct ObjectCheck {
     pub byte_count: u64,
     /// The entries that the store cannot supply.
     pub damaged_keys: RangeSet<u64>,
+}
+
+pub(crate) struct ListedObject {
+    pub name: ObjectName,
+    /// It ends before its first frame, as after an interrupted copy.
+    pub is_empty: bool,
 }
 
 pub(crate) struct Bucket {
@@ -98,11 +105,27 @@ impl Bucket {
         Ok(())
     }
 
-    /// Yields the well-formed names in `directory`, in any order.
-    pub fn list_objects(&self, directory: &str) -> impl Stream<Item = Result<ObjectName>> + Unpin {
+    /// Yields the objects in `directory` that have well-formed names, in any order.
+    pub fn list_objects(
+        &self,
+        directory: &str,
+    ) -> impl Stream<Item = Result<ListedObject>> + Unpin {
         (self.store.list(Some(&directory.into())).map_err(HistoryError::from))
-            .try_filter_map(async |object| Ok(ObjectName::parse(object.location.as_ref())))
+            .try_filter_map(async |object| {
+                let name = ObjectName::parse(object.location.as_ref());
+                Ok(name.map(|name| ListedObject {
+                    name,
+                    is_empty: object.size <= name.index_bytes.into(),
+                }))
+            })
             .boxed()
+    }
+
+    pub fn list_nonempty_objects(
+        &self,
+        directory: &str,
+    ) -> impl Stream<Item = Result<ObjectName>> + Unpin {
+        self.list_objects(directory).try_filter(|it| ready(!it.is_empty)).map_ok(|it| it.name)
     }
 
     async fn read_range(&self, name: &ObjectName, offsets: Range<u64>) -> Result<Vec<u8>> {

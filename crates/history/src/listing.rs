@@ -28,7 +28,7 @@ impl History {
 
     /// Finds the blocks of `tier` without the archive's catalog. Call it outside an async runtime.
     pub fn discover_blocks(&self, tier: Tier) -> Result<()> {
-        let mut names = self.shared.bucket.list_objects(get_block_directory(tier));
+        let mut names = self.shared.bucket.list_nonempty_objects(get_block_directory(tier));
         while let Some(name) = self.wait_for_request(names.try_next())? {
             self.shared.catalog.lock().insert_object(name);
         }
@@ -37,8 +37,10 @@ impl History {
 
     /// Returns them in ascending order. Call it outside an async runtime.
     pub fn list_checkpoints(&self) -> Result<Vec<StoredCheckpoint>> {
-        let (mut names, mut parts) =
-            (self.shared.bucket.list_objects(CHECKPOINT_DIRECTORY), BTreeMap::<_, Vec<_>>::new());
+        let (mut names, mut parts) = (
+            self.shared.bucket.list_nonempty_objects(CHECKPOINT_DIRECTORY),
+            BTreeMap::<_, Vec<_>>::new(),
+        );
         while let Some(name) = self.wait_for_request(names.try_next())? {
             if let Content::Checkpoint { height, chunk_count } = name.content {
                 parts.entry((height, chunk_count)).or_default().push(name);

@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     HistoryError, TieredStore,
+    bucket::ListedObject,
     catalog::append_names,
     error::Result,
     name::{Content, NameKey, ObjectName, get_block_directory},
@@ -183,11 +184,19 @@ impl Worker {
     }
 
     /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
-    /// tags prove that it wrote them, so none is downloaded.
+    /// tags prove that it wrote them, so none is downloaded. It marks an empty object as damaged.
     async fn adopt_objects(&self, tier: Tier) -> Result<()> {
         let listing = self.shared.bucket.list_objects(get_block_directory(tier));
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
-        while let Some(mut names) = pages.try_next().await.map_err(|error| error.1)? {
+        while let Some(objects) = pages.try_next().await.map_err(|error| error.1)? {
+            let mut names = Vec::new();
+            for ListedObject { name, is_empty } in objects {
+                if is_empty {
+                    self.shared.catalog.lock().mark_damaged(&name, &name.get_keys());
+                } else {
+                    names.push(name);
+                }
+            }
             names.retain(|name| {
                 let catalog = self.shared.catalog.lock();
                 catalog.lacks_blocks_of(name)

@@ -102,9 +102,25 @@ impl Fixture {
         archive
     }
 
-    fn find_object(&self) -> PathBuf {
+    fn move_second_segment(&self) {
+        let store = self.open_directory().get_store();
+        store.write_snapshot(
+            SnapshotId { tier: TIER, height: BlockHeight(13) },
+            &mut [vec![1]].into_iter(),
+        );
+        store.delete_snapshot(SnapshotId { tier: TIER, height: BlockHeight(11) });
+        drop(store);
+        let archive = self.start_archive(SEED);
+        wait_until("both segments have moved", || list_ranges(&*archive.store.local).is_empty());
+    }
+
+    fn list_objects(&self) -> Vec<PathBuf> {
         let directory = self.get_path(&format!("a store/{CHAIN_ID}/{NODE_KEY}/settlement"));
-        fs::read_dir(directory).unwrap().next().unwrap().unwrap().path()
+        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    fn find_object(&self) -> PathBuf {
+        self.list_objects().remove(0)
     }
 }
 
@@ -231,19 +247,10 @@ fn a_restart_continues_the_scrub_and_remembers_the_damage() {
     let fixture = Fixture::new();
     drop(fixture.move_first_segment());
     let first_object = fixture.find_object();
-    let store = fixture.open_directory().get_store();
-    store.write_snapshot(
-        SnapshotId { tier: TIER, height: BlockHeight(13) },
-        &mut [vec![1]].into_iter(),
-    );
-    store.delete_snapshot(SnapshotId { tier: TIER, height: BlockHeight(11) });
-    drop(store);
-    let archive = fixture.start_archive(SEED);
-    wait_until("both segments have moved", || list_ranges(&*archive.store.local).is_empty());
-    drop(archive);
+    fixture.move_second_segment();
     let scrub_path = fixture.get_path("data/history.scrub");
     fs::write(&scrub_path, "next_heights = [11, 0]\ndamaged_objects = []").unwrap();
-    fs::write(&first_object, []).unwrap();
+    fs::write(&first_object, [0; 1_000]).unwrap();
     // Each process reads one object in turn: the second, the first, and the second again.
     for (next_height, expected) in [(13, (1, 13)), (11, (11, 13)), (13, (11, 13))] {
         let archive = fixture.start_scrubbing_archive(SEED, Duration::from_secs(86_400));
@@ -252,4 +259,25 @@ fn a_restart_continues_the_scrub_and_remembers_the_damage() {
         });
         assert_eq!(list_ranges(&*archive.store), [expected]);
     }
+}
+
+#[test]
+fn finds_every_empty_object_before_the_scrub_reaches_it() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fixture.move_second_segment();
+    fixture.list_objects().iter().for_each(|path| fs::write(path, []).unwrap());
+    fixture.start_scrubbing_archive(SEED, Duration::from_secs(86_400)).wait_for_ranges(&[]);
+}
+
+/// An empty object would otherwise take precedence over its replacement, in some listing orders.
+#[test]
+fn a_command_ignores_an_empty_object() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fs::write(fixture.find_object(), []).unwrap();
+    let settings = HistorySettings { directory: Some(fixture.get_path("a store")), s3: None };
+    let history = History::open(&settings, fixture.0.path(), (CHAIN_ID, NODE_KEY), None).unwrap();
+    history.discover_blocks(TIER).unwrap();
+    assert_eq!(history.list_block_ranges(TIER), []);
 }
