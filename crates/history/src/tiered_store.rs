@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bexley_types::{BlockHeight, Digest, SnapshotId, SnapshotWriter, Store, Tier};
+use bexley_types::{BlockHeight, Digest, RulesVersion, SnapshotId, SnapshotWriter, Store, Tier};
 use rangemap::RangeSet;
 
 use crate::History;
@@ -44,6 +44,10 @@ impl Store for TieredStore {
 
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
         self.local.insert_blocks(tier, first_height, encoded_blocks);
+    }
+
+    fn record_rules_version(&self, version: RulesVersion) {
+        self.local.record_rules_version(version);
     }
 
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {

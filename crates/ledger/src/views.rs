@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bexley_types::{
     AccountId, ArchiveNode, BatchHeader, Block, Digest, Ed25519PublicKey, Epoch, LedgerTime,
-    MatcherSet, Timestamp, Transaction,
+    MatcherSet, RulesVersion, Timestamp, Transaction,
     client_protocol::{EpochView, LedgerView},
 };
 
@@ -55,6 +55,11 @@ impl LedgerHead {
 
     pub fn get_replay_position(&self) -> ReplayPosition {
         self.globals.replay_record.get_position()
+    }
+
+    /// See [`Ledger::get_rules_version`].
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.globals.extended.rules.version
     }
 
     /// See [`Ledger::check_next_rules`].

@@ -241,6 +241,8 @@ impl Replica for RoleReplica {
         if self.role.is_starting() {
             return;
         }
+        let rules_version = self.role.get_ledger().get_view().finalized.get_rules_version();
+        context.environment.store.record_rules_version(rules_version);
         self.addresses.poll(context, self.role.get_ledger());
         if context.take_interval(&mut self.next_compaction_at, COMPACTION_INTERVAL_US) {
             let record_count = context.environment.appended_record_count;

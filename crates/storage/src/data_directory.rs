@@ -6,9 +6,8 @@ use bexley_types::{ChainId, Store};
 
 use crate::{
     RecoveredVoteLog, StorageError, StorageWriter,
-    error::allow_data_loss,
+    chain_id_file::ChainIdFile,
     files::{FileLock, create_directory},
-    record::{read_value_file, write_value_file},
     store::DiskStore,
     vote_log::{OpenVoteLog, open_vote_log},
 };
@@ -30,9 +29,9 @@ impl DataDirectory {
         create_directory(path)?;
         let lock = FileLock::try_lock(&path.join("lock"))?
             .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
-        check_chain_id(path, *chain_id)?;
+        let chain_id_file = ChainIdFile::open(path, *chain_id)?;
         let (vote_log, recovered) = open_vote_log(path)?;
-        let store = Arc::new(DiskStore::open(path, genesis_snapshot_path)?);
+        let store = Arc::new(DiskStore::open(path, genesis_snapshot_path, chain_id_file)?);
         Ok((Self { lock, store, vote_log }, recovered))
     }
 
@@ -44,17 +43,5 @@ impl DataDirectory {
     /// writer's vote records that are durable; the call must not block.
     pub fn start_writer(self, on_vote_log_synced: Box<dyn Fn(u64) + Send>) -> StorageWriter {
         StorageWriter::start_threads(self.lock, self.store, self.vote_log, on_vote_log_synced)
-    }
-}
-
-/// Records `expected` if the directory has no readable chain ID.
-fn check_chain_id(data_directory: &Path, expected: ChainId) -> Result<(), StorageError> {
-    let path = data_directory.join("chain_id");
-    match allow_data_loss(read_value_file(&path))? {
-        Some(actual) if actual == expected => Ok(()),
-        Some(actual) => {
-            Err(StorageError::ChainMismatch { path: data_directory.to_owned(), expected, actual })
-        }
-        None => write_value_file(&path, &expected),
     }
 }

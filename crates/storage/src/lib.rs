@@ -5,6 +5,7 @@
 //! the process, because the kernel may have dropped the dirty pages and a retry proves nothing.
 
 mod block_log;
+mod chain_id_file;
 mod data_directory;
 mod error;
 mod files;

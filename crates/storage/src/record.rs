@@ -203,14 +203,44 @@ pub(crate) fn encode_value_file(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Replaces the file at `path` atomically and durably.
 pub(crate) fn write_value_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    write_versioned_value_file(path, FORMAT_VERSION, value)
+}
+
+/// Like `write_value_file`, with `version` as the record's format version.
+pub(crate) fn write_versioned_value_file(
+    path: &Path,
+    version: u16,
+    value: &impl BorshSerialize,
+) -> Result<()> {
+    let mut content = encode_value_file(value);
+    content[..size_of::<u16>()].copy_from_slice(&version.to_le_bytes());
+    let checksum = compute_header_checksum(&content[..CHECKED_HEADER_BYTES], 0);
+    content[CHECKED_HEADER_BYTES..HEADER_BYTES].copy_from_slice(&checksum);
     let file = DiskFile::create_empty(&path.with_added_extension("tmp"))?;
-    file.write_bytes(0, &encode_value_file(value))?;
+    file.write_bytes(0, &content)?;
     file.sync_data()?;
     rename_path(&file.path, path)
 }
 
 pub(crate) fn read_value_file<T: BorshDeserialize>(path: &Path) -> Result<T> {
     Ok(read_value(&DiskFile::open_for_reading(path)?, 0, RecordKind::Value)?.1)
+}
+
+/// Also returns the record's format version, which is at most `max_version`.
+pub(crate) fn read_versioned_value_file<T: BorshDeserialize>(
+    path: &Path,
+    max_version: u16,
+) -> Result<(u16, T)> {
+    let file = DiskFile::open_for_reading(path)?;
+    let content = file.read_content()?;
+    let record = decode_record(&content, 0, 0).filter(|it| it.header.has_kind(RecordKind::Value));
+    let ScannedRecord { header, payload, .. } =
+        record.ok_or_else(|| StorageError::for_damage(path, 0))?;
+    if header.version > max_version {
+        let (path, expected, actual) = (path.to_owned(), max_version, header.version);
+        return Err(StorageError::UnsupportedVersion { path, expected, actual });
+    }
+    Ok((header.version, decode_value(payload).map_err(|_| StorageError::for_damage(path, 0))?))
 }
 
 #[cfg(test)]

@@ -7,12 +7,13 @@ use std::{
     sync::Arc,
 };
 
-use bexley_types::{BlockHeight, Digest, SnapshotId, SnapshotWriter, Store, Tier};
+use bexley_types::{BlockHeight, Digest, RulesVersion, SnapshotId, SnapshotWriter, Store, Tier};
 use parking_lot::Mutex;
 
 use crate::{
     SnapshotFile,
     block_log::BlockLog,
+    chain_id_file::ChainIdFile,
     error::{Result, exit_on_error},
     files::{create_directory, list_file_names, remove_path, sync_directory},
     snapshot_writer::SnapshotFileWriter,
@@ -40,6 +41,7 @@ pub(crate) struct DiskStore {
     snapshots: SnapshotMap,
     /// The snapshots that failed to load. Their files remain.
     unlisted_snapshots: Mutex<Vec<SnapshotId>>,
+    chain_id_file: Mutex<ChainIdFile>,
 }
 
 fn parse_snapshot_name(name: &str) -> Option<SnapshotId> {
@@ -62,7 +64,11 @@ pub fn list_snapshot_files(
 }
 
 impl DiskStore {
-    pub fn open(data_directory: &Path, genesis_snapshot_path: &Path) -> Result<Self> {
+    pub fn open(
+        data_directory: &Path,
+        genesis_snapshot_path: &Path,
+        chain_id_file: ChainIdFile,
+    ) -> Result<Self> {
         let snapshot_directory = data_directory.join(SNAPSHOT_DIRECTORY);
         create_directory(&snapshot_directory)?;
         let mut snapshots = BTreeMap::from([(SnapshotId::GENESIS, LazySnapshot::default())]);
@@ -81,6 +87,7 @@ impl DiskStore {
             genesis_snapshot_path: genesis_snapshot_path.to_owned(),
             snapshots: Arc::new(Mutex::new(snapshots)),
             unlisted_snapshots: Mutex::default(),
+            chain_id_file: Mutex::new(chain_id_file),
         })
     }
 
@@ -126,6 +133,10 @@ impl Store for DiskStore {
 
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]) {
         exit_on_error(self.get_block_log(tier).insert_blocks(first_height, encoded_blocks));
+    }
+
+    fn record_rules_version(&self, version: RulesVersion) {
+        exit_on_error(self.chain_id_file.lock().record_rules_version(version));
     }
 
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{BlockHeight, Digest, Tier};
+use crate::{BlockHeight, Digest, RulesVersion, Tier};
 
 /// Snapshot chunks never exceed this.
 pub const MAX_SNAPSHOT_CHUNK_BYTES: usize = 5 << 20;
@@ -41,6 +41,9 @@ pub trait Store: Send + Sync {
     /// Durably stores consecutive blocks below the end of the log, in place of absent or damaged
     /// ones. It discards no other block. It blocks.
     fn insert_blocks(&self, tier: Tier, first_height: BlockHeight, encoded_blocks: &[Vec<u8>]);
+
+    /// Makes a binary that lacks the rules `version` refuse this store. It blocks only if `version` is new.
+    fn record_rules_version(&self, _version: RulesVersion) {}
 
     /// Returns the heights of the complete snapshots, ascending, without the genesis ledger.
     fn list_snapshots(&self, tier: Tier) -> Vec<BlockHeight>;

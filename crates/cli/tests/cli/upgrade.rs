@@ -1,6 +1,11 @@
 //! The activation of the newest rules, and the defaults that depend on the rules version.
 
-use crate::support::TestCluster;
+use std::fs;
+
+use crate::{
+    history_support::get_data_path,
+    support::{TestCluster, wait_until},
+};
 
 #[test]
 fn upgrades_from_version_1_and_keeps_the_book() {
@@ -48,4 +53,21 @@ fn starts_with_the_newest_rules_and_refuses_unsafe_listings() {
         let command = format!("governance propose {operation} --output proposal.json");
         test.assert_call_failure(&command, expected_text);
     }
+}
+
+/// A binary without rules version 3 opens a data directory only if `chain_id` has format version 1.
+#[test]
+fn older_binaries_refuse_the_data_only_after_the_activation() {
+    let test = TestCluster::start("--rules-version 2");
+    let has_format_version = |version: u16| {
+        test.cluster.manifest.nodes.iter().all(|node| {
+            let content = fs::read(get_data_path(&test, &node.name, "chain_id")).unwrap();
+            content.starts_with(&version.to_le_bytes())
+        })
+    };
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    assert!(has_format_version(1));
+    test.call("admin upgrade");
+    wait_until("each chain_id has format version 3", || has_format_version(3));
 }

@@ -9,7 +9,7 @@ use bexley_storage::{
     DataDirectory, STORAGE_FAILURE_EXIT_CODE, StorageError, has_complete_vote_log,
     register_epoch_key,
 };
-use bexley_types::{BlockHeight, ChainId, Epoch, Tier};
+use bexley_types::{BlockHeight, ChainId, Epoch, RulesVersion, Tier};
 use tempfile::tempdir;
 
 use crate::fixtures::*;
@@ -99,9 +99,25 @@ fn refuses_another_format_version() {
     let directory = tempdir().unwrap();
     drop(TestNode::open(directory.path()));
     let path = directory.path().join("chain_id");
-    overwrite_bytes(&path, 0, &2u16.to_le_bytes());
+    let version = RulesVersion::NEWEST.0 + 1;
+    overwrite_bytes(&path, 0, &version.to_le_bytes());
     let checksum = crc32fast::hash(&[&[0; 8], &fs::read(&path).unwrap()[..28]].concat());
     overwrite_bytes(&path, 28, &checksum.to_le_bytes());
     let error = get_open_error(directory.path(), CHAIN_ID);
-    assert!(matches!(error, Some(StorageError::UnsupportedVersion { actual: 2, .. })));
+    assert!(
+        matches!(error, Some(StorageError::UnsupportedVersion { actual, .. }) if actual == version)
+    );
+}
+
+#[test]
+fn a_recorded_rules_version_never_decreases_and_keeps_the_chain_id() {
+    let directory = tempdir().unwrap();
+    let path = directory.path();
+    for (rules_version, format_version) in [(2, 1), (3, 3), (2, 3)] {
+        let store = DataDirectory::open(path, &CHAIN_ID, path).unwrap().0.get_store();
+        store.record_rules_version(RulesVersion(rules_version));
+        assert_eq!(fs::read(path.join("chain_id")).unwrap()[..2], [format_version, 0]);
+        let error = get_open_error(path, ChainId::ZERO);
+        assert!(matches!(error, Some(StorageError::ChainMismatch { actual: CHAIN_ID, .. })));
+    }
 }
