@@ -144,3 +144,23 @@ fn takes_the_genesis_balances_of_a_statement_from_no_archive() {
     });
     assert_eq!(actual, expected);
 }
+
+#[test]
+fn reads_a_syncing_archive_from_its_disk_after_its_replay() {
+    let fixture = Fixture::new();
+    let (_directory, cluster) = fixture.write_cluster(&[]);
+    let header = &fixture.chain.header;
+    let status = client_protocol::ChainStatus {
+        height: header.height,
+        block_digest: header.compute_digest(),
+        timestamp: header.timestamp,
+        view: header.view,
+        is_voting: true,
+        is_leader: false,
+        is_archive: true,
+    };
+    let node = cluster.manifest.nodes[0].clone();
+    let archive = Archive::for_node(&cluster.into(), &node, Tier::Settlement, Ok((status, false)));
+    let blocks = ChainReader::<ReceiptBatch>::open_whole(&[archive.unwrap()], "");
+    assert_eq!(blocks.collect::<Result<Vec<_>>>().unwrap().len(), fixture.blocks.len());
+}

@@ -96,7 +96,7 @@ pub fn find_last_stored_block<P: ChainPayload>(
 }
 
 impl Archive {
-    pub(super) fn for_node(
+    pub(crate) fn for_node(
         cluster: &Arc<Cluster>,
         node: &NodeEntry,
         tier: Tier,
@@ -124,10 +124,10 @@ impl Archive {
             Ok((chain, is_ready)) => {
                 archive.is_serving = chain.is_archive && is_ready;
                 archive.is_syncing = chain.is_archive && !is_ready;
-                // A node that replays its disk reports less than it holds.
+                // A syncing node serves no block, and reports less than it holds during its replay.
                 if !is_ready
                     && archive.read_stored_height(tier).is_ok()
-                    && archive.height > chain.height
+                    && archive.height >= chain.height.max(BlockHeight(1))
                 {
                     archive.endpoint = None;
                 } else {
@@ -178,7 +178,7 @@ impl Archive {
     }
 
     pub fn is_answering(&self) -> bool {
-        self.endpoint.is_some()
+        self.endpoint.is_some() || self.is_syncing
     }
 
     pub fn get_history(&self) -> Option<&Arc<History>> {
