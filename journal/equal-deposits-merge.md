@@ -10,3 +10,15 @@
 - **Cost:** Statements show the generated reference. Rules version 1 has no references.
 - **Test:** `signs_a_distinct_reference_for_each_deposit`, `test_equal_deposits_of_one_sequence_do_not_merge`,
   `test_lagging_gateway_does_not_lower_the_deposit_sequence`.
+
+## The limit that remains
+
+Two deposits with one chosen sequence and no distinct reference are credited once, and both report success. Compare two histories:
+
+1. Machine A submits a payment and fails. Machine B repeats it with the stored sequence.
+2. Machine A submits a payment. Machine B submits another with an equal owner, amount and sequence.
+
+B's arguments, B's files and the ledger are equal in both, so B must give one answer. "Already used" makes the issuer credit
+the first payment twice, and success makes it omit the second. Only an input can separate them, and the reference is that input.
+A reference derived from `--idempotency-key` was rejected: a repetition without that key, or of an earlier release's deposit, would
+become another payment. `distinguishes_deposits_of_one_sequence_by_their_reference` tests both answers.

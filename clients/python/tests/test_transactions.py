@@ -209,8 +209,8 @@ def test_clock_that_is_behind_is_corrected_again(client, monkeypatch):
     assert status.log_time_us <= client.get_log_time() <= get_time()
 
 
-def execute_without_answer(client, trader, is_relayed):
-    """Returns the digest of a withdrawal whose outcome is unknown."""
+def execute_without_answer(client, trader, is_relayed, operation=WITHDRAWAL):
+    """Returns the digest of `operation`, whose outcome is unknown."""
 
     def lose_answer(path, body, call):
         if is_relayed and body:
@@ -219,7 +219,7 @@ def execute_without_answer(client, trader, is_relayed):
 
     client.intercept = lose_answer
     with pytest.raises(TransactionOutcomeUnknownError) as failure:
-        trader.execute_operation(WITHDRAWAL)
+        trader.execute_operation(operation)
     client.intercept = None
     return failure.value.digest
 
@@ -324,3 +324,34 @@ def test_repetition_accepts_the_epoch_of_its_first_submission(client, trader, mo
     digest = execute_without_answer(client, trader, is_relayed=True)
     monkeypatch.setattr(client._verifier, "get_validator_epoch", lambda: 1)
     assert trader.execute_operation(WITHDRAWAL).digest == digest
+
+
+def test_lock_that_is_repeated_by_nonce_needs_its_duration(client, trader, monkeypatch):
+    lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
+    first = trader.execute_operation(lock, nonce=0)
+    later_lock = replace(lock, lock_deadline=lock.lock_deadline + bexley.DAY_US)
+    with pytest.raises(bexley.BexleyError, match="do not lock again"):
+        trader.execute_operation(later_lock, nonce=0)
+    with monkeypatch.context() as patch:
+        status = replace(client.get_status(), ledger_clock_us=lock.lock_deadline)
+        patch.setattr(client, "get_status", lambda: status)
+        assert trader.execute_operation(later_lock, nonce=0) == first
+    trader.execute_operation(bexley.SetLockDeadline(later_lock.lock_deadline))
+    assert trader.execute_operation(later_lock, nonce=0) == first
+
+
+def test_resent_lock_gets_the_later_deadline_and_locks_once(client, trader, monkeypatch):
+    lock = bexley.Lock(0, 100, client.get_ledger_time() + bexley.DAY_US)
+    digest = execute_without_answer(client, trader, is_relayed=True, operation=lock)
+    later_lock = replace(lock, lock_deadline=lock.lock_deadline + bexley.DAY_US)
+
+    def fail_read(_):
+        raise GatewayError("internal", "the answer was lost")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "get_ledger_account", fail_read)
+        with pytest.raises(TransactionOutcomeUnknownError):
+            trader.execute_operation(later_lock)
+    assert trader.execute_operation(later_lock).digest == digest
+    assert client.get_account(trader.account).lock_deadline_us == later_lock.lock_deadline
+    assert get_available(client, trader) == 900

@@ -98,3 +98,5 @@ def test_repetition_accepts_only_a_linked_block_of_retired_validators(
     monkeypatch.setattr(client._verifier, "verify_transaction_proof", lambda *_: forged)
     with pytest.raises(TransactionOutcomeUnknownError, match="does not follow"):
         trader.execute_operation(TRANSFER, nonce=0)
+    with pytest.raises(TransactionOutcomeUnknownError, match="does not follow"):
+        client.find_transaction(forged.digest)

@@ -4,8 +4,8 @@
 use std::pin::pin;
 
 use bexley_types::{
-    AccountId, AssetId, BlockHeight, Ed25519PublicKey, MAX_MATCHER_COUNT, Member, RulesVersion,
-    Tier,
+    AccountId, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, MAX_MATCHER_COUNT, Member,
+    RulesVersion, Tier,
     client_protocol::{AccountSelector, AccountView, CallError, LedgerView, Query, Response},
     compute_fault_limit,
 };
@@ -51,6 +51,22 @@ impl Client {
         let min_height = self.directory.settlement_height.get();
         self.read_from_validators(Query::GetAccount { selector, min_height }, parse_credentials)
             .await
+    }
+
+    /// Returns whether f + 1 validators report a `lock_deadline` of at least `min_deadline`.
+    pub async fn has_lock_deadline(
+        &self,
+        account: AccountId,
+        min_deadline: LedgerTime,
+    ) -> Result<bool, ClientError> {
+        let min_height = self.directory.settlement_height.get();
+        let query = Query::GetAccount { selector: AccountSelector::Id(account), min_height };
+        self.read_from_validators(query, |response| {
+            let (height, view) =
+                match_response!(response, Response::Account { height, account } => (height, account))?;
+            Ok((height, view.is_some_and(|view| view.lock_deadline >= min_deadline)))
+        })
+        .await
     }
 
     /// Returns the account of `owner_key`. If the validators do not answer, it takes that of f + 1

@@ -335,12 +335,15 @@ class Client:
 
     def find_transaction(self, digest: bytes) -> VerifiedTransaction | None:
         """`None` is the gateway's claim, and the transaction can still execute after it."""
+        known_epoch = self._first_epochs.get(digest, self._verifier.get_validator_epoch())
         try:
             verified = self._retry_call(lambda: self._fetch_outcome([digest]))
         except GatewayError as error:
             if error.code == "not_found":
                 return None
             raise
+        if verified.validator_epoch < known_epoch:
+            self._confirm_retired_block(digest, verified, known_epoch)
         self.pending_digests.discard(verified.digest)
         return verified
 

@@ -51,6 +51,17 @@ class RequestOutcomeUnknownError(GatewayError):
         self.client_order_ids = client_order_ids
 
 
+class LockDeadlineError(BexleyError):
+    """A lock's `nonce` has locked its amount in block `height`, but for a shorter time."""
+
+    def __init__(self, height: int, lock_deadline: int) -> None:
+        super().__init__(
+            f"the nonce locked this amount in block {height} with lock_deadline {lock_deadline}; "
+            "do not lock again, but execute SetLockDeadline"
+        )
+        self.height = height
+
+
 class ActionError(BexleyError):
     """The matchers rejected an action. `reason` is stable, such as `insufficient_funds`."""
 

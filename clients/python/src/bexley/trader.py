@@ -17,14 +17,22 @@ from .actions import (
     TimeInForce,
 )
 from .client import Client
-from .errors import ActionError, GatewayError
+from .errors import (
+    ActionError,
+    BexleyError,
+    GatewayError,
+    LockDeadlineError,
+    TransactionOutcomeUnknownError,
+)
 from .receipts import FillId
 from .signing import SigningDomain, SigningKey
 from .transactions import (
     FIRST_RULES_VERSION_WITH_EXPIRY,
     ExpiringOperation,
+    Lock,
     OwnerCommand,
     OwnerOperation,
+    SetLockDeadline,
     SignedOwnerCommand,
     compute_transaction_digest,
     remove_deadline,
@@ -33,6 +41,8 @@ from .verifier import VerifiedTransaction
 
 _REQUEST_LIFETIME_US = 10_000_000
 _COMMAND_LIFETIME_US = 3_600_000_000
+# It bounds the time from reading the ledger clock to a lock's execution.
+_LOCK_DEADLINE_TOLERANCE_US = 60_000_000
 
 
 @dataclass(frozen=True)
@@ -126,7 +136,41 @@ class Trader:
         """
         # Two threads that read the same nonce could not both pay.
         with self._operation_lock:
-            return self._execute_locked_operation(operation, nonce)
+            attempts = self._pending_commands.get(remove_deadline(operation), [])
+            verified = self._execute_locked_operation(operation, nonce)
+            if (
+                isinstance(operation, Lock)
+                and verified.lock_deadline is not None
+                and operation.lock_deadline > verified.lock_deadline + _LOCK_DEADLINE_TOLERANCE_US
+            ):
+                if nonce is None:
+                    self._extend_resent_lock(operation, verified, attempts)
+                elif not self._has_lock_duration(operation, verified):
+                    raise LockDeadlineError(verified.height, verified.lock_deadline)
+            return verified
+
+    def _has_lock_duration(self, lock: Lock, verified: VerifiedTransaction) -> bool:
+        """Compares durations, because a repetition computes its deadline from a later clock."""
+        elapsed_us = max(self._client.get_status().ledger_clock_us - verified.ledger_clock, 0)
+        min_deadline = lock.lock_deadline - elapsed_us - _LOCK_DEADLINE_TOLERANCE_US
+        if min_deadline <= (verified.lock_deadline or 0):
+            return True
+        return min_deadline <= self._client.get_ledger_account(self.account).lock_deadline_us
+
+    def _extend_resent_lock(
+        self, lock: Lock, verified: VerifiedTransaction, attempts: list[SignedOwnerCommand]
+    ) -> None:
+        """After a failure, `attempts` are pending again, so that a repetition locks nothing."""
+        try:
+            # The nonce is read first, so this cannot lower a deadline that is set after the check.
+            extension = self.sign_operation(SetLockDeadline(lock.lock_deadline))
+            if self._client.get_ledger_account(self.account).lock_deadline_us < lock.lock_deadline:
+                self._client.submit_transaction(extension)
+        except BexleyError as error:
+            self._pending_commands[remove_deadline(lock)] = attempts
+            self._client.pending_digests.update(map(compute_transaction_digest, attempts))
+            cause = BexleyError(f"its lock_deadline is not raised yet: {error}")
+            raise TransactionOutcomeUnknownError(verified.digest, cause) from error
 
     def _execute_locked_operation(
         self, operation: OwnerOperation, nonce: int | None

@@ -113,6 +113,11 @@ class OwnerCommand:
     nonce: U64
     operation: OwnerOperation | ExpiringOperation
 
+    def get_operation(self) -> OwnerOperation:
+        """Returns the operation without its expiry."""
+        operation = self.operation
+        return operation.operation if isinstance(operation, ExpiringOperation) else operation
+
     def has_expired(self, now: UnixTime) -> bool:
         return isinstance(self.operation, ExpiringOperation) and self.operation.expires_at < now
 
@@ -196,9 +201,7 @@ def remove_deadline(operation: OwnerOperation) -> OwnerOperation:
 
 def list_intent_digests(command: OwnerCommand) -> list[bytes]:
     """Returns the digests that identify a command whatever its expiry and `lock_deadline`."""
-    operation = command.operation
-    if isinstance(operation, ExpiringOperation):
-        operation = operation.operation
+    operation = command.get_operation()
     return [
         hash_bytes(HashDomain.TRANSACTION, b"\xff" + encode_borsh(replace(command, operation=key)))
         for key in dict.fromkeys([remove_deadline(operation), operation])

@@ -35,6 +35,7 @@ from .receipts import (
 )
 from .signing import PROTOCOL_VERSION, SigningDomain, create_message
 from .transactions import (
+    Lock,
     SignedDeposit,
     SignedIssuerCommand,
     SignedOwnerCommand,
@@ -67,7 +68,10 @@ class VerifiedFill:
 
 @dataclass(frozen=True)
 class VerifiedTransaction:
-    """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed."""
+    """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed.
+
+    `ledger_clock` is that of its block, and `lock_deadline` is set for a lock.
+    """
 
     height: int
     account: int | None
@@ -75,6 +79,8 @@ class VerifiedTransaction:
     failure_reason: str | None
     validator_epoch: int
     block_digest: bytes
+    ledger_clock: int
+    lock_deadline: int | None
 
 
 def _require(condition: bool, message: str) -> None:
@@ -217,13 +223,17 @@ class Verifier:
             list_digest == block.header.transactions_digest,
             "the transactions differ from transactions_digest",
         )
+        if not isinstance(content := block.header.content, SettlementContent):
+            raise ProofError("the header is not a settlement block's")
         self._validators.verify_finality(block.header, block.proof)
         for executed in block.transactions:
             encoded, outcome = encode_borsh(executed.transaction, AnyTransaction), executed.outcome
             executed_digest = hash_bytes(HashDomain.TRANSACTION, encoded)
-            digests = [executed_digest]
+            digests, lock_deadline = [executed_digest], None
             if isinstance(executed.transaction, SignedOwnerCommand):
                 digests += list_intent_digests(executed.transaction.command)
+                if isinstance(operation := executed.transaction.command.get_operation(), Lock):
+                    lock_deadline = operation.lock_deadline
             elif isinstance(executed.transaction, SignedDeposit | SignedIssuerCommand):
                 digests.append(compute_issuer_digest(executed.transaction))
             if digest in digests and executed.has_consumed_sequence():
@@ -236,6 +246,8 @@ class Verifier:
                     reason,
                     block.header.epoch,
                     hash_value(HashDomain.BLOCK, block.header),
+                    content.ledger_clock,
+                    lock_deadline,
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 

@@ -200,6 +200,9 @@ impl OwnerAction {
                 let mut journal =
                     payment.repeat.open_journal(client.get_chain_id(), payer, json!(self), None)?;
                 journal.has_fixed_sequence = payment.nonce.is_some();
+                if let Self::Lock { duration_s, .. } = self {
+                    journal.lock_duration_s = duration_s;
+                }
                 let sign =
                     async || Ok(trader.sign_operation(operation.clone(), payment.nonce).await?);
                 submit_once(client, journal, sign).await?

@@ -79,6 +79,8 @@ pub struct Journal {
     has_key: bool,
     /// The command names its nonce or `deposit_sequence`, so it cannot execute again at any age.
     pub has_fixed_sequence: bool,
+    /// The `--duration-s` of a lock, which its transaction does not record.
+    pub lock_duration_s: u32,
 }
 
 /// A second identity of a command whose `payer` or `command` holds a replaceable public key. It
@@ -139,7 +141,15 @@ impl RepeatOptions {
         let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
         let arguments = alias.map(|alias| alias.arguments);
         let has_key = self.idempotency_key.is_some();
-        Ok(Journal { path, file, command, arguments, has_key, has_fixed_sequence: false })
+        Ok(Journal {
+            path,
+            file,
+            command,
+            arguments,
+            has_key,
+            has_fixed_sequence: false,
+            lock_duration_s: 0,
+        })
     }
 }
 

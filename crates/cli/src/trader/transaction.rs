@@ -1,9 +1,14 @@
 //! Submits a ledger transaction through the journal, and `bexley transaction`, which finds one.
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, ClientError, FinalTransaction, TransactionRecord, has_same_sequence};
+use bexley_client::{
+    Client, ClientError, FinalTransaction, Trader, TransactionRecord, has_same_sequence,
+};
 use bexley_terminal::output::Output;
-use bexley_types::{BlockHeight, Digest, Transaction, TransactionEffect, TransactionError};
+use bexley_types::{
+    BlockHeight, Digest, OwnerOperation, SECOND_US, Transaction, TransactionEffect,
+    TransactionError,
+};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -13,6 +18,8 @@ use super::{
     text::format_transaction,
 };
 use crate::chain::ChainOptions;
+
+const UNREAD_OUTCOME_MESSAGE: &str = "the outcome is final; repeat the same command to read it";
 
 #[derive(Args)]
 pub struct TransactionCommand {
@@ -99,7 +106,7 @@ impl TransactionCommand {
                  expires or its nonce or deposit_sequence is used"
             )
         })?;
-        let TransactionRecord { height, transaction, outcome } = record;
+        let TransactionRecord { height, transaction, outcome, .. } = record;
         let mut report = match outcome {
             Ok(effect) => {
                 TransactionReport { transaction: FinalTransaction { height, effect }, digest }
@@ -115,6 +122,36 @@ impl TransactionCommand {
         };
         output.print_result(&report, format!("{summary}\n{:#}", report["transaction"]))
     }
+}
+
+/// Fails if `record` is a successful lock, and the account's deadline is less than `duration_s`
+/// after it. Raising the deadline here would use a nonce that the caller may have assigned.
+async fn check_lock_duration(
+    client: &Client,
+    record: &TransactionRecord,
+    duration_s: u32,
+) -> Result<()> {
+    let min_duration_us =
+        (u64::from(duration_s) * SECOND_US).saturating_sub(Trader::LOCK_DEADLINE_TOLERANCE_US);
+    if let Transaction::Owner { command, .. } = &record.transaction
+        && let OwnerOperation::Lock { lock_deadline, .. } = command.operation
+        && let executed_duration_us = lock_deadline.get_us_since(record.ledger_clock)
+        && executed_duration_us < min_duration_us
+        && record.outcome.is_ok()
+    {
+        let min_deadline = record.ledger_clock.add_us(min_duration_us);
+        let has_deadline = (client.has_lock_deadline(command.account, min_deadline).await)
+            .context(UNREAD_OUTCOME_MESSAGE)?;
+        ensure!(
+            has_deadline,
+            "the nonce was already used at height {} to lock this amount for {} s, so the deadline \
+             was not raised; do not lock again, but run `bexley account set-lock-deadline \
+             --duration-s {duration_s}`",
+            record.height,
+            executed_duration_us.div_ceil(SECOND_US)
+        );
+    }
+    Ok(())
 }
 
 /// Sends a new nonce or `deposit_sequence` only if `journal` holds no transaction that may execute or has.
@@ -174,10 +211,18 @@ pub async fn submit_once(
                 || (outcome.is_ok() && lookup_digest != digest))
         {
             let record = (client.find_sequence_consumer(&transaction, height).await)
-                .context("the outcome is final; repeat the same command to read it")?
+                .context(UNREAD_OUTCOME_MESSAGE)?
                 .with_context(|| format!("block {height} does not hold the payment's sequence"))?;
             let is_same_lock =
                 lock_digest.is_some() && record.transaction.compute_lock_digest() == lock_digest;
+            if is_same_lock
+                && record.transaction != transaction
+                && let Err(error) =
+                    check_lock_duration(client, &record, journal.lock_duration_s).await
+            {
+                journal.write_stage(TransactionStage::Unsigned)?;
+                return Err(error);
+            }
             if outcome.is_ok() || is_same_lock || replaced.contains(&record.transaction) {
                 digest = record.transaction.compute_digest();
                 is_own = journal.claim_digest(digest, claim_token)?;

@@ -26,6 +26,9 @@ A `deposit`, `withdraw`, `transfer`, `lock` or `unlock` is safe to repeat. It re
 To make the same payment twice, give each its own `--idempotency-key`. A record stays valid after the issuer key or
 the account's owner key is replaced. An unlock that got no ack cannot be told from another client's equal one, so if
 such an unlock settles, the command reports that its outcome is unknown.
+
+A `lock` that repeats a `--nonce` fails if its `--duration-s` is over 60 s longer than that of the lock that executed, unless the account's
+deadline covers it. The funds are locked then, so run `set-lock-deadline` instead of locking again.
 ";
 
 fn render_command(command: &Command, path: &str, text: &mut String) {

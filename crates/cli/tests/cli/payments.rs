@@ -288,3 +288,26 @@ fn repeats_a_lock_by_its_nonce_on_another_machine() {
     fs::remove_dir_all(test.get_path(".local")).unwrap();
     assert_eq!(test.call(lock), first);
 }
+
+#[test]
+fn reports_a_repeated_lock_as_applied_only_if_the_deadline_covers_its_duration() {
+    let test = start_with_account();
+    let lock = "account lock --asset 0 --amount 10 --key alice.key --nonce 0 --duration-s";
+    let first = test.call(&format!("{lock} 6000"));
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    test.assert_call_failure(&format!("{lock} 7000"), "do not lock again");
+    test.call("account set-lock-deadline --key alice.key --duration-s 7000");
+    assert_eq!(test.call(&format!("{lock} 7000")), first);
+    wait_for_balance(&test, 990, 10);
+}
+
+#[test]
+fn distinguishes_deposits_of_one_sequence_by_their_reference() {
+    let test = start_with_account();
+    let deposit = "account deposit --asset 0 --amount 5 --key alice.key --deposit-sequence 1";
+    let first = test.call(deposit);
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    assert_eq!(test.call(deposit), first);
+    test.assert_call_failure(&format!("{deposit} --reference other"), "already used");
+    wait_for_balance(&test, 1005, 0);
+}

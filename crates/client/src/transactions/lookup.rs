@@ -4,8 +4,8 @@
 use std::{ops::Range, pin::pin};
 
 use bexley_types::{
-    Block, BlockHeight, Digest, ErrorCode, Transaction, TransactionError, TransactionOutcome,
-    client_protocol::AccountSelector,
+    Block, BlockHeight, Digest, ErrorCode, LedgerTime, Transaction, TransactionError,
+    TransactionOutcome, client_protocol::AccountSelector,
 };
 use futures_util::StreamExt;
 use tokio::time::timeout;
@@ -20,6 +20,7 @@ const FIRST_WINDOW_LENGTH: u64 = 64;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransactionRecord {
     pub height: BlockHeight,
+    pub ledger_clock: LedgerTime,
     pub transaction: Transaction,
     pub outcome: TransactionOutcome,
 }
@@ -32,6 +33,7 @@ fn find_record(
         .find(|executed| has_consumed_sequence(executed) && is_match(&executed.transaction))?;
     Some(TransactionRecord {
         height: block.get_header().height,
+        ledger_clock: block.get_header().as_settlement()?.ledger_clock,
         transaction: executed.transaction.clone(),
         outcome: executed.outcome.clone(),
     })
@@ -61,6 +63,16 @@ impl Client {
             None => self.search_backward(end, &find).await?,
         };
         if let Some(record) = &record {
+            if self.get_verifier().is_retired_height(record.height)
+                && self.search_retired_block(record.height, find).await.as_ref() != Some(record)
+            {
+                let from_height = from_height.unwrap_or(BlockHeight(1));
+                return Err(ClientError::TransactionOutcomeUnknown {
+                    digest,
+                    from_height,
+                    refusal: None,
+                });
+            }
             self.pending_digests.lock().remove(&record.transaction.compute_digest());
         }
         Ok(record)
@@ -126,13 +138,13 @@ impl Client {
         .await
     }
 
-    /// Returns the outcome of `transaction` in the block `height` of retired validators, if parent
-    /// digests link that block to one of the current validators. Their keys could sign any other block.
-    pub(super) async fn confirm_retired_outcome(
+    /// Applies `find` to the block `height` of retired validators, if parent digests link that block
+    /// to one of the current validators. Their keys could sign any other block.
+    pub(super) async fn search_retired_block<T>(
         &self,
-        transaction: &Transaction,
         height: BlockHeight,
-    ) -> Option<FinalOutcome> {
+        find: impl Fn(&Block) -> Option<T>,
+    ) -> Option<T> {
         let handovers = self.get_verifier().get_handovers();
         let last_height = handovers.last()?.proof.header.get_epoch_end()?.last_height;
         let mut blocks = pin!(self.stream_block_range(height..last_height.next().next()));
@@ -146,7 +158,7 @@ impl Client {
             }
             digest = header.compute_digest();
         }
-        find_outcome(transaction, &first.block)
+        find(&first.block)
     }
 
     /// Searches backward from the newest block for a successful transaction.

@@ -120,7 +120,7 @@ impl Client {
             _ if refusals.iter().any(is_sequence_used) => {
                 match self.search_outcome(&transaction, from_height).await {
                     Some((height, _)) if !self.is_credible(height, from_height) => {
-                        self.confirm_retired_outcome(&transaction, height).await
+                        self.search_retired_block(height, |it| find_outcome(&transaction, it)).await
                     }
                     found => found,
                 }

@@ -30,6 +30,9 @@ fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
 
 impl Trader {
     pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
+    /// A repeated lock accepts a deadline that is this much earlier than its own. It bounds the time
+    /// from reading the ledger clock to a lock's execution, which spans two `operation_timeout`s.
+    pub const LOCK_DEADLINE_TOLERANCE_US: u64 = 60 * SECOND_US;
 
     /// Signs `operation` with the account's next nonce and an expiry. With `nonce`, it has no expiry,
     /// so that every process signs the same bytes. It sends nothing, so a caller can store the result.
@@ -160,7 +163,7 @@ impl Trader {
         pending.retain(|entry| pending_digests.lock().contains(&entry.1.compute_digest()));
         if !pending.iter().any(|entry| entry.0 == key) {
             let from_height = self.client.get_next_height();
-            let transaction = self.sign_operation(operation, None).await?;
+            let transaction = self.sign_operation(operation.clone(), None).await?;
             pending_digests.lock().insert(transaction.compute_digest());
             pending.push((key.clone(), transaction, from_height));
         }
@@ -172,15 +175,45 @@ impl Trader {
             *self.expected_credentials.lock() =
                 Some(AccountCredentials { account, owner_key, next_nonce });
         }
-        if let Ok(transaction) = &result
-            && awaits_matchers
-        {
-            self.client.wait_for_settlement_height(transaction.height).await?;
+        if let Ok(FinalTransaction { height, .. }) = result {
+            // Any other error would tell the caller to lock again.
+            let create_error = |_| ClientError::TransactionOutcomeUnknown {
+                digest: transaction.compute_digest(),
+                from_height: *from_height,
+                refusal: None,
+            };
+            let extension = self.extend_resent_lock(transaction, &operation).await;
+            let height = extension.map_err(create_error)?.map_or(height, |it| it.height);
+            if awaits_matchers {
+                self.client.wait_for_settlement_height(height).await?;
+            }
         }
         if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
             pending_digests.lock().remove(&transaction.compute_digest());
         }
         result
+    }
+
+    /// Raises the account's deadline to that of `requested`, if `executed` had an earlier one.
+    async fn extend_resent_lock(
+        &self,
+        executed: &Transaction,
+        requested: &OwnerOperation,
+    ) -> Result<Option<FinalTransaction>, ClientError> {
+        if let Transaction::Owner { command, .. } = executed
+            && let OwnerOperation::Lock { lock_deadline: first_deadline, .. } = command.operation
+            && let OwnerOperation::Lock { lock_deadline, .. } = *requested
+            && lock_deadline > first_deadline.add_us(Self::LOCK_DEADLINE_TOLERANCE_US)
+        {
+            // The nonce is read first, so this cannot lower a deadline that is set after the check.
+            let operation = OwnerOperation::SetLockDeadline { lock_deadline };
+            let extension = self.sign_operation(operation, None).await?;
+            if !self.client.has_lock_deadline(self.account, lock_deadline).await? {
+                *self.expected_credentials.lock() = None;
+                return self.client.submit_transaction(extension).await.map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Locks `amount`, and waits until orders can spend it. After `WaitTimeout` the lock is final,

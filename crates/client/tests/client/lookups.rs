@@ -52,7 +52,13 @@ async fn takes_a_retired_epochs_outcome_only_from_a_linked_block() {
         });
         cluster.rotate_validators();
         let transaction = if is_forged { other } else { executed };
-        match cluster.connect().await.submit_transaction(transaction).await {
+        let client = cluster.connect().await;
+        match client.find_transaction(transaction.compute_digest(), None).await {
+            Ok(Some(record)) => assert_eq!((record.height, is_forged), (BlockHeight(1), false)),
+            Err(ClientError::TransactionOutcomeUnknown { .. }) if is_forged => {}
+            result => panic!("{result:?}"),
+        }
+        match client.submit_transaction(transaction).await {
             Ok(outcome) => assert_eq!((outcome.height, is_forged), (BlockHeight(1), false)),
             Err(ClientError::TransactionOutcomeUnknown { .. }) if is_forged => {}
             Err(error) => panic!("{error}"),

@@ -283,3 +283,23 @@ async fn signs_unique_transactions_although_a_node_understated_the_rules_version
     let sign = async || client.sign_unique_deposit(&*signer, deposit).await.unwrap();
     assert_ne!(sign().await, sign().await);
 }
+
+#[tokio::test]
+async fn lock_that_is_repeated_with_a_later_deadline_raises_it_and_locks_once() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let get_account =
+        || cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
+    let initial = get_account();
+    let later_deadline = initial.lock_deadline.add_us(2 * Trader::LOCK_DEADLINE_TOLERANCE_US);
+    // The second deadline is below the account's, and must not replace it.
+    for (lock_count, deadline) in [(1, later_deadline), (2, LedgerTime(later_deadline.0 - 1))] {
+        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+        trader.lock_funds(AssetId(0), Amount(1), LedgerTime(1)).await.unwrap_err();
+        cluster.set_fault(VALIDATORS, Fault::None);
+        trader.lock_funds(AssetId(0), Amount(1), deadline).await.unwrap();
+        let account = get_account();
+        assert_eq!(account.lock_deadline, later_deadline);
+        assert_eq!(account.balances[0].locked.0, initial.balances[0].locked.0 + lock_count);
+    }
+}
