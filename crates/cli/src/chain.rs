@@ -116,14 +116,18 @@ impl ChainOptions {
         }
     }
 
-    /// A command sends one request, so it takes no ack on one matcher's word.
     pub async fn connect_client(&self) -> Result<Client> {
+        self.connect_with_defaults(ClientOptions::default()).await
+    }
+
+    /// A command sends one request, so it takes no ack on one matcher's word.
+    pub async fn connect_with_defaults(&self, defaults: ClientOptions) -> Result<Client> {
         let options = ClientOptions {
             requires_ack_quorum: true,
             // The adapter promises the order of arrival.
             permits_cancel_overtaking: false,
             max_anchor_age: DAY * self.max_anchor_age_days,
-            ..ClientOptions::default()
+            ..defaults
         };
         self.open_anchor()?.connect_client(options).await
     }

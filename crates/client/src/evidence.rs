@@ -26,7 +26,6 @@ use crate::{
 };
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A header that is older than this may hide a rotation.
 const MAX_HEADER_AGE_US: u64 = 5 * SECOND_US;
 /// The validators in a sample. They exceed f up to n = 48. Beyond that,
@@ -179,7 +178,7 @@ impl Directory {
     /// book generation. An idle client has no other sign of a forced rotation.
     async fn wait_for_epoch_claim(&self) {
         loop {
-            sleep(STATUS_INTERVAL).await;
+            sleep(self.options.status_interval).await;
             let node =
                 self.get_connection(self.get_current_node(NodeGroup::ValidatorsThenMatchers));
             let known = (self.get_matcher_set().epoch, self.get_cached_ledger().book_generation);

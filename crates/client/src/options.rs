@@ -31,6 +31,8 @@ pub struct ClientOptions {
     /// How often the client reads the ledger when no node reports a change. It bounds the time for
     /// which one node can hide a rotation.
     pub ledger_refresh_interval: Duration,
+    /// How often the client asks a node for its status, which tells an idle client of a rotation.
+    pub status_interval: Duration,
     /// Sees every attempt of every request. It runs on the submission task, so it must not block.
     pub attempt_observer: Option<AttemptObserver>,
     /// The result of an earlier `Client::get_anchor`. With `None`, the client trusts the validators
@@ -55,6 +57,7 @@ impl Default for ClientOptions {
             attempt_timeout: Duration::from_secs(2),
             operation_timeout: Duration::from_secs(30),
             ledger_refresh_interval: Duration::from_secs(5),
+            status_interval: Duration::from_secs(1),
             attempt_observer: None,
             anchor: None,
             anchor_observer: None,

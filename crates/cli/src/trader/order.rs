@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, Trader};
+use bexley_client::{Client, ClientOptions, Trader};
 use bexley_terminal::output::Output;
 use bexley_types::{
     ClientOrderId, MarketId, NewOrder, OrderEffect, SECOND_US, SelfTradeMode, Side, TimeInForce,
@@ -154,7 +154,11 @@ struct OrderReport {
 
 impl OrderCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
-        let client = &self.options.chain.connect_client().await?;
+        let mut defaults = ClientOptions::default();
+        if let OrderAction::ScheduleCancelAll { renew: true, .. } = self.action {
+            defaults.status_interval = GENERATION_POLL_INTERVAL;
+        }
+        let client = &self.options.chain.connect_with_defaults(defaults).await?;
         client.read_log_time().await;
         let trader = self.options.create_trader(client);
         let order_count = match self.action {

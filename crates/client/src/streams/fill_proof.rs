@@ -27,7 +27,7 @@ fn has_closed_generation(block: &BlockExtract, fill_id: FillId) -> bool {
     content.is_some_and(|content| content.book_generation > fill_id.book_generation)
 }
 
-fn extract_market(block: &SettlementBlock, market: MarketId) -> BlockExtract {
+pub(super) fn extract_market(block: &SettlementBlock, market: MarketId) -> BlockExtract {
     let extract_batch = |batch: &ReceiptBatch| {
         let tree = batch.get_body().build_tree();
         let receipts = (batch.get_body().iter().zip(0..))

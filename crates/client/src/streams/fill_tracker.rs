@@ -4,6 +4,7 @@
 //! Each fill gets `Certified` and then one final status. Both kinds of event are in match order. An
 //! extract cannot prove that it is complete, so an omission is detected by a gap in the sequences,
 //! by a block that holds a certified fill's batch without its receipt, or by `expected_position`.
+//! None of these works for a generation's last fills, so whole blocks are read up to its closure.
 
 use std::collections::VecDeque;
 
@@ -132,6 +133,10 @@ pub struct FillTracker {
     pub expected_position: Option<(FillId, BlockHeight)>,
     /// The last block with a receipt. No omitted receipt is before it.
     pub anchor_height: Option<BlockHeight>,
+    /// No receipt is omitted below this height, by whole blocks or by the matchers' position.
+    pub unchecked_height: BlockHeight,
+    /// The first applied block of `book_generation`, unless that is the cursor's generation.
+    closure_height: Option<BlockHeight>,
     pub events: Vec<FillEvent>,
 }
 
@@ -150,12 +155,42 @@ impl FillTracker {
             has_missed_receipt: false,
             expected_position: None,
             anchor_height: None,
+            unchecked_height: FIRST_HEIGHT,
+            closure_height: None,
             events: Vec::new(),
         }
     }
 
     pub fn get_next_final_fill(&self) -> FillId {
         self.final_position.next_fill
+    }
+
+    /// Takes the next fill of matchers that have executed the settlement block `height`.
+    pub fn record_matcher_position(&mut self, next_fill: FillId, height: BlockHeight) {
+        let is_empty_generation = next_fill.fill_sequence <= 1
+            && next_fill.book_generation == self.book_generation
+            && self.find_unchecked_height().is_none();
+        if next_fill <= self.final_position.next_fill || is_empty_generation {
+            self.unchecked_height = self.unchecked_height.max(height);
+        }
+    }
+
+    /// Returns the first height that may hold an omitted receipt of a closed generation.
+    pub fn find_unchecked_height(&self) -> Option<BlockHeight> {
+        let height = self.unchecked_height.max(self.anchor_height.unwrap_or_default());
+        let has_later_fill = self.final_position.next_fill.book_generation >= self.book_generation;
+        (!has_later_fill && height <= self.closure_height?).then_some(height)
+    }
+
+    /// `block` has all of the market's receipts. Such blocks come at consecutive heights from
+    /// `find_unchecked_height`, and restart there after an error.
+    pub fn apply_whole_block(&mut self, block: &BlockExtract) -> Result<(), MissingReceipt> {
+        let result = self.apply_final_receipts(block);
+        self.unchecked_height = match result {
+            Ok(()) => self.unchecked_height.max(block.header.height.next()),
+            Err(MissingReceipt) => FIRST_HEIGHT,
+        };
+        result
     }
 
     /// Returns `false` if `batch` must be offered again after the next block.
@@ -195,11 +230,17 @@ impl FillTracker {
         result
     }
 
-    fn try_apply_block(&mut self, block: &BlockExtract) -> Result<(), MissingReceipt> {
+    fn apply_final_receipts(&mut self, block: &BlockExtract) -> Result<(), MissingReceipt> {
         let (height, digests) = (block.header.height, &block.header.payload_digests);
         for receipt in iter_final_receipts(block) {
             self.apply_final_receipt(&receipt, digests[receipt.batch_index], height)?;
         }
+        Ok(())
+    }
+
+    fn try_apply_block(&mut self, block: &BlockExtract) -> Result<(), MissingReceipt> {
+        let (height, digests) = (block.header.height, &block.header.payload_digests);
+        self.apply_final_receipts(block)?;
         let oldest_digest = self.unresolved.front().map(|(digest, _)| digest);
         if self.has_missed_receipt || oldest_digest.is_some_and(|digest| digests.contains(digest)) {
             return Err(MissingReceipt);
@@ -219,7 +260,7 @@ impl FillTracker {
                 self.anchor_height = Some(FIRST_HEIGHT);
                 return Err(MissingReceipt);
             }
-            self.book_generation = generation;
+            (self.book_generation, self.closure_height) = (generation, Some(height));
             self.void_unresolved_fills(height);
             self.certified_position = self.final_position;
         }

@@ -15,6 +15,7 @@ use tokio::{
 use super::{
     EventStream, FillEvent,
     blocks::{ChainReader, FIRST_HEIGHT},
+    fill_proof::extract_market,
     fill_tracker::{FillTracker, MissingReceipt},
     subscriber::Subscriber,
 };
@@ -159,33 +160,57 @@ impl FillFeed {
             let next_fill = self.tracker.lock().await.get_next_final_fill();
             sleep(interval).await;
             if self.tracker.lock().await.get_next_final_fill() == next_fill
-                && let Some(matched) = self.read_next_matched_fill().await
-                && matched.fill_sequence > 1
-                && matched > next_fill
+                && let Some((matched, settlement_height)) = self.read_next_matched_fill().await
             {
-                sleep(interval).await;
-                let height = self.client.get_next_height();
-                self.tracker.lock().await.expected_position = Some((matched, height));
+                self.tracker.lock().await.record_matcher_position(matched, settlement_height);
+                if matched.fill_sequence > 1 && matched > next_fill {
+                    sleep(interval).await;
+                    let height = self.client.get_next_height();
+                    self.tracker.lock().await.expected_position = Some((matched, height));
+                }
             }
         }
     }
 
-    /// Returns what f + 1 matchers report.
-    async fn read_next_matched_fill(&self) -> Option<FillId> {
+    /// The next generation's matchers do not know the last fill of a closed one, so this reads whole
+    /// blocks. It delays no other event, and ends early at the market's next fill.
+    async fn check_closed_generations(&self) {
+        let mut progress = self.progress.subscribe();
+        let find_height = async || self.tracker.lock().await.find_unchecked_height();
+        while progress.changed().await.is_ok() {
+            let Some(from_height) = find_height().await else { continue };
+            let mut blocks = self.client.stream_blocks(from_height);
+            while find_height().await.is_some() {
+                let block = tokio::select! {
+                    block = blocks.recv() => extract_market(&block, self.cursor.next_fill.market),
+                    _ = progress.changed() => continue,
+                };
+                if self.update_tracker(|tracker| tracker.apply_whole_block(&block)).await.is_err() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns what f + 1 matchers report, with a settlement height that an honest one has executed.
+    async fn read_next_matched_fill(&self) -> Option<(FillId, BlockHeight)> {
         let (directory, market) = (&self.client.directory, self.cursor.next_fill.market);
         let min_log_height = directory.log_height.get();
         let query = Query::GetOrderBook { market, max_level_count: 0, min_log_height };
         let parse = |response| {
-            let (book_generation, book) = match_response!(
-                response, Response::OrderBook { position, book } => (position.book_generation, book)
+            let (position, book) = match_response!(
+                response, Response::OrderBook { position, book } => (position, book)
             )?;
-            Ok(book.map(|it| FillId {
-                book_generation,
+            let next_fill = book.map(|it| FillId {
+                book_generation: position.book_generation,
                 market,
                 fill_sequence: it.next_fill_sequence,
-            }))
+            });
+            Ok((next_fill, position.settlement_height))
         };
-        directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await.ok()?[0]
+        let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a.0 == b.0);
+        let (next_fill, height) = answers.await.ok()?.into_iter().min()?;
+        Some((next_fill?, height))
     }
 
     async fn follow_certified_batches(&self) {
@@ -234,14 +259,17 @@ impl FillFeed {
 impl Client {
     /// Streams one market's fills in match order: each `Certified`, and then one final status.
     pub fn stream_fills(&self, cursor: FillCursor) -> EventStream<FillEvent> {
-        let (client, tracker) = (self.clone(), Mutex::new(FillTracker::new(cursor.next_fill)));
+        let mut tracker = FillTracker::new(cursor.next_fill);
+        tracker.unchecked_height = cursor.height_hint.unwrap_or(FIRST_HEIGHT);
+        let (client, tracker) = (self.clone(), Mutex::new(tracker));
         EventStream::spawn(EVENT_QUEUE_CAPACITY, |sender| async move {
             let feed =
                 FillFeed { client, cursor, tracker, sender, progress: watch::Sender::new(()) };
             tokio::join!(
                 feed.follow_blocks(),
                 feed.follow_certified_batches(),
-                feed.check_silent_market()
+                feed.check_silent_market(),
+                feed.check_closed_generations()
             );
         })
     }

@@ -226,3 +226,18 @@ async fn signs_by_the_logs_verified_time_if_both_chains_are_ahead() {
     let lifetime_us = trader.sign_actions(Vec::new()).request.expires_at.get_us_since(log_time);
     assert!((10 * SECOND_US..60 * SECOND_US).contains(&lifetime_us), "{lifetime_us}");
 }
+
+#[tokio::test]
+async fn polls_for_a_forced_closure_at_the_status_interval() {
+    let cluster = MockCluster::start().await;
+    let options = bexley_client::ClientOptions {
+        status_interval: std::time::Duration::from_millis(1),
+        ledger_refresh_interval: bexley_client::DAY,
+        ..Default::default()
+    };
+    let client = cluster.connect_with(options).await;
+    // At the default interval, this count takes twice the test's timeout.
+    cluster.wait_until(|state| state.status_read_count > 600).await;
+    crate::fill_stream::close_epoch_by_force(&cluster);
+    cluster.wait_until(|_| client.get_book_generation().0 == 1).await;
+}

@@ -5,6 +5,7 @@ use bexley_ledger::fixtures::{assemble_batch, create_fill};
 use bexley_types::{
     BatchHeader, BlockHeight, BookGeneration, Epoch, EpochStatus, FillId, GovernanceOperation,
     LedgerTime, MarketId, ReceiptBody, ReceiptOutcome, RejectionReason,
+    client_protocol::OrderBookView,
 };
 
 use crate::mock::*;
@@ -13,6 +14,16 @@ type FillStream = EventStream<FillEvent>;
 
 fn create_fill_id(generation: u32, fill_sequence: u64) -> FillId {
     FillId { book_generation: BookGeneration(generation), market: MarketId(0), fill_sequence }
+}
+
+fn create_book(next_fill_sequence: u64) -> OrderBookView {
+    OrderBookView {
+        market: MarketId(0),
+        bids: Vec::new(),
+        asks: Vec::new(),
+        next_fill_sequence,
+        reference_price_ticks: None,
+    }
 }
 
 fn open_stream(client: &Client, fill_sequence: u64, height_hint: Option<u64>) -> FillStream {
@@ -213,13 +224,7 @@ async fn recovers_the_omitted_receipt_of_a_silent_market() {
     let cluster = MockCluster::start().await;
     cluster.update(|state| {
         state.commit_receipt(create_receipt(0, 1..2));
-        state.book = Some(bexley_types::client_protocol::OrderBookView {
-            market: MarketId(0),
-            bids: Vec::new(),
-            asks: Vec::new(),
-            next_fill_sequence: 2,
-            reference_price_ticks: None,
-        });
+        state.book = Some(create_book(2));
         state.commit_empty_blocks(1);
     });
     cluster.set_fault(MATCHERS, Fault::OmitsReceiptsAt(1));
@@ -245,4 +250,36 @@ async fn finds_a_recent_fill_while_older_blocks_are_unavailable() {
     let client = cluster.connect().await;
     cluster.update(|state| state.unavailable_end = BlockHeight(11));
     expect_settled(&mut open_stream(&client, 3, None), 0, 3..5).await;
+}
+
+#[tokio::test]
+async fn delivers_a_closed_generations_last_fills_although_extracts_omit_them() {
+    for (omitted_height, height_hint) in [(1, None), (1, Some(1)), (2, None)] {
+        let cluster = MockCluster::start().await;
+        commit_fill_pairs(&cluster, 0..omitted_height, 1);
+        close_epoch_by_force(&cluster);
+        cluster.set_fault(ALL_NODES, Fault::OmitsReceiptsAt(omitted_height));
+        let mut stream = open_stream(&cluster.connect().await, 1, height_hint);
+        expect_settled(&mut stream, 0, 1..2 * omitted_height + 1).await;
+        cluster.update(|state| state.commit_receipt(create_receipt(omitted_height, 1..2)));
+        expect_settled(&mut stream, 1, 1..2).await;
+    }
+}
+
+#[tokio::test]
+async fn reads_no_whole_block_below_the_matchers_last_confirmation() {
+    let cluster = MockCluster::start().await;
+    commit_fill_pairs(&cluster, 0..1, 10);
+    cluster.update(|state| state.book = Some(create_book(3)));
+    let ledger_refresh_interval = std::time::Duration::from_millis(50);
+    let options = bexley_client::ClientOptions { ledger_refresh_interval, ..Default::default() };
+    let mut stream = open_stream(&cluster.connect_with(options).await, 1, Some(1));
+    expect_settled(&mut stream, 0, 1..3).await;
+    let read_count = cluster.read(|state| state.book_read_count) + 3 * MATCHERS.len();
+    cluster.wait_until(|state| state.book_read_count > read_count).await;
+    cluster.update(|state| state.unavailable_end = BlockHeight(2));
+    cluster.set_fault(ALL_NODES, Fault::OmitsReceiptsAt(11));
+    commit_fill_pairs(&cluster, 1..2, 1);
+    close_epoch_by_force(&cluster);
+    expect_settled(&mut stream, 0, 3..5).await;
 }

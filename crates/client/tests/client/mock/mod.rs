@@ -87,6 +87,15 @@ impl MockCluster {
         result
     }
 
+    pub async fn wait_until(&self, condition: impl Fn(&ClusterState) -> bool) {
+        let poll_state = async {
+            while !self.read(&condition) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        limit_time(poll_state).await;
+    }
+
     pub fn set_fault(&self, nodes: impl IntoIterator<Item = usize>, fault: Fault) {
         self.update(|state| nodes.into_iter().for_each(|node| state.faults[node] = fault));
     }

@@ -98,6 +98,8 @@ pub struct ClusterState {
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
+    pub book_read_count: usize,
+    pub status_read_count: usize,
     /// No node can read the blocks below this height, as during an outage of the history store.
     pub unavailable_end: BlockHeight,
     pub block_permit_count: usize,
@@ -148,6 +150,8 @@ impl ClusterState {
             refused_request_ids: BTreeSet::new(),
             block_source: None,
             unsubscribe_count: 0,
+            book_read_count: 0,
+            status_read_count: 0,
             unavailable_end: BlockHeight(0),
             block_permit_count: 0,
             order_read_count: 0,
@@ -223,6 +227,8 @@ impl ClusterState {
     }
 
     pub fn answer_query(&mut self, node: usize, query: Query) -> Option<Response> {
+        self.book_read_count += usize::from(matches!(query, Query::GetOrderBook { .. }));
+        self.status_read_count += usize::from(matches!(query, Query::GetStatus));
         let mut response = self.create_response(node, query)?;
         super::forgery::forge_response(self, self.faults[node], &mut response);
         Some(response)
