@@ -5,5 +5,5 @@
 - **Cause:** the refusal of one copy says nothing about the copies of other calls.
 - **Fix:** before any failure, the gateway asks its follower for the request's retained ack, with the new query `GetRequestAck`. It returns that ack, or `outcome_unknown` if the log cannot tell. `request_refused` needs a log that has passed `expires_at`.
 - **Failed attempt:** mapping every refusal to `outcome_unknown` hid a settlement backlog from clients, and missed the other codes.
-- **Cost and limits:** one read of the engine for each failed request, paced for each address. A refusal before the expiry is now `rate_limited` or `unavailable`. A follower can be 5 s behind before it is stale, and gives those two codes meanwhile; both advise sending the same bytes.
+- **Cost and limits:** one read of the engine for each failed request, paced for each address. A refusal before the expiry is now `rate_limited` or `unavailable`. A follower that lags needed [a second fix](lagging-gateway-refuses-executed-request.md).
 - **Tests:** `crates/gateway/tests/gateway/reposts.rs`.

@@ -9,7 +9,8 @@ use bexley_client::{
 use bexley_node::{NodeHandle, Staleness};
 use bexley_types::{
     BlockHeight, ChainId, Epoch, GenesisHeader, Member, RequestAck, SettlementBlock,
-    SignedAddressRecord, SignedRequest, Tier, Transaction, ValidatorHandover, ValidatorSet,
+    SignedAddressRecord, SignedRequest, Tier, Timestamp, Transaction, ValidatorHandover,
+    ValidatorSet,
     client_protocol::{CallError, NodeStatus, Query, Response},
     decode_value,
 };
@@ -38,6 +39,11 @@ pub trait Backend: Send + Sync {
     fn get_status(&self) -> NodeStatus;
 
     fn get_staleness(&self) -> Staleness;
+
+    /// The time that the follower's order log is compared with.
+    fn get_current_time(&self) -> Timestamp {
+        get_wall_time()
+    }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response>;
 

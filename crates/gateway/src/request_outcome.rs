@@ -3,16 +3,21 @@
 //! A failure describes one copy of the request. The same bytes may have executed through an earlier
 //! call or another gateway.
 
+use std::time::Duration;
+
 use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
 use bexley_client::{ClientError, SubmitError};
 use bexley_types::{
-    Request, RequestError, SignedRequest,
+    Request, RequestError, SignedRequest, Timestamp,
     client_protocol::{Query, Response},
 };
 use futures_util::{FutureExt, future::BoxFuture};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Backend, state::CATCH_UP_TIMEOUT};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(256);
 
 /// What the follower's order log shows about a request.
 enum LogEvidence {
@@ -21,11 +26,33 @@ enum LogEvidence {
     Absent,
     /// It expired without executing.
     Expired,
-    /// The log is stale or unreadable, or no longer retains the request's result.
+    /// The log is behind or unreadable, or no longer retains the request's result.
     Inconclusive,
 }
 
-async fn find_evidence(backend: &dyn Backend, request: Request) -> LogEvidence {
+/// Returns a log time that no block which is final now exceeds, once the follower has reached it or
+/// is stale. A follower that is not stale can still lack seconds of blocks.
+async fn wait_for_current_log(backend: &dyn Backend) -> Timestamp {
+    let get_log_time = || backend.get_status().log_position.map(|position| position.log_time);
+    let (log_time, now) = (get_log_time(), backend.get_current_time());
+    // If the log is ahead of this machine's clock, only a new block shows that it is followed.
+    let min_log_time = log_time.filter(|time| *time > now).map_or(now, |time| time.add_us(1));
+    let mut poll_interval = MIN_POLL_INTERVAL;
+    while get_log_time().is_some_and(|time| time < min_log_time)
+        && !backend.get_staleness().is_log_stale
+    {
+        sleep(poll_interval).await;
+        poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+    }
+    min_log_time
+}
+
+/// `Absent` needs a log that has reached `min_log_time`.
+async fn find_evidence(
+    backend: &dyn Backend,
+    request: Request,
+    min_log_time: Timestamp,
+) -> LogEvidence {
     let (expires_at, book_generation) = (request.expires_at, request.book_generation);
     let response = timeout(CATCH_UP_TIMEOUT, backend.query(Query::GetRequestAck(request))).await;
     let Ok(Response::RequestAck { position, ack }) = response else {
@@ -38,7 +65,7 @@ async fn find_evidence(backend: &dyn Backend, request: Request) -> LogEvidence {
         LogEvidence::Inconclusive
     } else if position.book_generation == book_generation && position.log_time > expires_at {
         LogEvidence::Expired
-    } else if backend.get_staleness().is_log_stale {
+    } else if position.log_time < min_log_time || backend.get_staleness().is_log_stale {
         LogEvidence::Inconclusive
     } else {
         LogEvidence::Absent
@@ -52,7 +79,11 @@ pub async fn resolve_failure(
     error: ApiError,
 ) -> ApiResult<RequestAck> {
     use ErrorCode::{OutcomeUnknown, RequestRefused, RequestRejected};
-    let (code, conclusion) = match find_evidence(backend, request).await {
+    let min_log_time = match error.code {
+        OutcomeUnknown => Timestamp(0),
+        _ => wait_for_current_log(backend).await,
+    };
+    let (code, conclusion) = match find_evidence(backend, request, min_log_time).await {
         LogEvidence::Executed(ack) => return Ok(ack),
         LogEvidence::Expired if error.code != RequestRejected => {
             (RequestRefused, "the request expired without executing")

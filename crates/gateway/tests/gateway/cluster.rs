@@ -37,6 +37,10 @@ pub struct ClusterState {
     pub submit_error: Option<SubmitError>,
     /// While it is false, the follower answers reads of the order log with `Syncing`.
     pub is_log_readable: bool,
+    /// Executed by the matchers. The follower executes its block once the test takes it from here.
+    pub delayed_request: Option<SignedRequest>,
+    /// Counts the gateway's calls of `get_current_time`.
+    pub clock_read_count: usize,
     pub staleness: Staleness,
     /// The follower has pruned the blocks below this height, and only the archives have them.
     pub first_local_height: BlockHeight,
@@ -63,6 +67,8 @@ impl MockCluster {
             remote_execution_height: None,
             submit_error: None,
             is_log_readable: true,
+            delayed_request: None,
+            clock_read_count: 0,
             staleness: Staleness::default(),
             first_local_height: BlockHeight(0),
             archive_end_height: BlockHeight(u64::MAX),
@@ -244,6 +250,13 @@ impl Backend for MockCluster {
 
     fn get_staleness(&self) -> Staleness {
         self.lock().staleness
+    }
+
+    fn get_current_time(&self) -> Timestamp {
+        let mut state = self.lock();
+        state.clock_read_count += 1;
+        let lag_us = if state.delayed_request.is_some() { BLOCK_INTERVAL_US } else { 0 };
+        state.log_header.timestamp.add_us(lag_us)
     }
 
     fn query(&self, query: Query) -> BoxFuture<'_, Response> {

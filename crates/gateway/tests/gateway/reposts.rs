@@ -1,12 +1,12 @@
 //! A request that has executed gets its first ack or `outcome_unknown`, whatever refuses a copy.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, thread};
 
 use bexley_client::{RefusalReason, SubmitError};
 use bexley_types::*;
 use serde_json::{Value, json};
 
-use crate::harness::*;
+use crate::{cluster::ClusterState, harness::*};
 
 fn create_request(gateway: &TestGateway) -> SignedRequest {
     let actions = vec![Action::Place(gateway.create_order(Side::Buy, 100, 1))];
@@ -88,4 +88,38 @@ fn the_rate_limit_refuses_no_executed_request() {
     let borsh = hex::encode(encode_value(&executed));
     socket.send_message(&json!({ "op": "submit", "id": 1, "borsh": borsh }));
     assert_eq!(socket.read_typed("ack")["data"], ack);
+}
+
+/// Posts a request whose block the follower lacks, and calls `end_lag` after the copy has failed.
+fn post_during_lag(error: SubmitError, end_lag: impl FnOnce(&mut ClusterState)) -> (u16, Value) {
+    let gateway = TestGateway::start();
+    let signed = create_request(&gateway);
+    let body = json!({ "borsh": hex::encode(encode_value(&signed)) }).to_string();
+    gateway.cluster.lock().submit_error = Some(error);
+    gateway.cluster.lock().delayed_request = Some(signed);
+    thread::scope(|scope| {
+        let call = scope.spawn(|| gateway.send_call("/v1/requests", Some(&body)));
+        wait_until("the copy has failed", || {
+            call.is_finished() || gateway.cluster.lock().clock_read_count > 0
+        });
+        end_lag(&mut gateway.cluster.lock());
+        call.join().unwrap()
+    })
+}
+
+#[test]
+fn a_gateway_that_lags_refuses_no_executed_request() {
+    for error in [
+        SubmitError::Refused(RefusalReason::NoMatcherAvailable),
+        SubmitError::Refused(RefusalReason::AccountQueueFull),
+        SubmitError::Rejected(RequestError::UnauthorizedKey { account: AccountId(BUYER) }),
+    ] {
+        let (status, answer) = post_during_lag(error.clone(), |cluster| {
+            let signed = cluster.delayed_request.take().unwrap();
+            cluster.execute_request(signed).unwrap();
+        });
+        assert_eq!(status, 200, "{answer}");
+        let (_, answer) = post_during_lag(error, |cluster| cluster.staleness.is_log_stale = true);
+        assert_eq!(answer["code"], "outcome_unknown");
+    }
 }
