@@ -108,3 +108,24 @@ fn a_markets_last_receipt_is_known_after_its_key_is_pruned() {
     assert_eq!(index.find_receipt_height(market, 4).unwrap(), None);
     assert_eq!([4, 5].map(|it| index.has_written_receipt(market, it).unwrap()), [true, false]);
 }
+
+#[test]
+fn blocks_that_an_earlier_release_wrote_after_a_rollback_are_indexed_again() {
+    let directory = TempDir::new().unwrap();
+    let open_index = || Index::open(directory.path(), 0).unwrap();
+    write_block(&open_index());
+    let index = open_index();
+    assert_eq!(index.get_unindexed_transaction_height(), BlockHeight(0));
+    // The earlier release advances the checkpoint, and leaves the keys that it does not know.
+    let height = BlockHeight(5);
+    let checkpoint = Checkpoint { height, ..Checkpoint::clone(&index.get_state().written) };
+    index.metadata.insert(CHECKPOINT_KEY, writes::encode_value(&checkpoint)).unwrap();
+    drop(index);
+    for _ in 0..2 {
+        let index = open_index();
+        assert_eq!(index.get_unindexed_transaction_height(), height);
+        write_block(&index);
+    }
+    open_index().backfill_transactions(&[], BlockHeight(0)).unwrap();
+    assert_eq!(open_index().get_unindexed_transaction_height(), BlockHeight(0));
+}

@@ -12,8 +12,10 @@ use super::{
     writes::encode_value,
 };
 
-/// A release that adds a kind of digest changes this key, so that earlier blocks are indexed again.
+/// A release that adds a kind of digest changes these keys, so that earlier blocks are indexed again.
 const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height_v2";
+/// The last block that is indexed, or that `UNINDEXED_HEIGHT_KEY` covers.
+pub(super) const LAST_HEIGHT_KEY: &str = "last_transaction_height_v2";
 
 /// Of the copies of one transaction, the least is the one to report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,13 +62,17 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
         .collect()
 }
 
-/// An index of an earlier release has no entry, and lacks digests of the blocks up to `written_height`.
+/// If an earlier release wrote the block `written_height`, before an upgrade or after a rollback,
+/// the index lacks digests of the blocks up to it.
 pub(super) fn load_unindexed_height(
     metadata: &Keyspace,
     written_height: BlockHeight,
 ) -> Result<BlockHeight, IndexError> {
-    let height = read_value(metadata, UNINDEXED_HEIGHT_KEY)?.unwrap_or(written_height);
+    let is_covered = read_value(metadata, LAST_HEIGHT_KEY)? >= Some(written_height);
+    let stored_height = read_value(metadata, UNINDEXED_HEIGHT_KEY)?;
+    let height = stored_height.filter(|_| is_covered).unwrap_or(written_height);
     metadata.insert(UNINDEXED_HEIGHT_KEY, encode_value(&height))?;
+    metadata.insert(LAST_HEIGHT_KEY, encode_value(&written_height))?;
     Ok(height)
 }
 

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::{
     BlockEntries, CHECKPOINT_KEY, Checkpoint, FillRecord, FillRun, Index, IndexError, RunOwner,
     Writer, create_candle_key, create_fill_key, create_last_receipt_key, create_receipt_key,
-    create_run_key,
+    create_run_key, transactions::LAST_HEIGHT_KEY,
 };
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -127,6 +127,7 @@ impl Index {
         }
         self.insert_closed_time(batch, block);
         self.insert_transactions(batch, transactions);
+        batch.insert(&self.metadata, LAST_HEIGHT_KEY, encode_value(&height));
         batch.insert(&self.blocks, height.0.to_be_bytes(), encode_value(block));
         Ok(())
     }
