@@ -3,7 +3,14 @@
 //! All calls go to one gateway, so that no answer is older than an earlier one. Only the tracker
 //! selects another, and it then starts its reads again.
 
-use std::{iter::successors, sync::Arc, time::Duration};
+use std::{
+    iter::successors,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{body::Bytes, http::Uri};
 use bexley_api::{Account, ErrorCode, MessageBody, ServerMessage, Status};
@@ -52,6 +59,8 @@ pub struct GatewayClient {
     urls: Vec<String>,
     /// Counts the selections. Modulo the number of `urls`, it is the index of the gateway in use.
     pub selection: watch::Sender<usize>,
+    /// Whether no usable gateway retained every fill at the last selection.
+    accepts_pruning: AtomicBool,
     tls_config: Arc<ClientConfig>,
     client: Mutex<HttpClient>,
     /// Rate-limited calls repeat in the order of their arrival, so that none starves.
@@ -76,6 +85,7 @@ impl GatewayClient {
         Ok(Self {
             urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             selection: watch::Sender::new(urls.len() - 1),
+            accepts_pruning: false.into(),
             client: create_http_client(&tls_config).into(),
             tls_config: Arc::new(tls_config),
             retry_permits: Semaphore::new(MAX_CONCURRENT_RETRY_COUNT),
@@ -86,9 +96,9 @@ impl GatewayClient {
         &self.urls[*self.selection.borrow() % self.urls.len()]
     }
 
-    /// Selects the next gateway that follows `chain_id`, retains every fill and has current data,
-    /// and returns its view of `account`. It tries the one in use last, and at the start the first
-    /// one first.
+    /// Selects the next gateway that follows `chain_id` and has current data, and returns its view
+    /// of `account`. It prefers one that retains every fill. It tries the one in use last, and at
+    /// the start the first one first.
     pub async fn select_gateway(
         &self,
         chain_id: &str,
@@ -96,17 +106,15 @@ impl GatewayClient {
     ) -> Result<Account, StartError> {
         self.discard_connections();
         let (first_selection, mut reasons) = (*self.selection.borrow() + 1, Vec::new());
-        let mut is_transient = false;
+        let (mut is_transient, mut candidate) = (false, None);
         for selection in (first_selection..).take(self.urls.len()) {
             let url = &self.urls[selection % self.urls.len()];
             match self.check_gateway(url, chain_id, account).await {
-                Ok(view) => {
-                    reasons
-                        .iter()
-                        .for_each(|reason| tracing::warn!("skipped the gateway {reason}"));
-                    self.selection.send_replace(selection);
-                    return Ok(view);
+                Ok((status, view)) if check_first_fill(&status).is_ok() => {
+                    candidate = Some((selection, view, false));
+                    break;
                 }
+                Ok((_, view)) => _ = candidate.get_or_insert((selection, view, true)),
                 Err(error) => {
                     use ErrorCode::{RateLimited, Syncing, Unavailable};
                     is_transient |=
@@ -114,6 +122,12 @@ impl GatewayClient {
                     reasons.push(format!("{url}: {error}"));
                 }
             }
+        }
+        if let Some((selection, view, has_pruned)) = candidate {
+            reasons.iter().for_each(|reason| tracing::warn!("skipped the gateway {reason}"));
+            self.accepts_pruning.store(has_pruned, Relaxed);
+            self.selection.send_replace(selection);
+            return Ok(view);
         }
         let reason = reasons.join("; ");
         Err(match is_transient {
@@ -124,17 +138,21 @@ impl GatewayClient {
 
     /// `is_ready` is false during a settlement halt, in which trading continues. So this makes the
     /// reads that the tracker needs instead.
-    async fn check_gateway(&self, url: &str, chain_id: &str, account: u32) -> ApiResult<Account> {
+    async fn check_gateway(
+        &self,
+        url: &str,
+        chain_id: &str,
+        account: u32,
+    ) -> ApiResult<(Status, Account)> {
         let status: Status = self.get_json_from(url, "/status").await?;
         if status.chain_id != chain_id {
             let reason = format!("its chain ID is {}; expected {chain_id}", status.chain_id);
             return Err(ApiError::for_gateway(reason));
         }
-        check_first_fill(&status)?;
         check_log_current(&status)?;
         let path = format!("/accounts/{account}");
         self.get_json_from::<IgnoredAny>(url, &format!("{path}/fills?limit=1")).await?;
-        self.get_json_from(url, &path).await
+        Ok((status, self.get_json_from(url, &path).await?))
     }
 
     /// A fault that silences one pooled connection, such as a NAT's restart, silences all of them.
@@ -190,10 +208,13 @@ impl GatewayClient {
         self.get_json("/status").await
     }
 
-    /// Fails unless the gateway still retains every fill, and its order log is current.
+    /// Fails if the gateway's order log is stale, or if it has begun to delete fills since its selection.
     pub async fn check_health(&self) -> ApiResult<Status> {
         let status = self.get_status().await?;
-        check_first_fill(&status).and(check_log_current(&status)).map(|()| status)
+        if !self.accepts_pruning.load(Relaxed) {
+            check_first_fill(&status)?;
+        }
+        check_log_current(&status).map(|()| status)
     }
 
     /// Fails if the gateway has deleted fills, because its pages would then omit them silently.
@@ -287,8 +308,13 @@ fn check_log_current(status: &Status) -> ApiResult<()> {
 }
 
 fn check_first_fill(status: &Status) -> ApiResult<()> {
+    check_fills_after(status, 0)
+}
+
+/// Fails unless the gateway retains the fills of every block above `last_height`.
+pub fn check_fills_after(status: &Status, last_height: u64) -> ApiResult<()> {
     match status.first_fill_height.0 {
-        ..=1 => Ok(()),
+        height if height.saturating_sub(1) <= last_height => Ok(()),
         height => Err(ApiError::for_gateway(format!(
             "it has deleted the fills below height {height}; use a gateway with fill_retention_hours = 0"
         ))),

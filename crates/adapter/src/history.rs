@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bexley_api::{Fill, FillId, FillPage, FillStatus};
+use bexley_api::{ErrorCode, Fill, FillId, FillPage, FillStatus};
 use bexley_types::{BookGeneration, MarketId};
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
 
 const FILL_SEQUENCE_BITS: u32 = 40;
 const MAX_GENERATION_COUNT: usize = 100;
+const START_CURSOR: &str = "&after=start";
 
 /// Unique and ascending in a market, across book generations.
 pub fn get_trade_id(fill: &Fill) -> u64 {
@@ -87,6 +88,10 @@ impl TradeQuery {
         listings: &'a [Arc<Listing>],
         record: Option<&OrderRecord>,
     ) -> ApiResult<Vec<(Fill, &'a Listing)>> {
+        // Such an order may have had fills before the first one that the adapter has read.
+        if record.is_some_and(|record| record.terms.is_none()) {
+            gateway.check_retention().await?;
+        }
         let mut fills = Vec::new();
         for listing in listings {
             let first_trade_id =
@@ -120,9 +125,16 @@ impl TradeQuery {
                 return Ok(fills);
             }
         }
+        let cursor = match cursor {
+            Some(cursor) => cursor,
+            None => self.find_first_cursor(gateway, self.is_forward()).await?,
+        };
+        let is_from_start = cursor == START_CURSOR;
         self.read_pages(gateway, cursor, &mut fills).await?;
-        // A gateway that has begun to delete fills omits them silently.
-        gateway.check_retention().await?;
+        // A gateway refuses a deleted fill as a cursor, but omits it silently from the oldest page.
+        if is_from_start || !self.is_forward() && fills.len() < self.limit {
+            gateway.check_retention().await?;
+        }
         fills.truncate(self.limit);
         fills.sort_by_key(get_trade_id);
         Ok(fills)
@@ -131,15 +143,11 @@ impl TradeQuery {
     async fn read_pages(
         &self,
         gateway: &GatewayClient,
-        cursor: Option<String>,
+        mut cursor: String,
         fills: &mut Vec<Fill>,
     ) -> ApiResult<()> {
         let search = MarketSearch { gateway, market: self.market };
         let is_forward = self.is_forward();
-        let mut cursor = match cursor {
-            Some(cursor) => cursor,
-            None => self.find_first_cursor(gateway, is_forward).await?,
-        };
         let mut last_height = None;
         loop {
             let path = format!("{}?limit={}{cursor}", self.format_path(), self.get_page_size());
@@ -207,7 +215,7 @@ impl TradeQuery {
     ) -> ApiResult<String> {
         let search = MarketSearch { gateway, market: self.market };
         let format_after =
-            |id: Option<FillId>| id.map_or("&after=start".into(), |id| format!("&after={id}"));
+            |id: Option<FillId>| id.map_or(START_CURSOR.into(), |id| format!("&after={id}"));
         if is_forward {
             return search.find_last_id(|fill| self.is_before(fill)).await.map(format_after);
         }
@@ -241,7 +249,8 @@ impl MarketSearch<'_> {
         Ok(self.gateway.get_json::<FillPage>(&path).await?.fills.pop())
     }
 
-    /// Returns the last final fill in the prefix of the market's fills that `is_in_prefix` defines.
+    /// Returns the last final fill in the prefix of the market's fills that `is_in_prefix` defines,
+    /// unless the gateway has deleted it.
     async fn find_last_id(
         &self,
         is_in_prefix: impl Fn(&Fill) -> bool,
@@ -256,13 +265,20 @@ impl MarketSearch<'_> {
             let create_id =
                 |fill_sequence| FillId(bexley_types::FillId { fill_sequence, ..newest.id.0 });
             let (mut inside, mut outside) = (0, newest.id.0.fill_sequence);
+            let mut last_id = None;
             while outside - inside > 1 {
                 let middle = inside.midpoint(outside);
-                let fill = self.get_fill(create_id(middle)).await?;
-                *(if is_in_prefix(&fill) { &mut inside } else { &mut outside }) = middle;
+                match self.get_fill(create_id(middle)).await {
+                    Ok(fill) if is_in_prefix(&fill) => (inside, last_id) = (middle, Some(fill.id)),
+                    Ok(_) => outside = middle,
+                    Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => {
+                        (inside, last_id) = (middle, None);
+                    }
+                    Err(error) => return Err(error),
+                }
             }
             if inside > 0 {
-                return Ok(Some(create_id(inside)));
+                return Ok(last_id);
             }
             cursor = format!("&before={}", create_id(1));
         }

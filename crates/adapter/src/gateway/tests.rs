@@ -180,6 +180,39 @@ async fn trades_are_refused_once_the_gateway_has_deleted_fills() {
     assert!(gateway.check_health().await.is_err());
 }
 
+/// Market 0 has the fills 1 to 9, and the gateway retains those from 5 on.
+async fn start_pruned_gateway() -> GatewayClient {
+    let parse_sequence = |id: &str| id.strip_prefix("0-0-").map(|it| it.parse::<u64>().unwrap());
+    let get_trades = async move |Query(query): Query<Value>| {
+        let limit: u64 = query["limit"].as_str().unwrap().parse().unwrap();
+        let after = query["after"].as_str().map_or(9u64.checked_sub(limit), parse_sequence);
+        let sequences = (5..=9).filter(|sequence| Some(*sequence) > after);
+        let fills = Vec::from_iter(sequences.map(|sequence| create_fill(0, sequence, 3)));
+        Json(json!({ "fills": fills, "certified": [] }))
+    };
+    let get_fill = async move |Path(id): Path<String>| match parse_sequence(&id).unwrap() {
+        ..5 => Err(bexley_api::ApiError::new(ErrorCode::FillPruned, "")),
+        sequence => Ok(Json(create_fill(0, sequence, 3))),
+    };
+    let router = create_routes("3", false)
+        .route("/v1/markets/0/trades", get(get_trades))
+        .route("/v1/fills/{id}", get(get_fill));
+    serve_routes(router).await
+}
+
+#[tokio::test]
+async fn a_pruned_gateway_answers_only_the_queries_that_need_no_deleted_fill() {
+    let gateway = start_pruned_gateway().await;
+    gateway.select_gateway("", 1).await.unwrap();
+    gateway.check_health().await.unwrap();
+    for (first_trade_id, limit, expected_count) in
+        [(None, 5, Some(5)), (None, 6, None), (Some(6), 9, Some(4)), (Some(4), 2, None)]
+    {
+        let query = TradeQuery { first_trade_id, limit, ..TradeQuery::default() };
+        assert_eq!(query.list_fills(&gateway).await.ok().map(|fills| fills.len()), expected_count);
+    }
+}
+
 #[tokio::test]
 async fn stream_accepts_a_large_frame() {
     let send_frame = async |upgrade: WebSocketUpgrade| {

@@ -5,18 +5,20 @@
 
 use std::time::Duration;
 
-use bexley_api::{Fill, FillId, FillPage, OrderLookup, Status};
+use bexley_api::{ErrorCode, Fill, FillId, FillPage, OrderLookup, Status};
 use bexley_types::SECOND_US;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BLOCK_END_INDEX, OwnFill, get_generation, store::FillOrigin};
+use super::{BLOCK_END_INDEX, BookState, OrderRecord, OwnFill, get_generation, store::FillOrigin};
 use crate::{
     error::{ApiError, ApiResult},
-    gateway::CALL_TIMEOUT,
+    gateway::{CALL_TIMEOUT, check_fills_after},
     parameters::MAX_LIMIT,
     state::AdapterState,
 };
 
+/// Every fill of the account up to this settlement height is counted, or is of no open order.
+const COUNTED_HEIGHT_KEY: &str = "counted_fill_height";
 /// The matchers may lack a final block for as long as they are cut off from the validators.
 const LOG_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent order stream fails before this.
@@ -76,19 +78,63 @@ pub async fn wait_for_fills(state: &AdapterState, min_height: u64) -> ApiResult<
     timeout(CALL_TIMEOUT, read).await.map_err(ApiError::for_gateway)?
 }
 
+fn get_counted_height(state: &AdapterState) -> ApiResult<u64> {
+    Ok(state.orders.find_metadata(COUNTED_HEIGHT_KEY)?.unwrap_or(0))
+}
+
+fn raise_counted_height(state: &AdapterState, height: u64) -> ApiResult<()> {
+    if height > get_counted_height(state)? {
+        state.orders.set_metadata(COUNTED_HEIGHT_KEY, &height);
+    }
+    Ok(())
+}
+
+/// Lets the reads skip the fills that the gateway had deleted at `status`, if no open order can
+/// have one. The stored orders must be of a snapshot that is later than `status`.
+pub(super) async fn skip_deleted_fills(state: &AdapterState, status: &Status) -> ApiResult<()> {
+    let mut reader = state.fill_reader.lock().await;
+    let has_all_fills = |record: &OrderRecord| {
+        record.book_state == BookState::Resting
+            && record.lookup_time_us.is_none()
+            && record.totals.final_lots == record.matched_lots
+    };
+    if check_fills_after(status, get_counted_height(state)?).is_err()
+        && state.orders.list_open_records()?.iter().all(has_all_fills)
+    {
+        // A lookup could add a closed order whose first fills are deleted.
+        reader.remaining_lookup_count = 0;
+        raise_counted_height(state, status.first_fill_height.0 - 1)?;
+    }
+    Ok(())
+}
+
+/// Fails if the gateway has deleted a fill that may not have been counted.
+async fn read_next_page(state: &AdapterState) -> ApiResult<FillPage> {
+    let path = format!("/accounts/{}/fills?limit={MAX_LIMIT}", state.account);
+    let cursor = state.orders.get_fill_cursor();
+    if let Some(cursor) = cursor {
+        match state.gateway.get_json(&format!("{path}&after={}", cursor.id)).await {
+            Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => {}
+            result => return result,
+        }
+    }
+    let selection = *state.gateway.selection.borrow();
+    let page: FillPage = state.gateway.get_json(&format!("{path}&after=start")).await?;
+    check_fills_after(&state.gateway.get_status().await?, get_counted_height(state)?)?;
+    let first_height = page.fills.first().and_then(|fill| fill.height);
+    let has_counted_fill = cursor.zip(first_height).is_some_and(|(it, first)| first.0 <= it.height);
+    if has_counted_fill || selection != *state.gateway.selection.borrow() {
+        return Err(ApiError::for_gateway("the answers are of different gateways"));
+    }
+    Ok(page)
+}
+
 /// Returns `false` if it stopped at a fill that cannot be counted yet, or if the last page is of
 /// a height below `min_height`. Behind a load balancer, it may be older than an earlier answer.
 pub(super) async fn read_new_fills(state: &AdapterState, min_height: u64) -> ApiResult<bool> {
     let mut reader = state.fill_reader.lock().await;
     loop {
-        let cursor =
-            state.orders.get_fill_cursor().map_or("start".into(), |cursor| cursor.id.to_string());
-        let path = format!("/accounts/{}/fills?after={cursor}&limit={MAX_LIMIT}", state.account);
-        let page: FillPage = state.gateway.get_json(&path).await?;
-        // The gateway refuses any other cursor that precedes a deleted fill.
-        if cursor == "start" {
-            state.gateway.check_retention().await?;
-        }
+        let page = read_next_page(state).await?;
         let get_height = |fill: &Fill| fill.height.unwrap_or_default().0;
         if let Some(height) = page.fills.last().map(get_height) {
             let deadline = Instant::now() + LOG_WAIT_TIMEOUT;
@@ -107,6 +153,7 @@ pub(super) async fn read_new_fills(state: &AdapterState, min_height: u64) -> Api
             }
         }
         if page.next_cursor.is_none() {
+            raise_counted_height(state, page.indexed_height.unwrap_or_default().0)?;
             return Ok(page.indexed_height.is_none_or(|height| height.0 >= min_height));
         }
     }

@@ -361,6 +361,16 @@ fn order_that_the_old_matchers_acked_ends_with_its_generation() {
 }
 
 #[test]
+fn absence_in_an_earlier_generation_proves_nothing() {
+    let fixture = Fixture::with_order();
+    let expected = fixture.update_record(|record| record.book_generation = BookGeneration(1));
+    assert_eq!(fixture.apply_lookup(None, 1, 2), expected);
+    let view = create_view(fixture.key.1, "resting", 0);
+    let record = fixture.apply_lookup(Some(view), get_second_generation_height(), 3);
+    assert_eq!((record.is_accepted, record.book_state), (true, BookState::Resting));
+}
+
+#[test]
 fn absence_proves_nothing_after_the_retention() {
     for (time_us, expected_events) in [(101, vec![]), (102, vec![(New, 0), (Expired, 0)])] {
         let mut fixture = Fixture::with_order();

@@ -11,10 +11,14 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{BLOCK_END_INDEX, BookState, OrderRecord, fills::read_new_fills, get_generation};
+use super::{
+    BLOCK_END_INDEX, BookState, OrderRecord,
+    fills::{read_new_fills, skip_deleted_fills},
+    get_generation,
+};
 use crate::{
     cancel_switch::observe_switch,
-    error::ApiResult,
+    error::{ApiError, ApiResult},
     gateway::GatewayStream,
     state::{AdapterState, SharedState},
 };
@@ -41,6 +45,7 @@ pub async fn follow_account(state: SharedState) {
 }
 
 async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
+    let status = state.gateway.get_status().await?;
     let mut stream = state.gateway.open_stream().await?;
     // The replay has each missed change with its time, if the gateway retains them. The second
     // subscription's snapshot then marks its end.
@@ -58,6 +63,7 @@ async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
         result = observe_switch(state) => result,
         result = async {
             snapshot_signal.notified().await;
+            skip_deleted_fills(state, &status).await?;
             reconcile_repeatedly(state, &fill_signal).await
         } => result,
     }
@@ -116,10 +122,15 @@ async fn reconcile_repeatedly(state: &AdapterState, fill_signal: &Notify) -> Api
 }
 
 /// The SDK adopts a new generation when it reads the ledger. Otherwise it would learn of one only
-/// from the ambiguous failure of the next order.
+/// from the ambiguous failure of the next order. Fails if the gateway follows a closed generation.
 async fn follow_book_generation(state: &AdapterState, status: &Status) -> ApiResult<()> {
-    if status.book_generation > state.client.get_book_generation().0 {
+    let generation = state.client.get_book_generation().0;
+    if status.book_generation > generation {
         state.refresh_catalog().await?;
+    } else if status.is_settlement_stale && status.book_generation < generation {
+        return Err(ApiError::for_gateway(format!(
+            "it has not reached book generation {generation}"
+        )));
     }
     Ok(())
 }
@@ -150,7 +161,8 @@ impl OrderRecord {
     /// `retention_us` is the chain's `result_retention_us`.
     pub(super) fn apply_lookup(&mut self, lookup: &OrderLookup, retention_us: u64) {
         let (log_height, time_us) = (lookup.sequence.0, lookup.time_us.0);
-        if log_height < self.log_height {
+        // The matchers of a closed generation may run on, and know no order of a later one.
+        if log_height < self.log_height || get_generation(log_height) < self.book_generation {
             return;
         }
         let was_off_book = self.is_off_book();
