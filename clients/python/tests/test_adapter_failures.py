@@ -280,6 +280,24 @@ def test_user_stream_is_closed_without_a_gateway(cluster, adapter):
             list(iter(lambda: socket.recv(TIMEOUT_S / 3), None))
     with connect(url) as socket:
         assert subscribe_events(socket) == 503
+        with pytest.raises(ConnectionClosed):
+            socket.recv(TIMEOUT_S / 3)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an account has one scheduled cancel")
+def test_switch_leaves_the_order_of_another_client(cluster, adapter):
+    adapter.extra_arguments = "--cancel-after-s 10"
+    adapter.restart()
+    adapter.owner.place_order(adapter.market, Side.BUY, price_ticks=9000, quantity_lots=1000)
+    order_id = int(adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)["id"])
+    adapter.kill()
+
+    def is_cancelled():
+        order = cluster.client.get_order(adapter.market, order_id).order
+        return order and order.status == "cancelled"
+
+    wait_until(is_cancelled)
+    assert cluster.client.get_book(adapter.market).bids == [[9000, 1000]]
 
 
 def test_failed_write_exits_with_status_74(adapter):

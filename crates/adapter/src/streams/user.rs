@@ -50,9 +50,14 @@ async fn serve_socket(
                 let result = match method.as_str() {
                     "ping" => Ok(json!({})),
                     "time" => Ok(json!({ "serverTime": unit.get_current_time() })),
-                    "userDataStream.subscribe.signature" => verify_call(state, parameters).and(state.check_synced()).map(|()| {
-                        events = stream_user_events(state.clone(), unit).boxed();
-                        json!({ "subscriptionId": 0 })
+                    "userDataStream.subscribe.signature" => verify_call(state, parameters).and_then(|()| {
+                        let result = state.check_synced();
+                        events = match result.clone() {
+                            Ok(()) => stream_user_events(state.clone(), unit).boxed(),
+                            // This closes the socket, on which ccxt would never subscribe again.
+                            Err(error) => stream::iter([Err(error)]).boxed(),
+                        };
+                        result.map(|()| json!({ "subscriptionId": 0 }))
                     }),
                     "userDataStream.unsubscribe" => {
                         events = stream::pending().boxed();

@@ -211,3 +211,18 @@ fn a_statement_opens_correctly_from_stored_balances() {
         assert_eq!(parse_totals(&gateway.get_json(&path)["opening"]), totals, "{height}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the statement took 2 calls")]
+fn a_statement_from_before_220000_fills_takes_one_call() {
+    let gateway = TestGateway::start_with(|_, settings| {
+        settings.max_weight_per_second = 1_000_000.try_into().unwrap();
+    });
+    for _ in 0..44 {
+        (0..20).for_each(|_| gateway.make_trades(250));
+        gateway.settle_fills();
+    }
+    let is_answered = |_: &u32| gateway.send_call("/v1/accounts/2/statement", None).0 == 200;
+    let call_count = (1..10).find(is_answered).expect("each call continues the previous one");
+    assert!(call_count == 1, "the statement took {call_count} calls");
+}
