@@ -104,14 +104,26 @@ impl Catalog {
     }
 
     /// Hides the `damaged_keys` of `name`, and lists its other blocks unless another object has them.
-    pub fn record_check(&mut self, name: ObjectName, damaged_keys: &RangeSet<u64>) {
-        let Content::Blocks(tier) = name.content else { return };
+    /// Returns the names to append to the file: none, or `name` and then those that keep precedence.
+    pub fn record_check(
+        &mut self,
+        name: ObjectName,
+        damaged_keys: &RangeSet<u64>,
+    ) -> Vec<ObjectName> {
+        let Content::Blocks(tier) = name.content else { return Vec::new() };
+        let mut names = Vec::new();
         damaged_keys.iter().for_each(|keys| self.mark_damaged(&name, keys));
         let TierCatalog { objects, heights } = &mut self.tiers[tier as usize];
         for keys in (&*heights | damaged_keys).gaps(&name.get_keys()) {
             objects.insert(keys.clone(), Arc::new(name));
             heights.insert(keys);
+            names = vec![name];
         }
+        if !names.is_empty() {
+            let others = objects.overlapping(name.get_keys()).map(|(_, other)| **other);
+            names.extend(others.filter(|other| *other != name));
+        }
+        names
     }
 }
 

@@ -311,7 +311,10 @@ impl Worker {
     /// Updates the catalog, and returns the object's length.
     async fn check_object(&self, name: ObjectName) -> Result<u64> {
         let check = self.shared.bucket.check_object(&name).await?;
-        self.shared.catalog.lock().record_check(name, &check.damaged_keys);
+        let names = self.shared.catalog.lock().record_check(name, &check.damaged_keys);
+        if !names.is_empty() {
+            append_names(&self.store.history.catalog_path, &names)?;
+        }
         Ok(check.byte_count)
     }
 

@@ -114,6 +114,12 @@ impl Fixture {
         wait_until("both segments have moved", || list_ranges(&*archive.store.local).is_empty());
     }
 
+    fn open_for_command(&self, data_directory: &str) -> History {
+        let settings = HistorySettings { directory: Some(self.get_path("a store")), s3: None };
+        History::open(&settings, &self.get_path(data_directory), (CHAIN_ID, NODE_KEY), None)
+            .unwrap()
+    }
+
     fn list_objects(&self) -> Vec<PathBuf> {
         let directory = self.get_path(&format!("a store/{CHAIN_ID}/{NODE_KEY}/settlement"));
         fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -276,8 +282,27 @@ fn a_command_ignores_an_empty_object() {
     let fixture = Fixture::new();
     drop(fixture.move_first_segment());
     fs::write(fixture.find_object(), []).unwrap();
-    let settings = HistorySettings { directory: Some(fixture.get_path("a store")), s3: None };
-    let history = History::open(&settings, fixture.0.path(), (CHAIN_ID, NODE_KEY), None).unwrap();
+    let history = fixture.open_for_command("no catalog");
     history.discover_blocks(TIER).unwrap();
     assert_eq!(history.list_block_ranges(TIER), []);
+}
+
+#[test]
+fn records_the_return_to_an_object_whose_replacement_is_lost() {
+    let fixture = Fixture::new();
+    let archive = fixture.move_first_segment();
+    let path = fixture.find_object();
+    let original = fs::read(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(original.len() as u64 - 1).unwrap();
+    archive.wait_for_ranges(&[(1, 9), (11, 13)]);
+    archive.store.insert_blocks(TIER, BlockHeight(9), &[9, 10].map(create_block));
+    wait_until("the repair has moved", || list_ranges(&*archive.store.local) == [(11, 13)]);
+    let replacement = fixture.list_objects().into_iter().find(|other| *other != path);
+    fs::remove_file(replacement.unwrap()).unwrap();
+    fs::write(&path, original).unwrap();
+    wait_until("a command reads the block", || {
+        let block = fixture.open_for_command("data").read_block(TIER, BlockHeight(9));
+        block.is_ok_and(|block| block == Some(create_block(9)))
+    });
 }
