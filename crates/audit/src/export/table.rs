@@ -2,6 +2,10 @@
 
 use std::{
     borrow::Cow,
+    env,
+    fs::File,
+    io::{self, Seek},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -12,6 +16,8 @@ use tempfile::NamedTempFile;
 
 pub struct TableWriter {
     path: PathBuf,
+    /// False for a pipe, a device or a dangling link, which receives a copy of the complete file.
+    is_replaceable: bool,
     writer: csv::Writer<NamedTempFile>,
     row_count: u64,
 }
@@ -19,11 +25,15 @@ pub struct TableWriter {
 impl TableWriter {
     /// `header` holds the column names, separated by commas.
     pub fn create(path: &Path, header: &str) -> Result<Self> {
-        let file = NamedTempFile::new_in(path.parent().unwrap_or(path))
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let is_replaceable = path.symlink_metadata().map_or(true, |metadata| metadata.is_file());
+        let directory =
+            path.parent().filter(|_| is_replaceable).map_or_else(env::temp_dir, Path::to_owned);
+        let file = NamedTempFile::new_in(directory)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(file);
         writer.write_record(header.split(','))?;
-        Ok(Self { path: path.to_owned(), writer, row_count: 0 })
+        Ok(Self { path, is_replaceable, writer, row_count: 0 })
     }
 
     pub fn write_row(&mut self, row: impl Serialize) -> Result<()> {
@@ -34,8 +44,15 @@ impl TableWriter {
     /// Returns the row count.
     pub fn finish(self) -> Result<u64> {
         let describe_failure = || format!("cannot write {}", self.path.display());
-        let file = self.writer.into_inner().with_context(describe_failure)?;
-        file.persist(&self.path).with_context(describe_failure)?;
+        let mut file = self.writer.into_inner().with_context(describe_failure)?;
+        if self.is_replaceable {
+            file.persist(&self.path).with_context(describe_failure)?;
+        } else {
+            file.rewind()?;
+            (File::options().write(true).create(true).truncate(true).mode(0o600).open(&self.path))
+                .and_then(|mut output| io::copy(&mut file, &mut output))
+                .with_context(describe_failure)?;
+        }
         Ok(self.row_count)
     }
 }
@@ -51,5 +68,36 @@ pub fn escape_formula(text: &str) -> Cow<'_, str> {
     match text.trim_start().starts_with(['=', '+', '-', '@', '\'']) {
         true => format!("'{text}").into(),
         false => text.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs, io,
+        os::{fd::AsRawFd, unix::fs::symlink},
+    };
+
+    use super::TableWriter;
+
+    #[test]
+    fn writes_through_a_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        symlink(&target, &link).unwrap();
+        for header in ["created", "replaced"] {
+            TableWriter::create(&link, header).unwrap().finish().unwrap();
+            drop(TableWriter::create(&link, "unfinished").unwrap());
+            assert_eq!(fs::read_to_string(&target).unwrap(), format!("{header}\n"));
+        }
+    }
+
+    #[test]
+    fn writes_to_a_pipe() {
+        let (reader, writer) = io::pipe().unwrap();
+        let path = format!("/proc/self/fd/{}", writer.as_raw_fd());
+        TableWriter::create(path.as_ref(), "header").unwrap().finish().unwrap();
+        drop(writer);
+        assert_eq!(io::read_to_string(reader).unwrap(), "header\n");
     }
 }
