@@ -2,21 +2,21 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Error, Result, ensure};
 use bexley_cluster::{
     ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
     manifest::CONFIG_FILE,
 };
 use bexley_ledger::{GenesisLedgerBuilder, Ledger};
-use bexley_node::{NodeConfig, NodeRole, read_genesis};
+use bexley_node::{NodeConfig, NodeRole, check_public_address, read_genesis};
 use bexley_terminal::{
     block_on,
     files::{add_version, create_directory, create_file, create_json_file, read_versioned_files},
     output::Output,
 };
 use bexley_types::{
-    ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MAX_ADDRESS_BYTES,
-    MarketId, client_protocol::AccountSelector, compute_genesis_registration_id,
+    ChainParameters, Ed25519PublicKey, Epoch, GovernanceKeys, LedgerTime, MarketId,
+    client_protocol::AccountSelector, compute_genesis_registration_id,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
@@ -281,9 +281,21 @@ fn describe_genesis_ledger(ledger: &Ledger) -> serde_json::Value {
 }
 
 fn parse_address(text: &str) -> Result<String> {
-    let (host, port) = text.rsplit_once(':').context("expected HOST:PORT")?;
-    let has_port = port.parse::<u16>().is_ok_and(|port| port > 0);
-    ensure!(!host.is_empty() && has_port, "expected HOST:PORT with a port from 1 to 65535");
-    ensure!(text.len() <= MAX_ADDRESS_BYTES, "the address exceeds {MAX_ADDRESS_BYTES} bytes");
+    check_public_address("the address", Some(text)).map_err(Error::msg)?;
     Ok(text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_address;
+
+    #[test]
+    fn refuses_an_address_that_nobody_can_dial() {
+        for address in ["host:1", "10.0.0.1:1", "[::1]:1"] {
+            assert_eq!(parse_address(address).unwrap(), address);
+        }
+        for address in ["host", "host:0", "http://host:1", " host:1", "host\r:1", "0.0.0.0:1"] {
+            assert!(parse_address(address).is_err(), "{address:?}");
+        }
+    }
 }

@@ -331,12 +331,14 @@ fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn check_public_address(name: &str, address: Option<&str>) -> Result<(), String> {
+pub fn check_public_address(name: &str, address: Option<&str>) -> Result<(), String> {
     let Some(address) = address else { return Ok(()) };
     let (host, port) = address.rsplit_once(':').unwrap_or_default();
     let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
     let is_valid = address.len() <= MAX_ADDRESS_BYTES
-        && !(host.is_empty() || host.contains(['/', ' ']) || is_wildcard)
+        && !(host.is_empty()
+            || host.contains(|it: char| it == '/' || it.is_whitespace() || it.is_control())
+            || is_wildcard)
         && port.parse::<NonZeroU16>().is_ok();
     is_valid.then_some(()).ok_or_else(|| {
         format!(
