@@ -9,6 +9,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt, chown},
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
 };
 
 use anyhow::{Context, Result};
@@ -19,7 +20,10 @@ use bexley_node::{
 };
 use bexley_storage::register_epoch_key;
 use bexley_types::{ChainId, Epoch, Member, NodeKey, Tier};
-use rustix::process::geteuid;
+use rustix::{
+    process::{Uid, geteuid},
+    thread::set_thread_uid,
+};
 use tempfile::TempPath;
 
 pub struct NodeKeys {
@@ -69,11 +73,12 @@ impl NodeKeys {
                     path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
                 let seed = create_seed_file(&unregistered_path)?;
                 let unregistered_path = TempPath::try_from_path(unregistered_path)?;
-                // Under `sudo`, the node's user could otherwise not read its key.
+                // Under `sudo`, the node's user could otherwise not read its key or write its vote log.
                 if geteuid().is_root() {
                     let owner = directory.metadata().with_context(describe_failure)?;
                     chown(&unregistered_path, Some(owner.uid()), None)
                         .with_context(describe_failure)?;
+                    self.register_key_as_user(epoch, Uid::from_raw(owner.uid()));
                 }
                 register_epoch_key(&self.data_directory, epoch)?;
                 unregistered_path.persist_noclobber(&path).with_context(describe_failure)?;
@@ -82,6 +87,17 @@ impl NodeKeys {
         };
         directory.sync_all().with_context(describe_failure)?;
         Ok(NativeCrypto.create_bls_signer(&seed))
+    }
+
+    /// Creates the files of a registration as `user`, which unlike `chown` gives away no file behind
+    /// a link. A failure is ignored, because the caller repeats the registration with its own rights.
+    fn register_key_as_user(&self, epoch: Epoch, user: Uid) {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                set_thread_uid(user)
+                    .map(|()| register_epoch_key(&self.data_directory, epoch).is_ok())
+            });
+        });
     }
 
     /// Generates the keys that are missing, and returns the node's public record for `epoch`.
@@ -132,6 +148,10 @@ mod tests {
         keys.ensure_epoch_key(Epoch(1)).unwrap();
         let key_metadata = keys.key_directory.get_epoch_key_path(Epoch(1)).metadata().unwrap();
         assert_eq!(key_metadata.uid(), directory.path().metadata().unwrap().uid());
+        for name in ["", "vote_log.lock", "vote_log", "vote_log/first_segment"] {
+            let metadata = keys.data_directory.join(name).metadata().unwrap();
+            assert_eq!(metadata.uid(), key_metadata.uid(), "{name}");
+        }
     }
 
     #[test]
