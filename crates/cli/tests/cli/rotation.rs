@@ -3,8 +3,12 @@
 use std::{
     io::{BufRead, BufReader},
     process::Stdio,
+    time::Duration,
 };
 
+use bexley_cluster::operator::wait_for_epoch;
+use bexley_terminal::block_on;
+use bexley_types::Epoch;
 use serde_json::json;
 
 use crate::support::{TestCluster, wait_until};
@@ -93,6 +97,17 @@ fn a_repeated_forced_rotation_keeps_the_books_of_the_interrupted_one() {
         test.call("admin rotate-matchers --force --drain-period-ms 0")["book_generation"],
         2
     );
+}
+
+#[test]
+fn a_repeated_forced_rotation_keeps_the_books_of_one_that_timed_out() {
+    let test = TestCluster::start("--standby-matchers 4");
+    let arguments = "admin rotate-matchers --force --drain-period-ms 10000";
+    test.assert_call_failure(&format!("{arguments} --timeout-s 0"), "epoch 1");
+    let nodes =
+        [4, 5, 6, 7].map(|index| test.cluster.find_node(&format!("matcher-{index}")).unwrap());
+    block_on(wait_for_epoch(&test.cluster, Epoch(1), &nodes, Duration::from_secs(120))).unwrap();
+    assert_eq!(test.call(arguments)["book_generation"], 1);
 }
 
 #[test]

@@ -35,6 +35,7 @@ use crate::{
 };
 
 const PENDING_ROTATION_FILE: &str = "pending-rotation.json";
+const TRADING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Parser)]
 pub struct RotationOptions {
@@ -72,6 +73,9 @@ struct PendingRotation {
     members: Vec<String>,
     force: bool,
     set: MatcherSet,
+    /// The last command's wait failed. A repetition then replaces the set, unless it trades.
+    #[serde(default)]
+    has_failed: bool,
 }
 
 impl PendingRotation {
@@ -93,13 +97,31 @@ pub async fn rotate_matchers(
     let ledger = client.get_ledger().await?;
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
-    let set = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
-        Some(pending) => pending.set,
-        None => schedule_rotation(cluster, &client, &ledger, options, &path).await?,
+    let pending = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
+        Some(pending) if !pending.has_failed || is_trading(cluster, &pending.set).await => pending,
+        _ => schedule_rotation(cluster, &client, &ledger, options, &path).await?,
     };
-    let report = wait_for_rotation(cluster, &client, &set, options).await;
-    fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    let report = wait_for_rotation(cluster, &client, &pending.set, options).await;
+    if report.is_ok() {
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    } else {
+        replace_json_file(&path, &PendingRotation { has_failed: true, ..pending })?;
+    }
     report
+}
+
+/// Returns them in the order of `set`.
+fn list_member_nodes<'a>(cluster: &'a Cluster, set: &MatcherSet) -> Vec<&'a NodeEntry> {
+    let mut nodes: Vec<_> = (cluster.list_nodes(NodeRole::Matcher))
+        .filter(|node| set.find_member(&node.node_key).is_some())
+        .collect();
+    nodes.sort_by_key(|node| set.find_member(&node.node_key));
+    nodes
+}
+
+async fn is_trading(cluster: &Cluster, set: &MatcherSet) -> bool {
+    let nodes = list_member_nodes(cluster, set);
+    wait_for_epoch(cluster, set.epoch, &nodes, TRADING_CHECK_TIMEOUT).await.is_ok()
 }
 
 async fn schedule_rotation(
@@ -108,7 +130,7 @@ async fn schedule_rotation(
     ledger: &LedgerView,
     options: &RotationOptions,
     pending_path: &Path,
-) -> Result<MatcherSet> {
+) -> Result<PendingRotation> {
     let current = ledger.epochs.last().context("the ledger reports no epoch")?;
     let nodes = match options.members.as_slice() {
         [] => select_members(cluster, &current.matcher_set),
@@ -129,10 +151,11 @@ async fn schedule_rotation(
         members: options.members.clone(),
         force: options.force,
         set: set.clone(),
+        has_failed: false,
     };
     replace_json_file(pending_path, &pending)?;
-    execute_governance(cluster, client, GovernanceOperation::ScheduleMatchers(set.clone())).await?;
-    Ok(set)
+    execute_governance(cluster, client, GovernanceOperation::ScheduleMatchers(set)).await?;
+    Ok(pending)
 }
 
 async fn wait_for_rotation(
@@ -141,10 +164,7 @@ async fn wait_for_rotation(
     set: &MatcherSet,
     options: &RotationOptions,
 ) -> Result<RotationReport> {
-    let mut nodes: Vec<_> = (cluster.list_nodes(NodeRole::Matcher))
-        .filter(|node| set.find_member(&node.node_key).is_some())
-        .collect();
-    nodes.sort_by_key(|node| set.find_member(&node.node_key));
+    let nodes = list_member_nodes(cluster, set);
     let timeout = Duration::from_secs(options.timeout_s);
     let book_generation = wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
     tokio::time::timeout(timeout, compare_matcher_set(client, set))
