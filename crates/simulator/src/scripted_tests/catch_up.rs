@@ -1,8 +1,10 @@
 //! A node that is behind recovers from whatever its peers still hold, also while its chain is halted.
 
-use bexley_types::{BlockHeight, SECOND_US, SnapshotId, Store, Tier};
+use bexley_types::{
+    AccountId, BlockHeight, SECOND_US, SnapshotId, Store, Tier, client_protocol::Query,
+};
 
-use super::{ARCHIVE, FIRST_SET, run_script, run_sized_script};
+use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
 use crate::{cluster::NodeId, simulation::Simulation};
 
 const TIER: Tier = Tier::Settlement;
@@ -154,6 +156,51 @@ fn a_download_that_outlasts_its_timeouts_and_several_checkpoints_ends() {
         simulation.deploy_node(6);
         simulation.wait_for_new_block(6, TIER);
         assert_eq!(simulation.coverage.get_count("replica.state_sync"), download_count + 1);
+    });
+}
+
+#[test]
+fn a_node_replays_blocks_soon_after_its_download_stalls() {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0, 1, 2]);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(3);
+        simulation.advance_time(100 * SECOND_US);
+        // The chain now needs the vote of node 3, which gets manifests and no chunk.
+        simulation.retire_node(2);
+        simulation.nodes[3].chunk_delay_us = Some(3_600 * SECOND_US);
+        simulation.deploy_node(3);
+        let started_at_us = simulation.get_now_us();
+        simulation.wait_for_new_block(3, TIER);
+        let elapsed_us = simulation.get_now_us() - started_at_us;
+        assert!(elapsed_us < 15 * SECOND_US, "the chain resumed after {elapsed_us} us");
+        simulation.deploy_node(2);
+    });
+}
+
+#[test]
+#[should_panic(expected = "no node proves a balance")]
+fn a_balance_proof_needs_no_node_that_stored_the_checkpoint() {
+    let has_proof = |simulation: &mut Simulation| {
+        let proof_count = simulation.coverage.get_count("client.balance_proof");
+        for _ in 0..100 {
+            simulation.send_query(Query::GetBalanceProof { account: AccountId(1) });
+            simulation.advance_time(STEP_US);
+        }
+        simulation.coverage.get_count("client.balance_proof") > proof_count
+    };
+    run_script(false, |simulation| {
+        simulation.archives.insert(TIER, vec![0]);
+        simulation.scenario.replica.settlement.snapshot_stride = 1 << 20;
+        simulation.advance_time(2 * SECOND_US);
+        simulation.store_every_snapshot();
+        simulation.restart_nodes(&[0]);
+        simulation.advance_time(20 * SECOND_US);
+        assert!(has_proof(simulation), "node 0 stores no checkpoint");
+        simulation.retire_node(0);
+        assert!(has_proof(simulation), "no node proves a balance");
+        simulation.deploy_node(0);
     });
 }
 

@@ -28,6 +28,8 @@ const MIN_REQUEST_TIMEOUT_US: u64 = 2 * SECOND_US;
 const MAX_REQUEST_TIMEOUT_US: u64 = 32 * SECOND_US;
 /// A peer that lacks the snapshot keeps its request slot this long, which paces the retries.
 const REFUSAL_DELAY_US: u64 = 50 * MILLISECOND_US;
+/// The replay pauses only while chunks arrive at a rate that completes the snapshot in this time.
+const MAX_REPLAY_PAUSE_US: u64 = 90 * SECOND_US;
 
 struct ChunkRequest {
     indexes: Range<u32>,
@@ -53,6 +55,9 @@ pub(in crate::chain) struct Download {
     productive_peers: BTreeSet<NodeKey>,
     progress_at: MonotonicTime,
     is_stalled: bool,
+    /// Each new chunk adds its share of `MAX_REPLAY_PAUSE_US`, up to `STALL_TIMEOUT_US` from its arrival.
+    replay_resumes_at: MonotonicTime,
+    is_replay_paused: bool,
     /// Every chunk is here, and jobs store and load them. The download is no longer abandoned.
     is_restoring: bool,
 }
@@ -72,6 +77,8 @@ impl Download {
             productive_peers: BTreeSet::new(),
             progress_at: now,
             is_stalled: false,
+            replay_resumes_at: now,
+            is_replay_paused: false,
             is_restoring: false,
         }
     }
@@ -93,8 +100,12 @@ impl Download {
         self.checkpoint
     }
 
+    pub fn is_replay_paused(&self) -> bool {
+        self.is_replay_paused || self.is_restoring
+    }
+
     /// Returns whether peers supply the snapshot.
-    pub fn is_active(&self) -> bool {
+    fn is_active(&self) -> bool {
         !self.manifest.is_empty() && !self.is_stalled
     }
 
@@ -130,6 +141,7 @@ impl Download {
         self.expire_requests(context);
         let timeout_us = STALL_TIMEOUT_US.max(2 * self.request_timeout_us);
         self.is_stalled = context.is_due(self.progress_at.add_us(timeout_us));
+        self.is_replay_paused = !context.is_due(self.replay_resumes_at);
         let mut peers = [state.sync_peers.clone(), state.list_history_sources()].concat();
         while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
             && let Some((indexes, message)) = self.create_request()
@@ -207,6 +219,9 @@ impl Download {
             if self.missing_indexes.contains(&index) {
                 self.missing_indexes.remove(index..index + 1);
                 self.spool.insert_chunk(index, chunk);
+                self.replay_resumes_at = (self.replay_resumes_at.max(now))
+                    .add_us(MAX_REPLAY_PAUSE_US / self.manifest.len() as u64)
+                    .min(now.add_us(STALL_TIMEOUT_US));
                 (self.progress_at, self.is_stalled) = (now, false);
             }
         }

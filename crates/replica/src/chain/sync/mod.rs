@@ -98,9 +98,9 @@ impl<A: Application> Synchronizer<A> {
         self.download.as_mut()
     }
 
-    /// Returns whether a snapshot is arriving. Until then, and if it stalls, the node replays blocks.
+    /// Returns whether a snapshot is arriving. Until then, and while it is slow, the node replays blocks.
     pub fn is_downloading(&self) -> bool {
-        self.download.as_ref().is_some_and(Download::is_active)
+        self.download.as_ref().is_some_and(Download::is_replay_paused)
     }
 
     /// Ends a download that the replay has overtaken.
