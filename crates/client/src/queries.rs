@@ -151,7 +151,8 @@ impl Client {
             let verify = |verifier: &Verifier| verifier.verify_balance_proof(&proof).and(Ok(proof));
             Ok(self.run_verifier(verify).await?)
         };
-        self.directory.call_with_failover(NodeGroup::Validators, attempt).await
+        // With a `snapshot_stride`, the validators that stored the checkpoint may all be down.
+        self.directory.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
     }
 
     /// Waits until a quorum of matchers has executed the settlement block `height`. Later requests

@@ -173,3 +173,17 @@ async fn block_stream_learns_the_set_of_a_new_epoch() {
     cluster.update(|state| state.commit_receipt(create_receipt(0, 1..2)));
     expect_blocks(&cluster, &mut stream, 3..=3).await;
 }
+
+#[tokio::test]
+async fn a_matcher_supplies_a_balance_proof_if_no_validator_does() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.update(|state| {
+        state.balance_proof = Some(crate::protocol_vectors::create_balance_proof(&mut state.chain));
+    });
+    cluster.set_fault(VALIDATORS, Fault::Down);
+    // The mock does not serve the header of the proof's block.
+    cluster.set_fault(MATCHERS, Fault::Stale);
+    let proof = client.get_balance_proof(AccountId(1)).await.unwrap();
+    assert_eq!(Some(proof), cluster.read(|state| state.balance_proof.clone()));
+}
