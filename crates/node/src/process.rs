@@ -2,10 +2,11 @@
 
 use std::{
     io::{self, ErrorKind, Write},
-    net::{SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr, TcpListener},
 };
 
 use bexley_storage::{STORAGE_FAILURE_EXIT_CODE, StorageError};
+use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -15,6 +16,20 @@ use crate::{NodeError, NodeHandle};
 const RESERVED_DESCRIPTOR_COUNT: u64 = 8_192;
 /// The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+
+/// Returns the addresses of the network interfaces that are up.
+pub(crate) fn list_interface_addresses() -> Vec<IpAddr> {
+    let interfaces = getifaddrs()
+        .inspect_err(|error| tracing::warn!(%error, "cannot list the network interfaces"));
+    (interfaces.into_iter().flatten())
+        .filter(|interface| interface.flags.contains(InterfaceFlags::IFF_UP))
+        .filter_map(|interface| {
+            let address = interface.address?;
+            let ipv4_host = address.as_sockaddr_in().map(|it| it.ip().into());
+            ipv4_host.or(address.as_sockaddr_in6().map(|it| it.ip().into()))
+        })
+        .collect()
+}
 
 /// Raises the soft limit to the hard limit, and returns the descriptor count left for clients.
 pub(crate) fn raise_descriptor_limit() -> usize {

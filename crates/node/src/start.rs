@@ -26,7 +26,10 @@ use crate::{
     key_source::FileKeySource,
     keys::{KeyDirectory, generate_seed, read_seed_file},
     metrics::{NodeMetrics, serve_metrics},
-    process::{bind_listener, exit_on_write_failure, raise_descriptor_limit, stop_on_signals},
+    process::{
+        bind_listener, exit_on_write_failure, list_interface_addresses, raise_descriptor_limit,
+        stop_on_signals,
+    },
     read_genesis,
     status::SharedStatus,
 };
@@ -111,6 +114,7 @@ fn create_setup(
     });
     let node_signer = crypto.create_ed25519_signer(node_seed);
     let mut config = config.to_replica_config();
+    config.interface_addresses = list_interface_addresses();
     config.apply_default_archives(&genesis, &node_signer.get_public_key());
     Ok(ReplicaSetup {
         config,

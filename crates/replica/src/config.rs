@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bexley_crypto::{BlsSigner, Ed25519Signer, SharedCrypto};
+use std::net::IpAddr;
+
 use bexley_types::{
     DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, Epoch, GenesisHeader,
     MILLISECOND_US, NodeKey, Store,
@@ -117,6 +119,8 @@ pub struct ReplicaConfig {
     pub followers: Vec<PeerAddress>,
     /// Of the peer port and the client port. With `None`, the node announces no address.
     pub own_addresses: Option<[OwnAddress; 2]>,
+    /// Those of this machine, on each of which a wildcard socket listens.
+    pub interface_addresses: Vec<IpAddr>,
     /// How far a proposal's timestamp may be from this node's clock.
     pub clock_tolerance_us: u64,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
@@ -134,6 +138,7 @@ impl ReplicaConfig {
             order_log: ChainConfig::for_order_log(),
             followers: Vec::new(),
             own_addresses: None,
+            interface_addresses: Vec::new(),
             clock_tolerance_us: 2_000 * MILLISECOND_US,
             publishes_book_events: false,
             min_local_snapshot_bytes: 64 << 20,

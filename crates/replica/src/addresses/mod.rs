@@ -130,8 +130,9 @@ impl AddressGossip {
     fn announce_addresses(&mut self, context: &mut Context<'_>, listing: &ArchiveNode) {
         let environment = &*context.environment;
         let Some([peer, client]) = &environment.config.own_addresses else { return };
-        let peer_address = peer.resolve_address(&listing.peer_address);
-        let client_address = client.resolve_address(&listing.client_address);
+        let interface_addresses = &environment.config.interface_addresses;
+        let peer_address = peer.resolve_address(&listing.peer_address, interface_addresses);
+        let client_address = client.resolve_address(&listing.client_address, interface_addresses);
         let previous = self.book.find_record(&listing.node_key).map(|signed| &signed.record);
         let known = previous.map_or((&listing.peer_address, &listing.client_address), |record| {
             (&record.peer_address, &record.client_address)
@@ -220,7 +221,7 @@ fn find_unlisted_archive<'a>(
     find_last_member(members, &node_key).or_else(|| {
         let mut archives = config.settlement.archives.iter().chain(&config.order_log.archives);
         let peer_address = archives.find(|archive| archive.node_key == node_key)?.address.clone();
-        let client_address = config.own_addresses.as_ref()?[1].resolve_address(&peer_address);
+        let client_address = config.own_addresses.as_ref()?[1].resolve_address(&peer_address, &[]);
         Some(ArchiveNode { node_key, peer_address, client_address })
     })
 }

@@ -92,7 +92,53 @@ fn takes_the_listed_host_for_a_socket_without_a_usable_one() {
         ("192.0.2.7:1", "192.0.2.1:1", "192.0.2.7:1"),
     ] {
         let address = OwnAddress::Listening(socket.parse().unwrap());
-        assert_eq!(address.resolve_address(listed), expected);
+        assert_eq!(address.resolve_address(listed, &[]), expected);
+    }
+}
+
+#[test]
+fn takes_the_nearest_interface_address_in_the_scope_of_the_listed_host() {
+    let interface_addresses = [
+        "127.0.0.1",
+        "169.254.0.1",
+        "100.64.0.1",
+        "172.17.0.1",
+        "10.8.0.1",
+        "10.0.0.9",
+        "fe80::1",
+        "2001:db8::9",
+    ]
+    .map(|host| host.parse().unwrap());
+    for (socket, listed, expected) in [
+        ("0.0.0.0:1", "10.0.0.1:1", "10.0.0.9:1"),
+        ("0.0.0.0:1", "10.8.0.1:1", "10.8.0.1:1"),
+        ("[::]:1", "[2001:db8::1]:1", "[2001:db8::9]:1"),
+        ("0.0.0.0:1", "[2001:db8::1]:1", "[2001:db8::1]:1"),
+        ("0.0.0.0:1", "192.0.2.1:1", "192.0.2.1:1"),
+        ("0.0.0.0:1", "192.168.0.1:1", "192.168.0.1:1"),
+        ("0.0.0.0:1", "127.0.0.2:1", "127.0.0.2:1"),
+        ("0.0.0.0:1", "alpha.example:1", "alpha.example:1"),
+        ("127.0.0.1:1", "10.0.0.1:1", "10.0.0.1:1"),
+    ] {
+        let address = OwnAddress::Listening(socket.parse().unwrap());
+        assert_eq!(address.resolve_address(listed, &interface_addresses), expected);
+    }
+}
+
+#[test]
+fn a_node_with_wildcard_sockets_announces_a_new_host() {
+    let (mut fixture, mut gossip) = (Fixture::new(), AddressGossip::new(Vec::new()));
+    let mut listing = ArchiveNode::from(fixture.genesis.header.validators[0].clone());
+    (listing.peer_address, listing.client_address) = ("10.0.0.1:1".into(), "10.0.0.1:2".into());
+    let context = &mut fixture.create_context();
+    let sockets = ["0.0.0.0:1", "0.0.0.0:2"].map(|socket| socket.parse().unwrap());
+    context.environment.config.own_addresses = Some(sockets.map(OwnAddress::Listening));
+    for (host, expected) in [("10.0.0.1", vec![]), ("10.0.0.9", vec!["10.0.0.9:1", "10.0.0.9:2"])] {
+        context.environment.config.interface_addresses = vec![host.parse().unwrap()];
+        gossip.announce_addresses(context, &listing);
+        let records = gossip.list_records().into_iter().map(|signed| signed.record);
+        let addresses = records.flat_map(|record| [record.peer_address, record.client_address]);
+        assert_eq!(Vec::from_iter(addresses), expected);
     }
 }
 
