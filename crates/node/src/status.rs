@@ -48,7 +48,11 @@ impl ChainProgress {
     fn is_stale(&self, block_time: Timestamp) -> bool {
         let produced_at = SystemTime::UNIX_EPOCH + Duration::from_micros(block_time.0);
         let block_age = produced_at.elapsed().unwrap_or_default();
-        block_age.max(self.advanced_at.elapsed()) > self.max_block_age
+        block_age > self.max_block_age || self.is_stalled()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.advanced_at.elapsed() > self.max_block_age
     }
 }
 
@@ -141,6 +145,12 @@ impl SharedStatus {
         let report = self.0.lock();
         let is_ready = report.status.is_ready && report.updated_at.elapsed() < MAX_STATUS_AGE;
         NodeStatus { is_ready, ..report.status.clone() }
+    }
+
+    /// Unlike `Staleness::is_log_stale`, it does not depend on the system clock.
+    pub fn is_log_stalled(&self) -> bool {
+        let report = self.0.lock();
+        report.status.log_position.is_some() && report.order_log.is_stalled()
     }
 
     pub fn get_staleness(&self) -> Staleness {

@@ -161,15 +161,31 @@ async fn answer_read(sender: &PacedSender, call_id: u64, mut query: Query) {
     }
     let is_proof = matches!(query, Query::GetBalanceProof { .. });
     let load = async {
-        let response = match reads_current_state(&query) && sender.context.is_cut_off() {
-            true => Response::Error(CallError::Syncing),
-            false => sender.context.query_replica(query).await,
+        let response = match check_freshness(&sender.context, &query) {
+            Err(error) => Response::Error(error),
+            Ok(()) => sender.context.query_replica(query).await,
         };
         let encoded = encode_value(&response);
         Some((encoded.len(), encoded.into()))
     };
     let fixed_cost = if is_proof { BALANCE_PROOF_COST } else { Duration::ZERO };
     sender.send_loaded_item(call_id, fixed_cost, load).await;
+}
+
+/// Accounts and the ledger stay readable on a halted chain, because cancels and withdrawals need
+/// them. So does a book without levels, whose `next_fill_sequence` remains a lower bound.
+fn check_freshness(context: &NodeContext, query: &Query) -> Result<(), CallError> {
+    let reads_orders =
+        matches!(query, Query::GetOrder { .. } | Query::GetOrderBook { max_level_count: 1.., .. });
+    if reads_current_state(query) && context.is_cut_off() {
+        Err(CallError::Syncing)
+    } else if reads_orders && context.status.is_log_stalled() {
+        let reason =
+            "the matcher has no recent order log block: it is cut off, or trading is halted";
+        Err(CallError::Unavailable { reason: reason.into() })
+    } else {
+        Ok(())
+    }
 }
 
 /// A proof or a header names its own block, and so stays true.

@@ -117,6 +117,8 @@ pub struct NodeFiles {
     pub directory: TempDir,
     pub config: NodeConfig,
     pub node_key: NodeKey,
+    /// What the scripted replica reports.
+    pub status: NodeStatus,
 }
 
 impl NodeFiles {
@@ -134,7 +136,7 @@ impl NodeFiles {
         fs::write(&config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
         let seed = KeyDirectory::new(&config.key_directory).create_node_seed().unwrap();
         let node_key = NativeCrypto::new_shared().create_ed25519_signer(&seed).get_public_key();
-        Self { directory, config, node_key }
+        Self { directory, config, node_key, status: create_ready_status() }
     }
 
     /// `load_state` stands for the replay.
@@ -148,7 +150,7 @@ impl NodeFiles {
         let replica = ScriptedReplica {
             inputs: input_sender,
             outputs: Arc::clone(&outputs),
-            status: create_ready_status(),
+            status: self.status.clone(),
         };
         let mut options = NodeOptions::new(|setup, _, _| {
             load_state(setup).map(|()| Box::new(replica) as Box<dyn Replica>)

@@ -5,5 +5,6 @@ mod config;
 mod driver;
 mod fixtures;
 mod harness;
+mod staleness;
 mod startup;
 mod subscriptions;
