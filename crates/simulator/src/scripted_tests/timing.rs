@@ -1,7 +1,9 @@
 //! A wrong clock or a slow period must cost no more time than it lasts.
 
 use bexley_replica::Role;
-use bexley_types::{SECOND_US, Tier, compute_fault_limit};
+use bexley_types::{
+    AccountId, Action, MarketId, SECOND_US, Side, Tier, client_protocol::Query, compute_fault_limit,
+};
 
 use super::{STEP_US, run_script, run_sized_script};
 use crate::{cluster::NodeId, faults::Condition, simulation::Simulation};
@@ -156,8 +158,6 @@ fn corrected_clocks_are_adopted() {
     });
 }
 
-/// Pauses `f + 1` members of both committees for 100 s, lets them vote again while messages take up
-/// to `delay_us`, and then pauses `f`, the leaders among them.
 #[test]
 fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
     run_script(false, |simulation| {
@@ -176,6 +176,40 @@ fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
     });
 }
 
+#[test]
+#[should_panic(expected = "waited for its resend")]
+fn the_leader_pulls_a_withheld_batch_that_has_no_successor() {
+    run_script(false, |simulation| {
+        simulation.clients.is_stopped = true;
+        simulation.nodes.iter_mut().for_each(|node| node.clock_skew_us = 0);
+        simulation.advance_time(2 * SECOND_US);
+        let get_next_sequence =
+            |it: &Simulation| it.checkers.ledger.get_replay_position().next_batch_sequence;
+        for sequence in 0..5 {
+            simulation.conditions.receipts_held_until_us = u64::MAX;
+            for (account, side) in [(AccountId(1), Side::Sell), (AccountId(2), Side::Buy)] {
+                let order = simulation.create_order(MarketId(0), side, 1_000);
+                let signed = simulation.sign_request(account, vec![Action::Place(order)]);
+                // One query in ten goes to any matcher, which may be the archive.
+                (0..4).for_each(|_| simulation.send_query(Query::SubmitRequest(signed.clone())));
+            }
+            while simulation.checkers.certificate_holders.get(&sequence).map_or(0, |it| it.len())
+                < 4
+            {
+                assert!(simulation.get_now_us() < 60 * SECOND_US, "no batch {sequence}");
+                simulation.advance_time(1);
+            }
+            simulation.conditions.receipts_held_until_us = 0;
+            simulation.wait_until(|it| get_next_sequence(it) > sequence);
+            simulation.advance_time(SECOND_US);
+            let resend_count = simulation.coverage.get_count("batch_resends_total");
+            assert_eq!(resend_count, 0, "batch {sequence} waited for its resend");
+        }
+    });
+}
+
+/// Pauses `f + 1` members of both committees for 100 s, lets them vote again while messages take up
+/// to `delay_us`, and then pauses `f`, the leaders among them.
 #[test]
 fn timeouts_forget_a_slow_period_that_has_ended() {
     for (validator_count, matcher_count, delay_us) in

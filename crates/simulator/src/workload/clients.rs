@@ -154,12 +154,7 @@ impl Simulation {
         }
     }
 
-    pub(super) fn create_order(
-        &mut self,
-        market: MarketId,
-        side: Side,
-        price_ticks: u64,
-    ) -> NewOrder {
+    pub fn create_order(&mut self, market: MarketId, side: Side, price_ticks: u64) -> NewOrder {
         self.clients.last_id += 1;
         NewOrder {
             client_order_id: ClientOrderId(self.clients.last_id),
