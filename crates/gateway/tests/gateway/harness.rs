@@ -28,6 +28,8 @@ pub const SELLER: u32 = 1;
 pub const BUYER: u32 = 2;
 /// Only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(120);
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+const MIN_FREE_BYTES: u64 = 2 << 30;
 
 pub struct TestGateway {
     gateway: Option<Gateway>,
@@ -35,6 +37,14 @@ pub struct TestGateway {
     settings: GatewaySettings,
     directory: TempDir,
     next_order_id: AtomicU64,
+}
+
+/// A new index takes over 100 syncs, which last minutes on a disk that other programs saturate.
+pub fn create_directory() -> TempDir {
+    let has_space = rustix::fs::statvfs(MEMORY_DIRECTORY)
+        .is_ok_and(|status| status.f_bavail * status.f_frsize >= MIN_FREE_BYTES);
+    let directory = has_space.then(|| TempDir::new_in(MEMORY_DIRECTORY).ok()).flatten();
+    directory.unwrap_or_else(|| TempDir::new().unwrap())
 }
 
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
@@ -64,7 +74,7 @@ impl TestGateway {
         let mut config = TestConfig::default();
         let mut settings = GatewaySettings::new((Ipv4Addr::LOCALHOST, 0).into());
         configure(&mut config, &mut settings);
-        let (cluster, directory) = (Arc::new(MockCluster::new(config)), TempDir::new().unwrap());
+        let (cluster, directory) = (Arc::new(MockCluster::new(config)), create_directory());
         let mut test =
             Self { gateway: None, cluster, settings, directory, next_order_id: 1.into() };
         test.restart_gateway(false);
@@ -86,7 +96,7 @@ impl TestGateway {
     pub fn replace_gateway(&mut self, deletes_index: bool) {
         self.gateway = None;
         if deletes_index {
-            self.directory = TempDir::new().unwrap();
+            self.directory = create_directory();
         }
         let events = self.cluster.lock().events.subscribe();
         let (backend, directory) = (self.cluster.clone(), self.directory.path());
@@ -186,9 +196,15 @@ impl TestGateway {
         });
     }
 
-    pub fn try_connect(&self) -> Option<TestSocket> {
+    pub fn open_connection(&self) -> TcpStream {
         let stream = TcpStream::connect(self.get_address()).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+        stream
+    }
+
+    pub fn try_connect(&self) -> Option<TestSocket> {
+        let stream = self.open_connection();
         let url = format!("ws://{}/v1/stream", self.get_address());
         tungstenite::client(url, stream).ok().map(|(socket, _)| TestSocket(socket))
     }
@@ -220,7 +236,10 @@ impl TestSocket {
 
     /// Does not check the schema, which would dominate a long stream.
     pub fn read_unchecked(&mut self) -> Value {
+        // The gateway's pings restart the socket's own timeout.
+        let start_time = Instant::now();
         loop {
+            assert!(start_time.elapsed() < TIMEOUT, "timeout waiting for a text message");
             if let Message::Text(text) = self.0.read().unwrap() {
                 return serde_json::from_str(&text).unwrap();
             }

@@ -6,7 +6,8 @@ use bexley_gateway::index::*;
 use bexley_ledger::fixtures::{TestChain, create_fill};
 use bexley_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tempfile::TempDir;
+
+use crate::harness::create_directory;
 
 const MARKET: MarketId = MarketId(0);
 const BLOCK_COUNT: u64 = 600;
@@ -82,7 +83,7 @@ fn compute_candle(start_s: u64, records: &[FillRecord]) -> CandleRecord {
 
 #[test]
 fn candles_and_the_day_equal_a_recomputation_after_a_resume_from_a_checkpoint() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     let index = Index::open(directory.path(), 0).unwrap();
     append_fills(&index, &fills[..200]);
     // The next block writes a checkpoint.
@@ -149,7 +150,7 @@ fn check_pages(index: &Index, fills: &[FillRecord], scope: FillScope) {
 
 #[test]
 fn reads_are_the_same_for_staged_and_written_blocks() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_mixed_fills());
+    let (directory, fills) = (create_directory(), generate_mixed_fills());
     let index = Index::open(directory.path(), 0).unwrap();
     fills.chunks(10).for_each(|block| stage_fills(&index, block));
     for written_count in 0..=6 {
@@ -177,7 +178,7 @@ fn reads_are_the_same_for_staged_and_written_blocks() {
 
 #[test]
 fn pruning_deletes_segments_and_a_damaged_record_is_an_error() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     let index = Index::open(directory.path(), 2).unwrap();
     append_fills(&index, &fills[..599]);
     // The next block writes a checkpoint, and deletes the pruned segments.
@@ -219,7 +220,7 @@ fn a_stored_candle_with_extreme_values_does_not_overflow() {
 
 #[test]
 fn refuses_a_checkpoint_that_has_blocks_but_no_segment() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let database = fjall::Database::builder(directory.path().join("keys")).open().unwrap();
     let metadata = database.keyspace("metadata", Default::default).unwrap();
     // Height 1, and every other field zero or empty.
@@ -231,7 +232,7 @@ fn refuses_a_checkpoint_that_has_blocks_but_no_segment() {
 
 #[test]
 fn a_damaged_journal_is_reported_at_every_start() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     append_fills(&Index::open(directory.path(), 0).unwrap(), &fills[..100]);
     // A start syncs the journal.
     drop(Index::open(directory.path(), 0).unwrap());
@@ -248,7 +249,7 @@ fn a_damaged_journal_is_reported_at_every_start() {
 
 #[test]
 fn an_interrupted_creation_is_repeated() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let partial_directory = directory.path().join("keys.tmp");
     fs::create_dir(&partial_directory).unwrap();
     fs::write(partial_directory.join("0.jnl"), []).unwrap();
@@ -258,7 +259,7 @@ fn an_interrupted_creation_is_repeated() {
 
 #[test]
 fn a_repeated_fill_id_keeps_its_first_outcome() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     let index = Index::open(directory.path(), 0).unwrap();
     append_fills(&index, &[fills[0], fills[1], FillRecord { id: fills[0].id, ..fills[2] }]);
     for record in &fills[..2] {
@@ -277,7 +278,7 @@ fn a_repeated_fill_id_keeps_its_first_outcome() {
 
 #[test]
 fn a_fill_with_a_future_time_does_not_stop_the_candles() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     let index = Index::open(directory.path(), 0).unwrap();
     stage_fills(&index, &[fills[0], FillRecord { log_time: Timestamp(u64::MAX), ..fills[1] }]);
     stage_fills(&index, &[fills[599]]);
@@ -288,7 +289,7 @@ fn a_fill_with_a_future_time_does_not_stop_the_candles() {
 
 #[test]
 fn closed_candles_stay_closed_after_a_restart() {
-    let (directory, fills) = (TempDir::new().unwrap(), generate_fills());
+    let (directory, fills) = (create_directory(), generate_fills());
     let index = Index::open(directory.path(), 0).unwrap();
     // The next block writes a checkpoint.
     thread::sleep(Duration::from_secs(1));

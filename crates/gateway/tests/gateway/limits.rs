@@ -2,7 +2,6 @@
 
 use std::{
     io::{Read, Write},
-    net::TcpStream,
     num::NonZeroU32,
 };
 
@@ -97,15 +96,17 @@ fn the_rate_limit_refuses_calls_and_then_admits_them_again() {
 #[test]
 fn pings_beyond_the_rate_limit_close_the_socket() {
     let gateway = TestGateway::start_with(|_, settings| {
-        settings.max_weight_per_second = NonZeroU32::new(100).unwrap()
+        // Each ping waits for its pong, so a loaded machine cannot exceed a high limit.
+        settings.max_weight_per_second = NonZeroU32::new(2).unwrap()
     });
     let mut socket = gateway.wait_for_socket().0;
-    let closure = std::iter::repeat_with(|| {
+    let mut answer = Message::Pong(Default::default());
+    wait_until("a ping gets no pong", || {
         socket.send(Message::Ping(Default::default())).unwrap();
-        socket.read().unwrap()
-    })
-    .find(|message| !message.is_pong());
-    assert_eq!(closure.unwrap().to_text().unwrap(), "rate_limited");
+        answer = socket.read().unwrap();
+        !answer.is_pong()
+    });
+    assert_eq!(answer.to_text().unwrap(), "rate_limited");
 }
 
 #[test]
@@ -143,7 +144,13 @@ fn a_client_that_stops_reading_is_dropped_and_another_gets_every_fill() {
     wait_until("the stalled client's permit is free", || {
         gateway.make_trades(100);
         gateway.settle_fills();
-        let messages: Vec<_> = (0..200).map(|_| reader.read_unchecked()).collect();
+        let read_fill = |index| {
+            let message = reader.read_unchecked();
+            let expected_status = if index < 100 { "certified" } else { "settled" };
+            assert_eq!(message["data"]["status"], expected_status, "{message}");
+            message
+        };
+        let messages: Vec<_> = (0..200).map(read_fill).collect();
         let expected_ids = list_fill_ids(fill_count + 1..=fill_count + 100);
         assert_eq!(list_fields(&messages[100..].into(), "cursor"), expected_ids);
         fill_count += 100;
@@ -182,7 +189,7 @@ fn unread_answers_are_bounded_and_their_connections_are_closed() {
     let gateway = start_with_10000_orders(1_000_000);
     let mut streams = Vec::new();
     wait_until("the address is at its byte limit", || {
-        let mut stream = TcpStream::connect(gateway.get_address()).unwrap();
+        let mut stream = gateway.open_connection();
         stream.write_all(b"GET /v1/accounts/1/orders HTTP/1.1\r\nHost: test\r\n\r\n").unwrap();
         let mut status_line = [0; 12];
         stream.read_exact(&mut status_line).unwrap();
@@ -249,7 +256,7 @@ fn a_chunked_order_has_the_weight_of_its_length() {
         let actions = vec![Action::CancelAll { market: None }];
         let signed = gateway.cluster.lock().create_request(BUYER, actions);
         let body = json!({ "borsh": hex::encode(encode_value(&signed)) }).to_string();
-        let mut stream = TcpStream::connect(gateway.get_address()).unwrap();
+        let mut stream = gateway.open_connection();
         let head = "POST /v1/requests HTTP/1.1\r\nconnection: close\r\n\
                     content-type: application/json\r\ntransfer-encoding: chunked";
         write!(stream, "{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len()).unwrap();
