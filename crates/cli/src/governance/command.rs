@@ -1,23 +1,29 @@
 //! The commands of `bexley governance`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::get_wall_time;
+use bexley_client::{Client, get_wall_time};
 use bexley_cluster::{keys::load_signer, operator::ProposalFile};
 use bexley_terminal::{
     files::{create_versioned_file, read_versioned_files},
     output::Output,
 };
-use bexley_types::{GovernanceProposal, SECOND_US};
+use bexley_types::{
+    GovernanceProposal, SECOND_US, Timestamp,
+    client_protocol::{LedgerView, MAX_BLOCK_AGE_US},
+};
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::{operation::OperationOptions, summary::summarize_proposal};
 use crate::{chain::ChainOptions, trader::format_transaction};
 
 const HOUR_US: u64 = 3_600 * SECOND_US;
 const DEFAULT_VALID_HOURS: u32 = 7 * 24;
+/// A chain without a new block for this long counts as halted.
+const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct GovernanceCommand {
@@ -76,10 +82,23 @@ enum GovernanceAction {
     },
 }
 
+/// Returns the time by which proposals expire. A halted chain's time jumps to the present when it
+/// resumes, so only then does the local clock count.
+async fn read_chain_time(client: &Client, ledger: &LedgerView) -> Timestamp {
+    if get_wall_time().get_us_since(ledger.timestamp) <= MAX_BLOCK_AGE_US {
+        return ledger.timestamp;
+    }
+    let mut blocks = client.stream_blocks(client.get_next_height());
+    match timeout(NEXT_BLOCK_TIMEOUT, blocks.recv()).await {
+        Ok(finalized) => finalized.block.get_header().timestamp,
+        Err(_) => get_wall_time(),
+    }
+}
+
 impl GovernanceCommand {
     pub async fn run_command(self, output: Output) -> Result<()> {
         let genesis = self.chain.read_genesis()?;
-        let mut assets = Vec::new();
+        let (mut assets, mut now) = (Vec::new(), get_wall_time());
         let file = match self.action {
             GovernanceAction::Propose {
                 operation,
@@ -93,13 +112,15 @@ impl GovernanceCommand {
                 let (nonce, ledger) = match nonce {
                     Some(nonce) => (nonce, None),
                     None => {
-                        let ledger = self.chain.connect_client().await?.get_ledger().await?;
+                        let client = self.chain.connect_client().await?;
+                        let ledger = client.get_ledger().await?;
+                        now = read_chain_time(&client, &ledger).await;
                         (ledger.next_governance_nonce, Some(ledger))
                     }
                 };
                 let mut proposal = GovernanceProposal::new(nonce, operation);
                 let hours = valid_hours.unwrap_or(DEFAULT_VALID_HOURS);
-                proposal.expires_at = Some(get_wall_time().add_us(u64::from(hours) * HOUR_US));
+                proposal.expires_at = Some(now.add_us(u64::from(hours) * HOUR_US));
                 let lacks_expiry = (ledger.as_ref())
                     .is_some_and(|it| it.rules_version < proposal.get_required_rules_version());
                 if no_expiry || (lacks_expiry && valid_hours.is_none()) {
@@ -149,7 +170,7 @@ impl GovernanceCommand {
                 return output.print_result(&result, format_transaction(&result));
             }
         };
-        let summary = summarize_proposal(&file.proposal, &assets, get_wall_time());
+        let summary = summarize_proposal(&file.proposal, &assets, now);
         let report = json!({
             "chain_id": file.chain_id,
             "digest": file.compute_digest(),
