@@ -108,6 +108,19 @@ impl Client {
         .await
     }
 
+    /// Like [`Self::get_ledger`], with the `next_governance_nonce` and `rules_version` of f + 1 validators.
+    pub async fn get_governance_ledger(&self) -> Result<LedgerView, ClientError> {
+        let view = self.get_ledger().await?;
+        let query = Query::GetLedger { min_height: self.directory.settlement_height.get() };
+        let parse = |response| {
+            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
+            Ok((ledger.height, (ledger.next_governance_nonce, ledger.rules_version)))
+        };
+        let (next_governance_nonce, rules_version) =
+            self.read_from_validators(query, parse).await?;
+        Ok(LedgerView { next_governance_nonce, rules_version, ..(*view).clone() })
+    }
+
     /// A node that understates the version would obtain transactions without an expiry, so `false`
     /// needs f + 1 validators.
     pub(crate) async fn has_rules_version(

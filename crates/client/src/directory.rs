@@ -43,6 +43,8 @@ pub(crate) struct Directory {
     pub chain_id: ChainId,
     pub options: ClientOptions,
     pub settlement_height: SeenHeight,
+    /// The height of the newest header that proved a `ledger`, whose own height a node can understate.
+    pub ledger_header_height: SeenHeight,
     pub log_height: SeenHeight,
     pub acked_heights: AckedHeights,
     pub log_clock: LogClock,
@@ -72,6 +74,7 @@ impl Directory {
             genesis,
             options,
             settlement_height: SeenHeight::default(),
+            ledger_header_height: SeenHeight::default(),
             log_height: SeenHeight::default(),
             acked_heights: AckedHeights::default(),
             log_clock: LogClock::default(),

@@ -119,6 +119,7 @@ impl Directory {
         // Lock deadlines are computed from these two, so they are the header's.
         let view = Arc::new(LedgerView { timestamp: header.timestamp, ledger_clock, ..view });
         self.ledger_timestamp.fetch_max(header.timestamp.0, Relaxed);
+        self.ledger_header_height.raise_to(header.height);
         self.adopt_ledger(&view);
         Ok(view)
     }

@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bexley_types::{
-    AccountId, Action, BookGeneration, ClientOrderId, MAX_REQUEST_LIFETIME_US, Request, Tier,
-    Timestamp,
+    AccountId, Action, BlockHeight, BookGeneration, ClientOrderId, MAX_REQUEST_LIFETIME_US,
+    Request, Tier, Timestamp,
     client_protocol::{LogPosition, OrderView, Query, Response},
 };
 use parking_lot::Mutex;
@@ -117,7 +117,7 @@ impl Client {
         request: Option<RequestValidity>,
         call_duration: Duration,
     ) -> Result<(), ClientError> {
-        let retention_us = self.directory.get_cached_ledger().parameters.result_retention_us;
+        let retention_us = self.get_genesis().parameters.result_retention_us;
         let is_prompt = call_duration <= Duration::from_micros(retention_us / 3);
         let (is_retained, is_same_generation) = match request {
             Some(request) => (
@@ -150,10 +150,17 @@ impl Client {
         if let Some((_, timestamp)) = cache.lock().filter(|cached| cached.0 == generation) {
             return Ok(timestamp);
         }
-        let height = self.get_ledger().await?.find_generation_start(generation);
         let description = format!("the first block of book_generation {generation}");
-        let mut blocks =
-            self.stream_blocks(height.ok_or_else(|| ClientError::NotFound(description.clone()))?);
+        // No header covers this height. A lookup must work without validators, so it asks the matchers.
+        let parse = |response| {
+            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
+            ledger
+                .find_generation_start(generation)
+                .ok_or_else(|| ClientError::NotFound(description.clone()))
+        };
+        let query = Query::GetLedger { min_height: BlockHeight(0) };
+        let heights = self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
+        let mut blocks = self.stream_blocks(heights.await?[0]);
         let block = self.run_with_timeout(description, blocks.recv()).await?;
         let timestamp = block.block.get_header().timestamp;
         *cache.lock() = Some((generation, timestamp));

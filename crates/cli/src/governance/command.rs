@@ -113,7 +113,7 @@ impl GovernanceCommand {
                     Some(nonce) => (nonce, None),
                     None => {
                         let client = self.chain.connect_client().await?;
-                        let ledger = client.get_ledger().await?;
+                        let ledger = client.get_governance_ledger().await?;
                         now = read_chain_time(&client, &ledger).await;
                         (ledger.next_governance_nonce, Some(ledger))
                     }
@@ -157,13 +157,14 @@ impl GovernanceCommand {
                 let file = ProposalFile::read(&proposal, &genesis)?;
                 let approvals = file.verify_approvals(&read_versioned_files(&approvals)?)?;
                 let client = self.chain.connect_client().await?;
-                let ledger = client.get_ledger().await?;
+                let ledger = client.get_governance_ledger().await?;
                 file.check_against_ledger(&ledger)?;
                 let transaction = file.create_transaction(&ledger, approvals)?;
                 let result = client.submit_transaction(transaction).await?;
                 // A later proposal may have undone it, so a repetition is no success.
                 ensure!(
-                    result.height > ledger.height,
+                    result.height > ledger.height
+                        && file.proposal.nonce >= ledger.next_governance_nonce,
                     "the nonce was already used: this proposal executed at height {}",
                     result.height
                 );

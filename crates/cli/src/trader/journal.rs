@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::get_wall_time;
 use bexley_terminal::files::create_directory;
-use bexley_types::{BlockHeight, ChainId, Digest, SECOND_US, Timestamp};
+use bexley_types::{AccountId, BlockHeight, ChainId, Digest, SECOND_US, Timestamp};
 use clap::{Args, builder::NonEmptyStringValueParser};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -81,6 +81,8 @@ pub struct Journal {
     pub has_fixed_sequence: bool,
     /// The `--duration-s` of a lock, which its transaction does not record.
     pub lock_duration_s: u32,
+    /// The `--account` of a deposit, whose transaction names only the owner key of that time.
+    pub deposit_account: Option<AccountId>,
 }
 
 /// A second identity of a command whose `payer` or `command` holds a replaceable public key. It
@@ -149,6 +151,7 @@ impl RepeatOptions {
             has_key,
             has_fixed_sequence: false,
             lock_duration_s: 0,
+            deposit_account: None,
         })
     }
 }

@@ -6,8 +6,8 @@ use bexley_client::{
 };
 use bexley_terminal::output::Output;
 use bexley_types::{
-    BlockHeight, Digest, OwnerOperation, SECOND_US, Transaction, TransactionEffect,
-    TransactionError,
+    AccountId, BlockHeight, Digest, IssuerCommand, IssuerOperation, OwnerOperation, SECOND_US,
+    Transaction, TransactionEffect, TransactionError,
 };
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
@@ -124,6 +124,21 @@ impl TransactionCommand {
     }
 }
 
+/// Returns whether `record` credited `account`, and differs from `deposit` only in its keys.
+fn has_credited_deposit(
+    record: &TransactionRecord,
+    deposit: &Transaction,
+    account: AccountId,
+) -> bool {
+    let get_terms = |transaction: &Transaction| {
+        let IssuerCommand { operation, reference, .. } = transaction.to_issuer_command()?;
+        let IssuerOperation::Deposit { amount, .. } = operation else { return None };
+        Some((amount, reference))
+    };
+    record.outcome == Ok(TransactionEffect::Deposited { account })
+        && get_terms(&record.transaction) == get_terms(deposit)
+}
+
 /// Fails if `record` is a successful lock, and the account's deadline is less than `duration_s`
 /// after it. Raising the deadline here would use a nonce that the caller may have assigned.
 async fn check_lock_duration(
@@ -203,11 +218,13 @@ pub async fn submit_once(
             }
         };
         let lock_digest = transaction.compute_lock_digest().filter(|_| journal.has_fixed_sequence);
-        // The block may hold a replaced attempt, or a command with another expiry or lock deadline.
+        let deposit_account = journal.deposit_account.filter(|_| journal.has_fixed_sequence);
+        // The block may hold a replaced attempt, or one with another expiry, deadline or owner key.
         if let Ok(FinalTransaction { height, .. })
         | Err(ClientError::TransactionFailed { height: Some(height), .. }) = outcome
             && (!replaced.is_empty()
                 || lock_digest.is_some()
+                || (outcome.is_err() && deposit_account.is_some())
                 || (outcome.is_ok() && lookup_digest != digest))
         {
             let record = (client.find_sequence_consumer(&transaction, height).await)
@@ -223,7 +240,13 @@ pub async fn submit_once(
                 journal.write_stage(TransactionStage::Unsigned)?;
                 return Err(error);
             }
-            if outcome.is_ok() || is_same_lock || replaced.contains(&record.transaction) {
+            let is_same_deposit =
+                deposit_account.is_some_and(|it| has_credited_deposit(&record, &transaction, it));
+            if outcome.is_ok()
+                || is_same_lock
+                || is_same_deposit
+                || replaced.contains(&record.transaction)
+            {
                 digest = record.transaction.compute_digest();
                 is_own = journal.claim_digest(digest, claim_token)?;
                 outcome =

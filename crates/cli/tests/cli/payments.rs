@@ -311,3 +311,18 @@ fn distinguishes_deposits_of_one_sequence_by_their_reference() {
     test.assert_call_failure(&format!("{deposit} --reference other"), "already used");
     wait_for_balance(&test, 1005, 0);
 }
+
+#[test]
+fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_change() {
+    let test = start_with_account();
+    let account = get_account(&test)["account"].clone();
+    let deposit = format!("account deposit --account {account} --asset 0 --deposit-sequence 1");
+    let first = test.call(&format!("{deposit} --amount 5 --reference a"));
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    fs::remove_dir_all(test.get_path(".local")).unwrap();
+    for terms in ["--amount 6 --reference a", "--amount 5 --reference b"] {
+        test.assert_call_failure(&format!("{deposit} {terms}"), "already used");
+    }
+    assert_eq!(test.call(&format!("{deposit} --amount 5 --reference a")), first);
+}

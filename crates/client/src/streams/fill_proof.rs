@@ -4,9 +4,12 @@ use std::future::pending;
 
 use bexley_types::{
     BatchExtract, BlockExtract, BlockHeight, FillId, FillProof, MarketId, PROOF_FORMAT_VERSION,
-    ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock,
+    ProvenReceipt, Receipt, ReceiptBatch, SettlementBlock, compute_fault_limit,
 };
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::{FillCursor, blocks::FIRST_HEIGHT, fill_tracker::FillTracker, fills::MarketReader};
 use crate::{Client, ClientError, verification::iter_final_receipts};
@@ -95,6 +98,10 @@ impl Client {
         let fill_id = cursor.next_fill;
         let mut reader = MarketReader::open(self, cursor, Some(progress)).await;
         let mut tracker = FillTracker::new(fill_id);
+        let (end, interval) = (self.get_next_height(), self.directory.options.attempt_timeout);
+        let mut check_at = Instant::now() + interval;
+        // Every second node is a matcher, so this many include an honest one.
+        let mut reread_count = 2 * compute_fault_limit(self.get_matcher_set().members.len()) + 1;
         loop {
             let block = reader.read_block().await;
             if let Some(proof) = self.create_fill_proof(fill_id, &block) {
@@ -107,6 +114,14 @@ impl Client {
             } else if has_closed_generation(&block, fill_id) {
                 let from_height = tracker.anchor_height.unwrap_or(FIRST_HEIGHT);
                 return Err(Absence::Claimed { from_height });
+            } else if block.header.height >= end && reread_count > 0 && Instant::now() >= check_at {
+                // No gap exposes the omission of a market's newest receipt.
+                let matched = timeout(interval, self.read_next_matched_fill(fill_id.market)).await;
+                if matches!(matched, Ok(Some((next_fill, _))) if next_fill > fill_id) {
+                    reread_count -= 1;
+                    reader.rewind(fill_id, tracker.anchor_height).await;
+                }
+                check_at = Instant::now() + interval;
             }
         }
     }

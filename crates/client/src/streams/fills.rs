@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bexley_types::{
-    BlockExtract, BlockHeight, CertifiedExtract, FillId, Tier,
+    BlockExtract, BlockHeight, CertifiedExtract, FillId, MarketId, Tier,
     client_protocol::{Query, Response, Subscription},
 };
 use tokio::{
@@ -160,7 +160,8 @@ impl FillFeed {
             let next_fill = self.tracker.lock().await.get_next_final_fill();
             sleep(interval).await;
             if self.tracker.lock().await.get_next_final_fill() == next_fill
-                && let Some((matched, settlement_height)) = self.read_next_matched_fill().await
+                && let Some((matched, settlement_height)) =
+                    self.client.read_next_matched_fill(next_fill.market).await
             {
                 self.tracker.lock().await.record_matcher_position(matched, settlement_height);
                 if matched.fill_sequence > 1 && matched > next_fill {
@@ -190,27 +191,6 @@ impl FillFeed {
                 }
             }
         }
-    }
-
-    /// Returns what f + 1 matchers report, with a settlement height that an honest one has executed.
-    async fn read_next_matched_fill(&self) -> Option<(FillId, BlockHeight)> {
-        let (directory, market) = (&self.client.directory, self.cursor.next_fill.market);
-        let min_log_height = directory.log_height.get();
-        let query = Query::GetOrderBook { market, max_level_count: 0, min_log_height };
-        let parse = |response| {
-            let (position, book) = match_response!(
-                response, Response::OrderBook { position, book } => (position, book)
-            )?;
-            let next_fill = book.map(|it| FillId {
-                book_generation: position.book_generation,
-                market,
-                fill_sequence: it.next_fill_sequence,
-            });
-            Ok((next_fill, position.settlement_height))
-        };
-        let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a.0 == b.0);
-        let (next_fill, height) = answers.await.ok()?.into_iter().min()?;
-        Some((next_fill?, height))
     }
 
     async fn follow_certified_batches(&self) {
@@ -257,6 +237,30 @@ impl FillFeed {
 }
 
 impl Client {
+    /// Returns what f + 1 matchers report, with a settlement height that an honest one has executed.
+    pub(super) async fn read_next_matched_fill(
+        &self,
+        market: MarketId,
+    ) -> Option<(FillId, BlockHeight)> {
+        let directory = &self.directory;
+        let min_log_height = directory.log_height.get();
+        let query = Query::GetOrderBook { market, max_level_count: 0, min_log_height };
+        let parse = |response| {
+            let (position, book) = match_response!(
+                response, Response::OrderBook { position, book } => (position, book)
+            )?;
+            let next_fill = book.map(|it| FillId {
+                book_generation: position.book_generation,
+                market,
+                fill_sequence: it.next_fill_sequence,
+            });
+            Ok((next_fill, position.settlement_height))
+        };
+        let answers = directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a.0 == b.0);
+        let (next_fill, height) = answers.await.ok()?.into_iter().min()?;
+        Some((next_fill?, height))
+    }
+
     /// Streams one market's fills in match order: each `Certified`, and then one final status.
     pub fn stream_fills(&self, cursor: FillCursor) -> EventStream<FillEvent> {
         let mut tracker = FillTracker::new(cursor.next_fill);

@@ -48,7 +48,7 @@ impl Client {
         from_height: Option<BlockHeight>,
     ) -> Result<Option<TransactionRecord>, ClientError> {
         self.directory.read_initial_ledger().await?;
-        let end = self.get_next_height().0;
+        let end = self.get_search_end().0;
         let find = |block: &Block| {
             find_record(block, |transaction| {
                 transaction.compute_digest() == digest
@@ -78,6 +78,11 @@ impl Client {
         Ok(record)
     }
 
+    /// Returns the height after the newest verified header.
+    fn get_search_end(&self) -> BlockHeight {
+        self.get_next_height().max(self.directory.ledger_header_height.get().next())
+    }
+
     /// Returns the transaction of block `height` that consumed the nonce or `deposit_sequence` of
     /// `transaction`.
     pub async fn find_sequence_consumer(
@@ -100,7 +105,7 @@ impl Client {
     ) -> Option<FinalOutcome> {
         let find = |block: &Block| find_outcome(transaction, block);
         let (end, duration) =
-            (self.get_next_height().max(height).0, self.directory.options.operation_timeout);
+            (self.get_search_end().max(height).0, self.directory.options.operation_timeout);
         let future_search = timeout(duration, self.search_forward(end..u64::MAX, &find));
         let backward_search = async {
             let mut search = pin!(self.search_backward(height.0, &find));
@@ -172,7 +177,7 @@ impl Client {
             let effect = matches.find_map(|executed| executed.outcome.clone().ok())?;
             Some(FinalTransaction { height: block.get_header().height, effect })
         };
-        self.search_backward(self.get_next_height().0, &find).await
+        self.search_backward(self.get_search_end().0, &find).await
     }
 
     /// Searches from `height` to the newest block, and waits for no later one.
@@ -181,7 +186,8 @@ impl Client {
         transaction: &Transaction,
         height: BlockHeight,
     ) -> Option<FinalOutcome> {
-        let end = self.get_ledger().await.ok()?.height.next();
+        self.get_ledger().await.ok()?;
+        let end = self.get_search_end();
         self.search_forward(height.0..end.0, &|block| find_outcome(transaction, block))
             .await
             .ok()?

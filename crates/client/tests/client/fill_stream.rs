@@ -72,6 +72,13 @@ fn commit_fill_pairs(cluster: &MockCluster, receipt_sequences: Range<u64>, spaci
     });
 }
 
+async fn commit_blocks(cluster: &MockCluster) {
+    loop {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        cluster.update(|state| state.commit_empty_blocks(1));
+    }
+}
+
 pub fn close_epoch_by_force(cluster: &MockCluster) {
     cluster.update(|state| {
         let (epoch, expected_status) = (Epoch(0), EpochStatus::Active);
@@ -231,15 +238,9 @@ async fn recovers_the_omitted_receipt_of_a_silent_market() {
     let ledger_refresh_interval = std::time::Duration::from_millis(50);
     let options = bexley_client::ClientOptions { ledger_refresh_interval, ..Default::default() };
     let mut stream = open_stream(&cluster.connect_with(options).await, 1, Some(1));
-    let commit_blocks = async {
-        loop {
-            tokio::time::sleep(ledger_refresh_interval).await;
-            cluster.update(|state| state.commit_empty_blocks(1));
-        }
-    };
     tokio::select! {
         _ = expect_settled(&mut stream, 0, 1..2) => {}
-        () = commit_blocks => {}
+        () = commit_blocks(&cluster) => {}
     }
 }
 
@@ -282,4 +283,17 @@ async fn reads_no_whole_block_below_the_matchers_last_confirmation() {
     commit_fill_pairs(&cluster, 1..2, 1);
     close_epoch_by_force(&cluster);
     expect_settled(&mut stream, 0, 3..5).await;
+}
+
+#[tokio::test]
+async fn proves_a_markets_newest_fill_although_the_first_node_omits_it() {
+    let cluster = MockCluster::start().await;
+    commit_fill_pairs(&cluster, 0..1, 2);
+    cluster.update(|state| state.book = Some(create_book(3)));
+    cluster.set_fault(MATCHERS, Fault::OmitsReceiptsAt(1));
+    let client = cluster.connect().await;
+    tokio::select! {
+        proof = client.get_fill_proof(create_fill_id(0, 2), None) => drop(proof.unwrap()),
+        () = commit_blocks(&cluster) => {}
+    }
 }

@@ -201,3 +201,40 @@ async fn reports_each_new_anchor() {
     cluster.rotate_validators();
     limit_time(handover_counts.wait_for(|count| *count == 1)).await.unwrap();
 }
+
+#[tokio::test]
+async fn finds_a_transaction_above_an_understated_ledger_height() {
+    let cluster = MockCluster::start().await;
+    let transaction = create_transfer(&cluster, 5);
+    cluster.update(|state| {
+        state.commit_empty_blocks(2);
+        state.commit_transaction(transaction.clone()).unwrap();
+    });
+    cluster.set_fault(ALL_NODES, Fault::UnderstatesHeight);
+    let record = cluster.connect().await.find_transaction(transaction.compute_digest(), None).await;
+    assert_eq!(record.unwrap().map(|it| it.height), Some(BlockHeight(3)));
+}
+
+#[tokio::test]
+async fn takes_no_generation_start_or_governance_value_from_one_validator() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| {
+        state.commit_empty_blocks(1);
+        let elapsed_us = get_wall_time().get_us_since(state.chain.header.timestamp);
+        state.blocks.push(state.chain.commit_block(elapsed_us, &[], &[]).unwrap().into());
+    });
+    close_epoch_by_force(&cluster);
+    let expected = cluster.read(|state| state.chain.ledger.get_view());
+    // A client reads the ledger from one random validator, so each of them lies.
+    cluster.set_fault(VALIDATORS, Fault::UnderstatesLedger);
+    let client = cluster.connect().await;
+    let result = client.find_order(AccountId(0), ClientOrderId(0)).await;
+    assert!(matches!(result, Err(ClientError::OrderOutcomeUnknown { .. })), "{result:?}");
+    for liar in VALIDATORS {
+        cluster.set_fault(VALIDATORS, Fault::None);
+        cluster.set_fault([liar], Fault::UnderstatesLedger);
+        let ledger = client.get_governance_ledger().await.unwrap();
+        assert_eq!(ledger.next_governance_nonce, expected.next_governance_nonce);
+        assert_eq!(ledger.rules_version, expected.rules_version);
+    }
+}

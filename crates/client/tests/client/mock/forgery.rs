@@ -1,7 +1,8 @@
 //! The false answers of Byzantine mock nodes.
 
 use bexley_types::{
-    Ed25519PublicKey, ErrorCode, LedgerTime, RulesVersion, Timestamp, TransactionError,
+    BlockHeight, Ed25519PublicKey, EpochStart, ErrorCode, LedgerTime, RulesVersion, Timestamp,
+    TransactionError,
     client_protocol::{CallError, Response},
 };
 
@@ -35,6 +36,15 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
         (Fault::ClaimsExpiry, Response::Transaction { outcome, .. }) => {
             *outcome = Err(ErrorCode::TransactionExpired.into());
         }
+        (Fault::UnderstatesLedger, Response::Ledger(view)) => {
+            view.next_governance_nonce = 0;
+            view.rules_version = RulesVersion::V1;
+            let start = &mut view.epochs.last_mut().unwrap().start;
+            if let EpochStart::EmptyBooks { settlement_height, .. } = start {
+                *settlement_height = BlockHeight(1);
+            }
+        }
+        (Fault::UnderstatesHeight, Response::Ledger(view)) => view.height = BlockHeight(1),
         (Fault::HidesAccounts, Response::Account { account, .. }) => *account = None,
         (Fault::ForgesViews, response) => forge_view(response),
         _ => {}

@@ -75,6 +75,9 @@ pub enum Fault {
     /// Reports a false owner key, nonce, ledger clock, deposit sequence, rules version and log time.
     ForgesViews,
     HidesAccounts,
+    /// Its ledger view has the lowest generation start, governance nonce and rules version.
+    UnderstatesLedger,
+    UnderstatesHeight,
     /// Also sends the certified batches that have settled, and omits every receipt from blocks.
     ReplaysSettledBatches,
     /// Its order log is one block behind, and it answers only the first `GetOrder`.
