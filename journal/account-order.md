@@ -42,7 +42,5 @@ so rules version 2 records a request that meets a settlement backlog in the log.
 ## What remains
 
 - A Byzantine matcher can reorder requests that it takes or proposes. The signed sequence would close that.
-- A request that is signed with a key which is not valid yet, and that is left unanswered in a failover, ends as
-  `Timeout` after at most 10 s, and can execute until it expires. The client refuses that key's later requests until then
-  (`refuses_a_keys_requests_while_its_unanswered_one_can_become_valid`). It can still follow a request of another key, or one
-  that was already in flight. Holding the account would let anyone stall it on a shared gateway.
+- On a gateway, a request whose key is not valid yet can follow one of another key and another connection, for which no order is
+  promised. See [invalid-key-request-executes-late](invalid-key-request-executes-late.md).

@@ -101,7 +101,19 @@ impl Client {
         request: SignedRequest,
         on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
     ) {
-        self.submissions.enqueue(request, Box::new(on_outcome));
+        self.submissions.enqueue(request, None, Box::new(on_outcome));
+    }
+
+    /// Like [`Self::enqueue_request`], for a request from an untrusted source such as a connection.
+    /// Any key can name any account, so an unanswered request with an invalid key delays its account
+    /// for at most 10 s. It then stays ordered only with the requests of its key or its `source_id`.
+    pub fn enqueue_relayed_request(
+        &self,
+        request: SignedRequest,
+        source_id: u64,
+        on_outcome: impl FnOnce(Result<RequestAck, SubmitError>) + Send + 'static,
+    ) {
+        self.submissions.enqueue(request, Some(source_id), Box::new(on_outcome));
     }
 
     /// Like [`Self::enqueue_request`]: the request is queued by this call, not by the first poll.

@@ -76,6 +76,7 @@ pub trait Backend: Send + Sync {
     fn submit_request(
         &self,
         request: SignedRequest,
+        source_id: u64,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>>;
 
     fn submit_transaction(
@@ -160,12 +161,13 @@ impl NodeBackend {
     fn enqueue_request(
         &self,
         signed: SignedRequest,
+        source_id: u64,
     ) -> Result<oneshot::Receiver<Result<RequestAck, SubmitError>>, ClientError> {
         verify_request(&self.chain_id, &signed)?;
         let permit = (self.account_shares.acquire_permit(&signed.request))
             .ok_or(SubmitError::Refused(RefusalReason::AccountQueueFull))?;
         let (sender, receiver) = oneshot::channel();
-        self.get_client()?.enqueue_request(signed, move |outcome| {
+        self.get_client()?.enqueue_relayed_request(signed, source_id, move |outcome| {
             drop(permit);
             _ = sender.send(outcome);
         });
@@ -231,8 +233,9 @@ impl Backend for NodeBackend {
     fn submit_request(
         &self,
         request: SignedRequest,
+        source_id: u64,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
-        let outcome = self.enqueue_request(request);
+        let outcome = self.enqueue_request(request, source_id);
         async { Ok(outcome?.await.unwrap_or(Err(SubmitError::Timeout))?) }.boxed()
     }
 

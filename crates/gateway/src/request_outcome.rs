@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bexley_api::{ApiError, ApiResult, ErrorCode, RequestAck};
 use bexley_client::{ClientError, SubmitError};
 use bexley_types::{
@@ -97,13 +99,20 @@ pub async fn resolve_failure(
     Err(ApiError { code, message: format!("{conclusion}; this call failed: {cause}"), ..error })
 }
 
+/// Returns a new `source_id`, for one WebSocket or one HTTP call.
+pub fn create_source_id() -> u64 {
+    static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+    NEXT_ID.fetch_add(1, Relaxed)
+}
+
 /// The call itself queues `signed`, so requests are relayed in the order of the calls.
 pub fn relay_request(
     backend: &dyn Backend,
     signed: SignedRequest,
+    source_id: u64,
 ) -> BoxFuture<'_, ApiResult<RequestAck>> {
     let request = signed.request.clone();
-    let outcome = backend.submit_request(signed);
+    let outcome = backend.submit_request(signed, source_id);
     let resolve_outcome = async move {
         match outcome.await {
             Ok(ack) => Ok(ack.into()),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_types::{
-    AccountId, Ed25519PublicKey, RequestError, RequestResult,
+    AccountId, RequestError, RequestResult,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use super::{
     backlog::{Backlogs, OVERLOAD_QUEUE_DELAY},
     congestion::Congestion,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
-    pending::PendingRequest,
+    pending::{Origin, PendingRequest},
     probes::ProbeSchedule,
     router::Router,
     sequencer::Sequencer,
@@ -88,9 +88,9 @@ pub struct Dispatcher<'a> {
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
     congestion: Congestion,
-    /// The keys of requests that ended as `Timeout` before their expiry, each with that time. Until
-    /// then such a request could execute after a later one, so those of its key are refused.
-    held_keys: BTreeMap<(AccountId, Ed25519PublicKey), Instant>,
+    /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
+    /// then such a request could execute after a later one, so those of its origins are refused.
+    held_keys: BTreeMap<(AccountId, Origin), Instant>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -176,7 +176,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
-        if self.held_keys.get(&pending.get_signer()).is_some_and(|end| now < *end) {
+        if pending.iter_origins().any(|it| self.held_keys.get(&it).is_some_and(|end| now < *end)) {
             return self.report_outcome(pending, Err(HELD_KEY_ERROR));
         }
         self.last_call_id += 1;
@@ -498,8 +498,10 @@ impl<'a> Dispatcher<'a> {
     /// Holding the whole account would let anyone stall it through a shared client.
     fn hold_key(&mut self, pending: &PendingRequest) {
         if let Some(end) = pending.find_open_attempt_end().filter(|end| Instant::now() < *end) {
-            let held_end = self.held_keys.entry(pending.get_signer()).or_insert(end);
-            *held_end = end.max(*held_end);
+            for origin in pending.iter_origins() {
+                let held_end = self.held_keys.entry(origin).or_insert(end);
+                *held_end = end.max(*held_end);
+            }
         }
     }
 
@@ -508,7 +510,7 @@ impl<'a> Dispatcher<'a> {
         self.held_keys.retain(|_, end| now < *end);
         let call_ids: Vec<_> = (self.held_keys.keys())
             .flat_map(|key| self.sequencer.iter_earlier(key.0, u64::MAX).map(move |id| (key, id)))
-            .filter(|(key, call_id)| self.requests[call_id].get_signer() == **key)
+            .filter(|(key, call_id)| self.requests[call_id].iter_origins().any(|it| it == **key))
             .map(|(_, call_id)| call_id)
             .collect();
         for call_id in call_ids {

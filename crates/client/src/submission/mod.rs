@@ -37,7 +37,8 @@ const COALESCING_DELAY: Duration = Duration::from_millis(1);
 
 type RequestOutcome = Result<RequestAck, SubmitError>;
 type OutcomeCallback = Box<dyn FnOnce(RequestOutcome) + Send>;
-type Submission = (SignedRequest, OutcomeCallback);
+/// The second field is the `source_id` of a relayed request.
+type Submission = (SignedRequest, Option<u64>, OutcomeCallback);
 
 #[derive(Clone)]
 pub(crate) struct SubmissionQueue {
@@ -61,7 +62,12 @@ impl SubmissionQueue {
         Self { sender, free_slot_count }
     }
 
-    pub fn enqueue(&self, request: SignedRequest, on_outcome: OutcomeCallback) {
+    pub fn enqueue(
+        &self,
+        request: SignedRequest,
+        source_id: Option<u64>,
+        on_outcome: OutcomeCallback,
+    ) {
         let action_count = request.request.actions.len();
         if !(1..=MAX_ACTIONS_PER_REQUEST).contains(&action_count) {
             let action_count = action_count.try_into().unwrap_or(u32::MAX);
@@ -71,8 +77,8 @@ impl SubmissionQueue {
         if self.free_slot_count.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_err() {
             return on_outcome(Err(SubmitError::Refused(RefusalReason::QueueFull)));
         }
-        if let Err(mpsc::error::SendError((_, on_outcome))) =
-            self.sender.send((request, on_outcome))
+        if let Err(mpsc::error::SendError((.., on_outcome))) =
+            self.sender.send((request, source_id, on_outcome))
         {
             // The runtime has shut down.
             on_outcome(Err(SubmitError::Refused(RefusalReason::NoMatcherAvailable)));

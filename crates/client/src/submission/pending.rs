@@ -20,8 +20,8 @@ const MAX_LIFETIME: Duration = Duration::from_secs(120);
 /// Under sustained overload the oldest waiting request is about to expire. Sending it would leave
 /// no capacity for requests that can still execute.
 const MIN_LIFETIME_AFTER_WAITING: Duration = Duration::from_millis(500);
-/// How long a rejected request waits for the answer to an earlier attempt, which may still execute.
-/// It blocks its account meanwhile, so its signer must not choose this time.
+/// How long a relayed request that is rejected waits for the answer to an earlier attempt, which may
+/// still execute. It blocks its account meanwhile, so its signer must not choose this time.
 const MAX_OPEN_ATTEMPT_WAIT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -38,8 +38,17 @@ pub struct Attempt {
     pub timeout_at: Instant,
 }
 
+/// What requests of one account can have in common, so that one party sent them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Key(Ed25519PublicKey),
+    Source(u64),
+}
+
 pub struct PendingRequest {
     pub request: SignedRequest,
+    /// Set for a relayed request.
+    source_id: Option<u64>,
     pub on_outcome: OutcomeCallback,
     pub submitted_at: Instant,
     /// When it left the backlog.
@@ -79,11 +88,16 @@ fn can_become_valid(error: &RequestError) -> bool {
 }
 
 impl PendingRequest {
-    pub fn new((request, on_outcome): Submission, wall_time: Timestamp, now: Instant) -> Self {
+    pub fn new(
+        (request, source_id, on_outcome): Submission,
+        wall_time: Timestamp,
+        now: Instant,
+    ) -> Self {
         let lifetime = Duration::from_micros(request.request.expires_at.get_us_since(wall_time));
         let deadline = now + lifetime.min(MAX_LIFETIME) + EXPIRY_GRACE;
         Self {
             request,
+            source_id,
             on_outcome,
             submitted_at: now,
             started_at: now,
@@ -106,8 +120,12 @@ impl PendingRequest {
         self.request.request.account
     }
 
-    pub fn get_signer(&self) -> (AccountId, Ed25519PublicKey) {
-        (self.get_account(), self.request.request.public_key)
+    pub fn iter_origins(&self) -> impl Iterator<Item = (AccountId, Origin)> {
+        let origins = [
+            Some(Origin::Key(self.request.request.public_key)),
+            self.source_id.map(Origin::Source),
+        ];
+        origins.into_iter().flatten().map(|origin| (self.get_account(), origin))
     }
 
     pub fn is_cancel_only(&self) -> bool {
@@ -186,10 +204,13 @@ impl PendingRequest {
     ) -> Option<RequestOutcome> {
         self.results.retain(|(index, _)| *index != link_index);
         let is_agreed = self.count_missing_results(&result, thresholds) <= 1;
-        self.has_temporary_rejection |= is_agreed && result.as_ref().is_err_and(can_become_valid);
-        let awaits_attempt =
-            is_agreed && self.awaited_links != 0 && result.as_ref().is_err_and(can_become_valid);
-        if awaits_attempt {
+        let is_temporary_rejection = is_agreed && result.as_ref().is_err_and(can_become_valid);
+        self.has_temporary_rejection |= is_temporary_rejection;
+        // The client's own request blocks its successors for as long as an attempt can execute.
+        let is_relayed = self.source_id.is_some();
+        let awaits_attempt = is_temporary_rejection
+            && (self.awaited_links != 0 || (!is_relayed && self.unanswered_count > 0));
+        if awaits_attempt && is_relayed {
             self.deadline = self.deadline.min(now + MAX_OPEN_ATTEMPT_WAIT);
         }
         if !is_agreed || awaits_attempt {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bexley_client::{Client, ClientOptions, RefusalReason, SubmitError, Trader};
+use bexley_client::{Client, ClientOptions, RefusalReason, SubmitError, Trader, get_wall_time};
 use bexley_types::*;
 
 use crate::{
@@ -184,6 +184,43 @@ async fn request_of_a_future_generation_does_not_block_its_account() {
     assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Timeout));
 }
 
+async fn relay_request(
+    client: &Client,
+    signed: SignedRequest,
+    source_id: u64,
+) -> Result<RequestAck, SubmitError> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    client.enqueue_relayed_request(signed, source_id, |outcome| drop(sender.send(outcome)));
+    limit_time(receiver).await.unwrap()
+}
+
+fn create_other_key_request(request_id: u64) -> SignedRequest {
+    let mut signed = create_request(0, request_id);
+    signed.request.public_key.0[0] = 1;
+    signed
+}
+
+#[tokio::test]
+async fn request_of_another_key_waits_while_an_unanswered_one_can_become_valid() {
+    let check_order = async |fault| {
+        let cluster = MockCluster::start().await;
+        let silence_timeout = Duration::from_secs(60);
+        let client =
+            cluster.connect_with(ClientOptions { silence_timeout, ..Default::default() }).await;
+        cluster.set_fault(MATCHERS, Fault::RejectsZeroKey);
+        cluster.set_fault([0], fault);
+        // The lifetime exceeds the 10 s for which a relayed request waits.
+        let (mut first, expires_at) =
+            (create_request(0, 0), get_wall_time().add_us(15 * SECOND_US));
+        (first.request.expires_at, first.request.actions) = (expires_at, vec![create_place(0)]);
+        let first = client.submit_request(first);
+        limit_time(client.submit_request(create_other_key_request(1))).await.unwrap();
+        assert!(get_wall_time() > expires_at, "{fault:?}");
+        assert_eq!(first.await, Err(SubmitError::Timeout));
+    };
+    tokio::join!(check_order(Fault::IgnoresCalls), check_order(Fault::AbandonsRequests));
+}
+
 #[tokio::test]
 async fn refuses_a_keys_requests_while_its_unanswered_one_can_become_valid() {
     let cluster = MockCluster::start().await;
@@ -191,13 +228,13 @@ async fn refuses_a_keys_requests_while_its_unanswered_one_can_become_valid() {
     let error = RequestError::UnauthorizedKey { account: AccountId(0) };
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
     cluster.set_fault([0], Fault::AbandonsRequests);
-    assert_eq!(client.submit_request(create_request(0, 0)).await, Err(SubmitError::Timeout));
+    assert_eq!(relay_request(&client, create_request(0, 0), 0).await, Err(SubmitError::Timeout));
     cluster.set_fault(MATCHERS, Fault::None);
-    let outcome = client.submit_request(create_request(0, 1)).await;
-    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
-    let mut signed = create_request(0, 2);
-    signed.request.public_key.0[0] = 1;
-    client.submit_request(signed).await.unwrap();
+    for (signed, source_id) in [(create_request(0, 1), 1), (create_other_key_request(2), 0)] {
+        let outcome = relay_request(&client, signed, source_id).await;
+        assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+    }
+    relay_request(&client, create_other_key_request(3), 1).await.unwrap();
 }
 
 #[tokio::test]

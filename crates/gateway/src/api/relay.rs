@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::{JsonResult, guard::LimitRefusal};
 use crate::{
-    request_outcome::{relay_request, resolve_failure},
+    request_outcome::{create_source_id, relay_request, resolve_failure},
     state::SharedState,
 };
 
@@ -45,7 +45,7 @@ pub async fn submit_request(
         None => backend.wait_for_connection().await.map_err(ApiError::from),
     };
     match admission {
-        Ok(()) => relay_request(backend, signed).await.map(Json),
+        Ok(()) => relay_request(backend, signed, create_source_id()).await.map(Json),
         Err(error) => resolve_failure(backend, signed.request, error).await.map(Json),
     }
 }

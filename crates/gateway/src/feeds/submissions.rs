@@ -9,7 +9,7 @@ use crate::{
     Backend,
     api::{SignedBytes, get_submission_weight},
     limits::AddressLimits,
-    request_outcome::{relay_request, resolve_failure},
+    request_outcome::{create_source_id, relay_request, resolve_failure},
 };
 
 const MAX_PENDING_COUNT: usize = 4_096;
@@ -17,12 +17,13 @@ const MAX_PENDING_COUNT: usize = 4_096;
 pub struct Submissions<'a> {
     backend: &'a dyn Backend,
     limits: &'a AddressLimits,
+    source_id: u64,
     answers: FuturesUnordered<BoxFuture<'a, Message>>,
 }
 
 impl<'a> Submissions<'a> {
     pub fn new(backend: &'a dyn Backend, limits: &'a AddressLimits) -> Self {
-        Self { backend, limits, answers: FuturesUnordered::new() }
+        Self { backend, limits, source_id: create_source_id(), answers: FuturesUnordered::new() }
     }
 
     /// Returns the answer if `bytes` is malformed.
@@ -33,7 +34,7 @@ impl<'a> Submissions<'a> {
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
         let outcome = match admission {
-            Ok(()) => relay_request(self.backend, signed),
+            Ok(()) => relay_request(self.backend, signed, self.source_id),
             Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
         };
         self.answers.push(outcome.map(move |result| encode_answer(id, result)).boxed());

@@ -279,6 +279,7 @@ impl Backend for MockCluster {
     fn submit_request(
         &self,
         request: SignedRequest,
+        _source_id: u64,
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
         if let Some(error) = self.lock().submit_error.clone() {
             return ready(Err(error.into())).boxed();

@@ -33,6 +33,8 @@ pub enum Fault {
     /// Answers only `GetStatus`.
     IgnoresCalls,
     RefusesRequests(RequestError),
+    /// Rejects each request with the key of `create_request`.
+    RejectsZeroKey,
     /// Refuses every request but a cancel.
     RefusesOrders(RequestError),
     /// Refuses the first attempt of each request whose ID is a multiple of 50.
@@ -320,6 +322,9 @@ impl ClusterState {
         let log_height = match self.faults[node] {
             _ if !self.is_active_matcher(node) => return Err(RequestError::NotActiveMatcher),
             Fault::RefusesRequests(error) => return Err(error),
+            Fault::RejectsZeroKey if request.public_key == bexley_types::Ed25519PublicKey::ZERO => {
+                return Err(RequestError::UnauthorizedKey { account });
+            }
             Fault::RefusesOrders(error) if !request.is_cancel_only() => return Err(error),
             Fault::RefusesSomeOnce(error)
                 if id % 50 == 0 && self.refused_request_ids.insert(id) =>
