@@ -11,6 +11,8 @@ code; none is a formal proof.
 | A node on an old copy of its disk, or one key on two machines, can sign a conflict. | The copy is a state that the node really had, so no local check tells it from a plain restart. Peers help only if one has seen a lost vote. |
 | A client that reaches no honest validator trusts a retired set. | A partition and a validator outage give it the same messages, and cancels must work in an outage. |
 | A quorum of retired validator keys can forge that epoch's blocks. | The forgery has the signatures that a true block has. Erasing the keys and keeping an anchor narrow it. |
+| Python's anchor does not expire. | The client writes it by itself, so a released program would refuse to start, even to cancel, after 30 idle days. Deleting the file would make it trust the older genesis. |
+| Equal deposits with one chosen sequence and no distinct reference are credited once. | The second has [the inputs of a retry](equal-deposits-merge.md#the-limit-that-remains). |
 | Beyond f lost keys or vote logs, or f false matchers, a tier halts or needs governance. | Two quorums then need not share an honest member, so any rule that continues can fork. |
 | Successive Byzantine leaders lengthen the timeouts, and split votes cost several. | A slow honest leader looks the same, and liveness needs timeouts that grow. They are bounded at 30 s. |
 | Many addresses or accounts can take a node's capacity. | Identities cost nothing. Members and configured followers have their own share. |
