@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bexley_crypto::{Committee, CommitteeError, NativeCrypto};
+use bexley_crypto::{Committee, CommitteeError};
 use bexley_ledger::Ledger;
 use bexley_types::{
     AggregateCertificate, BlockHeight, ChainId, Digest, Epoch, EpochSeal, EpochStatus,
@@ -12,6 +12,7 @@ use bexley_types::{
 };
 
 use super::{Check, Violation, chain::BlockChecker, report::require};
+use crate::crypto::create_crypto;
 
 /// A pairing check that can run on any thread.
 pub struct CertificateCheck {
@@ -204,6 +205,6 @@ impl BlockChecker for EpochChecker {
 }
 
 fn create_record(chain_id: ChainId, set: &MatcherSet) -> Result<EpochRecord, CommitteeError> {
-    let committee = Arc::new(Committee::for_matchers(NativeCrypto::new_shared(), chain_id, set)?);
+    let committee = Arc::new(Committee::for_matchers(create_crypto(), chain_id, set)?);
     Ok(EpochRecord { committee, sealed_digests: None, closes_at: LedgerTime::MAX })
 }

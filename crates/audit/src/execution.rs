@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use bexley_crypto::NativeCrypto;
 use bexley_ledger::{Ledger, SignatureVerifier};
 use bexley_types::{
     BlockHeader, BlockHeight, Checkpoint, Digest, SettlementBlock, SettlementContent, Transaction,
@@ -15,6 +14,7 @@ use super::{
     history::{LedgerState, compute_checkpoint_root},
     report::require,
 };
+use crate::crypto::create_crypto;
 
 pub struct ExecutionChecker {
     ledger: Ledger,
@@ -29,7 +29,7 @@ impl ExecutionChecker {
     /// `root` is that of `state`.
     pub fn new(LedgerState { header, ledger }: LedgerState, root: Digest) -> Self {
         Self {
-            verifier: SignatureVerifier::new(NativeCrypto::new_shared(), *ledger.get_chain_id()),
+            verifier: SignatureVerifier::new(create_crypto(), *ledger.get_chain_id()),
             ledger,
             checkpoint_roots: [(header.height, root)].into(),
             published: header.checkpoints.published,

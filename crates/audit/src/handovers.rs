@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
-use bexley_crypto::{NativeCrypto, ValidatorHistory, verify_new_validators};
+use bexley_crypto::{ValidatorHistory, verify_new_validators};
 use bexley_ledger::Ledger;
 use bexley_types::{
     BlockHeader, Epoch, GenesisHeader, GovernanceOperation, SettlementBlock, SettlementContent,
@@ -13,6 +13,7 @@ use bexley_types::{
 };
 
 use super::{Check, Violation, chain::BlockChecker, report::require};
+use crate::crypto::create_crypto;
 
 pub struct HandoverChecker {
     pub history: ValidatorHistory,
@@ -26,7 +27,7 @@ impl HandoverChecker {
         genesis: &GenesisHeader,
         anchored_handovers: &[Arc<ValidatorHandover>],
     ) -> Result<Self> {
-        let history = ValidatorHistory::new(NativeCrypto::new_shared(), genesis)?;
+        let history = ValidatorHistory::new(create_crypto(), genesis)?;
         Ok(Self {
             history,
             scheduled_change: None,
@@ -89,7 +90,7 @@ impl BlockChecker for HandoverChecker {
                         Violation::new(Check::Finality, "no validator change is scheduled")
                     })?;
                     verify_new_validators(
-                        &NativeCrypto,
+                        &*create_crypto(),
                         self.history.get_newest().get_chain_id(),
                         &change,
                     )

@@ -2,12 +2,15 @@
 //!
 //! It trusts only the genesis header and the anchor. The epoch rules, the sequences and the
 //! balances are recomputed without the ledger's code, so a ledger bug that every validator shares is
-//! found too.
+//! found too. Nor does it verify signatures with the nodes' code.
+
+#![cfg_attr(not(test), warn(clippy::disallowed_types))]
 
 #[cfg(test)]
 mod archive_tests;
 mod bookkeeping;
 mod chain;
+mod crypto;
 mod epochs;
 mod execution;
 pub mod export;

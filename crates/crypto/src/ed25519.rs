@@ -172,7 +172,7 @@ fn verify_with_commonware(checks: &[Ed25519Check], mut rng: ChaCha20Rng) -> bool
 
 /// Hashes the whole batch (Fiat-Shamir), so a signer fixes every signature before it can compute
 /// any coefficient, which has at least 127 bits.
-fn derive_coefficient_seed(checks: &[Ed25519Check]) -> [u8; 32] {
+pub fn derive_coefficient_seed(checks: &[Ed25519Check]) -> [u8; 32] {
     // One contiguous buffer lets BLAKE3 hash its chunks in parallel lanes.
     let mut transcript = Vec::with_capacity(checks.len() * 256);
     for check in checks {

@@ -18,6 +18,8 @@ mod pairing;
 #[cfg(target_arch = "x86_64")]
 mod pairing_ifma;
 mod provider;
+#[cfg(feature = "reference")]
+mod reference;
 mod registration;
 mod validator_history;
 
@@ -28,5 +30,7 @@ pub use ed25519::{Ed25519Backend, has_small_order};
 pub use fake::FakeCrypto;
 pub use native::*;
 pub use provider::*;
+#[cfg(feature = "reference")]
+pub use reference::ReferenceCrypto;
 pub use registration::*;
 pub use validator_history::*;

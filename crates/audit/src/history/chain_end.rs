@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use bexley_client::NodeConnection;
 use bexley_cluster::{Cluster, NodeEntry, query_statuses};
-use bexley_crypto::{NativeCrypto, ValidatorHistory};
+use bexley_crypto::ValidatorHistory;
 use bexley_node::NodeRole;
 use bexley_terminal::block_on;
 use bexley_types::{
@@ -18,13 +18,14 @@ use rayon::prelude::*;
 use tokio::time::timeout;
 
 use super::{ChainPayload, find_last_stored_block};
+use crate::crypto::create_crypto;
 
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PROOFS: usize = 8;
 
 /// Returns the validators of genesis, with the verified handovers of the anchor file.
 pub fn load_anchored_validators(cluster: &Cluster) -> Result<ValidatorHistory> {
-    let mut validators = ValidatorHistory::new(NativeCrypto::new_shared(), &cluster.genesis)?;
+    let mut validators = ValidatorHistory::new(create_crypto(), &cluster.genesis)?;
     validators.append_trusted(&cluster.open_anchor().create_verifier()?.get_handovers(), None);
     Ok(validators)
 }

@@ -4,7 +4,6 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bexley_cluster::Cluster;
-use bexley_crypto::NativeCrypto;
 use bexley_history::{History, StoredCheckpoint};
 use bexley_ledger::{Ledger, LedgerRestorer};
 use bexley_storage::{SnapshotFile, list_snapshot_files};
@@ -14,6 +13,7 @@ use bexley_types::{
 };
 
 use super::{Archive, ChainReader, VerifiedChain, load_genesis_ledger};
+use crate::crypto::create_crypto;
 
 /// The state after the block `header`.
 #[derive(Clone)]
@@ -165,8 +165,7 @@ impl<'a> CheckpointSource<'a> {
     }
 
     fn load_snapshot(&self, height: BlockHeight, snapshot: &Snapshot) -> Result<LedgerState> {
-        let mut restorer =
-            LedgerRestorer::new(self.cluster.genesis.clone(), NativeCrypto::new_shared());
+        let mut restorer = LedgerRestorer::new(self.cluster.genesis.clone(), create_crypto());
         let mut header: Option<BlockHeader> = None;
         snapshot.read_chunks(|chunk| {
             match header {

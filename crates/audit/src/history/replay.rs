@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use bexley_cluster::Cluster;
-use bexley_crypto::NativeCrypto;
 use bexley_ledger::{Ledger, LedgerRestorer};
 use bexley_matching::{LogBlockResult, MatchingEngine};
 use bexley_storage::SnapshotFile;
@@ -14,13 +13,14 @@ use bexley_types::{
 };
 
 use super::{ChainReader, get_generation_offset, list_settlement_archives};
+use crate::crypto::create_crypto;
 
 /// Fails unless the snapshot has the genesis header's `state_root`.
 pub fn load_genesis_ledger(cluster: &Cluster) -> Result<Ledger> {
     let _spinner = create_spinner("Loading the genesis ledger");
     let path = cluster.get_genesis_snapshot_path();
     let snapshot = SnapshotFile::open(&path)?;
-    let mut restorer = LedgerRestorer::new(cluster.genesis.clone(), NativeCrypto::new_shared());
+    let mut restorer = LedgerRestorer::new(cluster.genesis.clone(), create_crypto());
     let mut leaf_digests = Vec::new();
     for index in 0..snapshot.get_manifest().len() as u32 {
         let chunk = snapshot.read_chunk(index)?;

@@ -39,15 +39,18 @@ fn rejects_malformed_bitmaps() {
 
 #[test]
 fn aggregates_keys_by_addition_and_by_subtraction() {
-    let (fixture, message) = (Fixture::new(NativeCrypto::new_shared(), 1_000), create_message(0));
-    let committee = fixture.create_validators();
-    assert_eq!(committee.get_quorum_size(), 667);
-    for signer_count in [1, 32, 500, 501, 667, 999, 1_000] {
-        let indexes = (0..signer_count).map(|index| index * 7 % 1_000);
-        let AggregateCertificate { mut signers, signature } = fixture.sign_with(&message, indexes);
-        assert!(committee.get_bls_keys().verify_signature(&signers, &message, &signature));
-        signers.0[0] ^= 1;
-        assert!(!committee.get_bls_keys().verify_signature(&signers, &message, &signature));
+    for crypto in list_secure_providers() {
+        let (fixture, message) = (Fixture::new(crypto.clone(), 1_000), create_message(0));
+        let committee = fixture.create_validators();
+        assert_eq!(committee.get_quorum_size(), 667);
+        for signer_count in [1, 32, 500, 501, 667, 999, 1_000] {
+            let indexes = (0..signer_count).map(|index| index * 7 % 1_000);
+            let AggregateCertificate { mut signers, signature } =
+                fixture.sign_with(&message, indexes);
+            assert!(committee.get_bls_keys().verify_signature(&signers, &message, &signature));
+            signers.0[0] ^= 1;
+            assert!(!committee.get_bls_keys().verify_signature(&signers, &message, &signature));
+        }
     }
 }
 

@@ -41,8 +41,13 @@ fn count_valid_checks(checks: &[Ed25519Check]) -> usize {
     };
     let mut invalid_indexes = Vec::new();
     for (index, check) in checks.iter().enumerate() {
-        assert_eq!(NativeCrypto.verify_ed25519(check), is_valid_for_oracle(check), "check {index}");
+        for crypto in list_secure_providers() {
+            assert_eq!(crypto.verify_ed25519(check), is_valid_for_oracle(check), "check {index}");
+        }
         invalid_indexes.extend((!is_valid_for_oracle(check)).then_some(index));
+    }
+    for crypto in list_secure_providers() {
+        assert_eq!(crypto.find_invalid_ed25519(checks), invalid_indexes);
     }
     for backend in Ed25519Backend::iter_available() {
         assert_eq!(backend.find_invalid_signatures(checks), invalid_indexes, "{backend:?}");

@@ -8,8 +8,13 @@ use bexley_types::*;
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 pub const EPOCH: Epoch = Epoch(3);
 
-pub fn list_providers() -> [SharedCrypto; 2] {
-    [NativeCrypto::new_shared(), FakeCrypto::new_shared()]
+pub fn list_secure_providers() -> [SharedCrypto; 2] {
+    [NativeCrypto::new_shared(), ReferenceCrypto::new_shared(create_seed(0))]
+}
+
+pub fn list_providers() -> [SharedCrypto; 3] {
+    let [native, reference] = list_secure_providers();
+    [native, reference, FakeCrypto::new_shared()]
 }
 
 pub fn create_seed(index: usize) -> SecretSeed {
