@@ -156,6 +156,10 @@ average). The runs of 100,000 seeds used separate machines.
 | The code of `dcd1ecd` | Chosen by the seed; 25 validators | 100,800 (from 1110000000); 1,204 | 2 (1110008098 and 1110019168, fixed afterwards); 0 |
 | The code of `dcd1ecd` | 1,000 validators, 12 matchers | 8, and 6 unfinished after 160 s | 0 |
 
+At `d09fb2f`, the script caught 25 of 27 planted bugs. `unverified-history` broke another promise first, so the script now searches on, and
+catches it at seed 8. `confirm-closed-generation` was masked by the archive's newer rule of confirming only blocks that it has read. Its patch now
+bypasses both checks, and fails 1 of 6,000 seeds, or 3 of 3,000 with four members in each committee, first at seed 322.
+
 At `b25ba32`, all 25 planted bugs were caught, the last at seed 1587.
 
 At `2b0413e`, all 16 planted bugs were caught, each by the expected checker. Counting from seed 0,

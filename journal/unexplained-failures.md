@@ -1,0 +1,50 @@
+# Attempts to repeat unexplained failures
+
+A model developer ran these on the release build of `d09fb2f`. Other work shared the 32 cores and the disk, at load averages of 90 to 520.
+Nothing was changed as a result.
+
+## A stall after a long pause
+
+[Trading once stalled for 14 s](timeout-memory.md). Each of 40 trials paused a random `f + 1` members of both committees for 100 s, resumed
+them, and paused a random `f` about 5 s later, under 20 orders a second. The clusters had 4, 7 or 12 matchers, and 4 or 7 validators.
+
+| Trials | Longest ack | Longest final fill | Observation |
+|--:|--:|--:|---|
+| 27 | 0.9 s | 1.1 s | |
+| 4 | 1.9 s | 2.6 s | They ran together, at the highest load. |
+| 5 | 0.8 s | 2.6 to 6.7 s | Settlement skipped at most one view, and its p99 was at most 80 ms. The client probably read from paused validators. |
+| 4 | 5 to at least 14 s | 5 to at least 11 s | They ran together, and were slow before the second pause. One refused 95 orders as `Overloaded`. |
+
+The last four skipped one view between them, so no timeout had grown. Only the stages that sync a vote were slow, at 0.75 to 1.6 s on average,
+against at most 14 ms for certification. That points to the shared disk, whose latency was not recorded. The 12 trials on tmpfs are all in the first
+and third rows, but ran later. The original trial was on an overloaded machine too, and may have had the same cause.
+
+## Cancels in overload
+
+Four matchers shared two cores with each other and with other work. `fill-heavy` with 5% cancels ran for 25 s, on tmpfs. A cancel is missed after 10 s.
+
+| Offered a second | Acked a second | Cancel ack p50; p99 | Missed cancels |
+|--:|--:|--:|--:|
+| 30,000 | 30,000 | 0.1; 0.6 s | 0 |
+| 60,000 | 42,000 | 0.4; 3.6 s | 0 |
+| 60,000 | 39,000 | 0.8; 4.0 s | 0 |
+| 60,000 | 30,000 | 2.0; 7.7 s | 0 |
+| 60,000 | 22,000 | 7.2 s; missed | 7,157 of 68,111 |
+| 100,000 | 34,000 | 2.4; 7.1 s | 0 |
+
+So **cancels can still be missed**, and their [latency target](cancels-under-overload.md) is far off on starved matchers. No action ended as `Syncing`.
+The run with misses also had a gap of 4.4 s between final fills, with one skipped view. Its cause was not found, and its logs were not kept.
+
+## Short stalls, and a validator's memory
+
+Four matchers and four validators settled 3,000 fills a second for 100,000 accounts, for 15 minutes on tmpfs. The longest gap between final
+fills was 367 ms, and settlement skipped no view. That is a twentieth of the load at which the stalls were seen, so it does not exclude them.
+
+Three validators' anonymous memory grew from 23 to 33 MiB, by 1 to 2 MiB in the last five minutes. The archive's rose from 35 to 146 MiB in the
+minute of its first move to the history store, and stayed there. The growth to 604 MiB at peak load was not rerun.
+
+## Six simulator seeds
+
+Seeds 1310016103, 1310028115, 1310037055, 1310001071, 1310046962 and 1310063872 [once failed](simulator-findings.md), and five were matched to a
+fix only by their traces. All pass, with and without `--rotate-validators`. That shows little: any change to the replicas moves a seed's
+schedule, so these are not the runs that failed. They were not rerun on the commits around the two fixes.
