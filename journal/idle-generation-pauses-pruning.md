@@ -8,6 +8,7 @@
   A fill in the first block had the same effect already, so [the book start](book-start-durability.md) is as durable as before. The
   ledger accepted empty batches under all rules, and the gateway skips a batch without fills.
 - **Limit:** The pause lasts for as long as no new matcher set runs, because that set starts from one exact settlement block.
+  `checkpoints_continue_after_a_forced_closure_without_a_new_set` shows that, as an expected failure.
 - **Cost:** One empty batch per forced closure.
 - **Test:** The script of that name, `validators_prune_after_a_forced_closure_without_trading` and
   `later_generation_starts_with_one_empty_batch_from_rules_version_3`.

@@ -96,6 +96,21 @@ fn validators_prune_after_a_forced_closure_without_trading() {
 }
 
 #[test]
+#[should_panic(expected = "no checkpoint follows the closure")]
+fn checkpoints_continue_after_a_forced_closure_without_a_new_set() {
+    run_script(false, |simulation| {
+        simulation.activate_newest_rules();
+        simulation.close_active_epoch();
+        let closure_height = simulation.get_ledger_height();
+        simulation.advance_time(30 * SECOND_US);
+        let started_height = simulation.checkers.chains.get_tip(TIER).checkpoints.started_height;
+        assert!(started_height > closure_height, "no checkpoint follows the closure");
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+    });
+}
+
+#[test]
 fn a_halted_chain_resumes_by_replay_if_no_peer_has_the_published_snapshot() {
     run_script(false, |simulation| {
         simulation.archives.insert(TIER, vec![0, 1]);
