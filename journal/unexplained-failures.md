@@ -1,6 +1,6 @@
 # Attempts to repeat unexplained failures
 
-A model developer ran these on the release build of `d09fb2f`. Other work shared the 32 cores and the disk, at load averages of 90 to 520.
+A model developer ran the clusters on the release build of `d09fb2f`. Other work shared the 32 cores and the disk, at load averages of 90 to 520.
 Nothing was changed as a result.
 
 ## A stall after a long pause
@@ -46,5 +46,13 @@ minute of its first move to the history store, and stayed there. The growth to 6
 ## Six simulator seeds
 
 Seeds 1310016103, 1310028115, 1310037055, 1310001071, 1310046962 and 1310063872 [once failed](simulator-findings.md), and five were matched to a
-fix only by their traces. All pass, with and without `--rotate-validators`. That shows little: any change to the replicas moves a seed's
-schedule, so these are not the runs that failed. They were not rerun on the commits around the two fixes.
+fix only by their traces. All pass on current code, with and without `--rotate-validators`. That shows little, because any change to the
+replicas moves a seed's schedule. So they were also run on `d2fb382`, with each fix applied alone:
+
+| `d2fb382` with | The first three: an archive lacks a block | The last three: a rotation hangs |
+|---|---|---|
+| No fix | All fail `History` | All fail `Liveness` |
+| The replay's fix, `c11fa5a` | All pass | All fail |
+| The simulator's fix, `faae35b` | Two fail | All pass |
+
+Each fix thus cures the seeds that were attributed to it. Seed 1310028115 passes with either, which shows that a moved schedule alone can hide a failure.
