@@ -47,11 +47,20 @@ def test_order_id_and_name_must_agree(adapter):
     assert call_json(adapter, "DELETE", "order", query)["clientOrderId"] == "d"
 
 
+def buy_until_filled(adapter):
+    start_time = time.monotonic()
+    order = call_json(adapter, "POST", "order", BUY)
+    if order["status"] != "FILLED":
+        assert time.monotonic() - start_time >= 5, "the response did not wait 5 s for settlement"
+        query = f"orderId={order['orderId']}"
+        wait_until(lambda: call_json(adapter, "GET", "order", query).get("status") == "FILLED")
+
+
 def test_proceeds_of_a_filled_order_can_be_spent(adapter):
     call_json(adapter, "POST", "order", f"{LIMIT}&side=SELL&quantity=1000&price=9000")
     adapter.place_native_order(Side.SELL, 1, 100)
     for _ in range(30):
-        assert call_json(adapter, "POST", "order", BUY)["status"] == "FILLED"
+        buy_until_filled(adapter)
         query = f"{LIMIT}&side=SELL&quantity=0.999&price=9000"
         assert call_json(adapter, "POST", "order", query).get("status") == "NEW"
 
