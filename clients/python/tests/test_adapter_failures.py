@@ -24,8 +24,8 @@ TWO_VALIDATORS = "--node validator-0 --node validator-1"
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with run_cluster(tmp_path, "--standby-matchers 4") as cluster:
+def cluster(tmp_path, request):
+    with run_cluster(tmp_path, f"--standby-matchers 4 {getattr(request, 'param', '')}") as cluster:
         yield cluster
 
 
@@ -145,8 +145,8 @@ def test_fill_page_of_a_lagging_gateway_does_not_close_an_order(cluster, adapter
         wait_for_order(adapter, order, "EXPIRED", "1.000")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="AmendTotal must name a price")
-def test_amend_keeps_a_price_that_another_client_has_just_set(cluster, adapter):
+def amend_after_unseen_change(cluster, adapter, total_quantity_lots):
+    """Another client amends an order of 3 at 10 to the price 9, and the adapter then to 2."""
     is_amended = threading.Event()
 
     def delay_price_change(data):
@@ -158,15 +158,32 @@ def test_amend_keeps_a_price_that_another_client_has_just_set(cluster, adapter):
         adapter.restart()
         order_id = int(adapter.exchange.create_order(adapter.symbol, "limit", "buy", 3, 10)["id"])
         adapter.owner.amend_order(
-            adapter.market, order_id, price_ticks=9000, total_quantity_lots=3000
+            adapter.market, order_id, price_ticks=9000, total_quantity_lots=total_quantity_lots
         )
         response = adapter.call_signed(
             "PUT", "order/amend/keepPriority", f"orderId={order_id}&newQty=2"
         )
         is_amended.set()
+    return response
+
+
+NEEDS_RULES_3 = pytest.mark.xfail(raises=AssertionError, reason="AmendTotal must name a price")
+
+
+@pytest.mark.parametrize(
+    "cluster", ["", pytest.param("--rules-version 2", marks=NEEDS_RULES_3)], indirect=True
+)
+def test_amend_keeps_a_price_that_another_client_has_just_set(cluster, adapter):
+    response = amend_after_unseen_change(cluster, adapter, total_quantity_lots=3000)
     response.raise_for_status()
     wait_until(lambda: cluster.client.get_status().log_height >= response.json()["executionId"])
     assert cluster.client.get_book(adapter.market).bids == [[9000, 2000]]
+
+
+def test_amend_does_not_raise_a_quantity_that_another_client_has_just_lowered(cluster, adapter):
+    response = amend_after_unseen_change(cluster, adapter, total_quantity_lots=1000)
+    assert response.json().get("code") == -2038
+    assert cluster.client.get_book(adapter.market).bids == [[9000, 1000]]
 
 
 def test_order_does_not_execute_after_its_receive_window(cluster, adapter):

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_api::{self as api, UnitSize};
 use bexley_types::{
-    ActionError, Asset, Market, MarketId, MarketLimits, MarketStatus, client_protocol::LedgerView,
+    ActionError, Asset, Market, MarketId, MarketLimits, MarketStatus, RulesVersion,
+    client_protocol::LedgerView,
 };
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
 
@@ -47,6 +48,7 @@ pub struct Catalog {
     pub market_count: usize,
     pub max_open_order_count: u32,
     pub result_retention_us: u64,
+    pub rules_version: RulesVersion,
     /// It includes the markets that have lost their symbol to another market of the pair.
     pub listings: BTreeMap<u16, Arc<Listing>>,
     symbols: BTreeMap<String, Pair>,
@@ -84,6 +86,7 @@ impl Catalog {
             market_count: ledger.markets.len(),
             max_open_order_count: ledger.parameters.max_open_orders_per_account,
             result_retention_us: ledger.parameters.result_retention_us,
+            rules_version: ledger.rules_version,
             listings: listings.map(|listing| (listing.id, listing.clone())).collect(),
             symbols,
         }

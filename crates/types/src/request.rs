@@ -68,7 +68,7 @@ wire_types! {
         /// Releases unreserved locked funds through a receipt. It needs the owner's key.
         Unlock { asset: AssetId, amount: Amount },
         /// An amend to the remaining quantity `total_quantity_lots` minus the filled lots. It
-        /// cancels the order if none remain. It needs rules version 2.
+        /// cancels the order if none remain. It needs rules version 2. See also `KEEP_PRICE_TICKS`.
         AmendTotal {
             client_order_id: ClientOrderId,
             market: MarketId,
@@ -105,6 +105,10 @@ impl Side {
 }
 
 impl Action {
+    /// From rules version 3, an `AmendTotal` with this `price_ticks` keeps the order's price and
+    /// queue position. It gets `InvalidQuantity` unless it lowers the total.
+    pub const KEEP_PRICE_TICKS: u64 = 0;
+
     /// Returns the one order that the action places, amends or cancels, and its market.
     pub fn get_order_key(&self) -> Option<(ClientOrderId, MarketId)> {
         match *self {

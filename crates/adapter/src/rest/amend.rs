@@ -1,12 +1,17 @@
 //! Lowers an order's quantity and keeps its priority.
 
+use std::time::Duration;
+
 use axum::{Json, extract::State};
-use bexley_types::{Action, ActionEffect, ClientOrderId, MarketId};
+use bexley_client::ClientError;
+use bexley_types::{Action, ActionEffect, ActionError, ClientOrderId, MarketId, RulesVersion};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::{
     JsonResult,
     account::{OrderSelector, take_order_name},
+    new_order::wait_for_record,
     run_detached,
 };
 use crate::{
@@ -18,6 +23,8 @@ use crate::{
     state::{AdapterState, SharedState},
     time::TimeUnit,
 };
+
+const ORDER_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn amend_order(
     State(state): State<SharedState>,
@@ -37,10 +44,12 @@ pub async fn amend_order(
     let record = selector.find_record(&state)?.filter(|(it, _)| it.is_open() && !it.is_off_book());
     let (record, _) = record.ok_or_else(ApiError::for_unknown_order)?;
     let terms = check_amend(&state, &record, lots, name.as_deref())?;
+    // Under earlier rules, an amend must name a price, which another client may have just changed.
+    let can_keep_price = state.get_catalog().rules_version >= RulesVersion::V3;
     let action = Action::AmendTotal {
         client_order_id: ClientOrderId(record.native_id),
         market: MarketId(listing.id),
-        price_ticks: terms.price_ticks,
+        price_ticks: if can_keep_price { Action::KEEP_PRICE_TICKS } else { terms.price_ticks },
         total_quantity_lots: lots,
     };
     let amend = PendingAmend { quantity_lots: lots, name, expires_at_us };
@@ -48,7 +57,10 @@ pub async fn amend_order(
     let (log_height, ActionEffect::Order(effect)) = run_detached(submission).await? else {
         return Err(ApiError::new(Code::Unknown, "The amend has an unexpected result."));
     };
-    let (record, _) = state.orders.watch_record(record.key)?;
+    // The ack has no price, which comes with the order's change.
+    let has_view = |record: &OrderRecord| record.view_position.0 >= log_height;
+    let record =
+        wait_for_record(&state, record.key, Instant::now() + ORDER_VIEW_TIMEOUT, has_view).await?;
     let mut order = format_amended_order(&record, &listing, unit);
     order["origClientOrderId"] = json!(terms.name);
     if effect.resting_lots == 0 && record.is_open() {
@@ -59,6 +71,22 @@ pub async fn amend_order(
     ))
 }
 
+fn convert_amend_error(error: ClientError) -> ApiError {
+    match error {
+        ClientError::Action(ActionError::InvalidQuantity { max_quantity_lots }) => {
+            let message = format!(
+                "Order amend (quantity increase) is not supported. newQty exceeds {max_quantity_lots} lots."
+            );
+            ApiError::new(Code::AmendRejected, message)
+        }
+        // The ledger activates a rules version before the matchers do.
+        ClientError::Action(ActionError::InvalidPrice { .. }) => {
+            ApiError::new(Code::ServerBusy, "The matchers have not activated rules version 3 yet.")
+        }
+        error => error.into(),
+    }
+}
+
 /// After an ambiguous failure or a crash, the amend stays pending until the tracker resolves it.
 async fn submit_amend(
     state: SharedState,
@@ -67,13 +95,17 @@ async fn submit_amend(
     amend: PendingAmend,
     action: Action,
 ) -> ApiResult<(u64, ActionEffect)> {
-    state.orders.update_record(key, |record| record.pending_amends.push(amend.clone()))?;
+    let mut previous_name = None;
+    state.orders.update_record(key, |record| {
+        previous_name = record.terms.as_ref().map(|terms| terms.name.clone());
+        record.pending_amends.push(amend.clone());
+    })?;
     if amend.name.is_some() {
         state.orders.sync_to_disk().await;
     }
     let outcome = state.submit_action(action, amend.expires_at_us);
     drop(slot);
-    let outcome = outcome.await.map_err(ApiError::from);
+    let outcome = outcome.await.map_err(convert_amend_error);
     if outcome.as_ref().is_err_and(ApiError::is_ambiguous) {
         return outcome;
     }
@@ -86,6 +118,13 @@ async fn submit_amend(
             let lots = amend.quantity_lots;
             record.apply_quantity(terms.quantity_lots.min(lots));
             record.advance_state(BookState::Resting, lots - effect.resting_lots, log_height);
+        }
+        // Another client's reduction looks like the execution of this amend, and applies its name.
+        if outcome.is_err()
+            && let (Some(terms), Some(name)) = (&mut record.terms, previous_name)
+            && amend.name.as_ref() == Some(&terms.name)
+        {
+            terms.name = name;
         }
         record.pending_amends.retain(|pending| *pending != amend);
     })?;

@@ -1,14 +1,18 @@
 //! Replays the order log, and writes the actions that reached a book. `docs/benchmarking.md` lists
 //! how an action that a trace cannot express is written.
 
-use std::{collections::HashSet, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
 use anyhow::{Context, Error, Result, bail};
 use bexley_cluster::Cluster;
 use bexley_ledger::Ledger;
+use bexley_matching::MatchingEngine;
 use bexley_types::{
-    AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, LogPayload, MarketId,
-    NewOrder, RequestResult, SelfTradeMode, TimeInForce,
+    AccountId, Action, ActionEffect, ActionError, ActionResult, BlockHeight, ClientOrderId,
+    LogPayload, MarketId, NewOrder, RequestResult, SelfTradeMode, TimeInForce,
 };
 use bexley_workload::trace::{TraceRow, TraceWriter};
 
@@ -21,6 +25,8 @@ use crate::{
     },
     rematch::verify_signatures,
 };
+
+type OrderPrices = HashMap<(AccountId, ClientOrderId), u64>;
 
 /// Also returns the count of batches up to the block `counted_height`.
 fn summarize_settlement(
@@ -68,6 +74,7 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
             (summary.matcher_committees.get(header.epoch.0 as usize)).with_context(|| {
                 format!("the settlement chain does not activate epoch {}", header.epoch)
             })?;
+        let prices = read_kept_prices(replay.get_engine(), &block.payloads);
         let (signature_result, result) =
             rayon::join(|| verify_signatures(&block, committee), || replay.execute_block(&block));
         let result = signature_result.and(result)?;
@@ -76,7 +83,9 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
         }
         let results = result.list_results();
         let market_count = replay.get_engine().get_ledger().get_markets().len() as u16;
-        for (account, action) in list_executed_actions(header.height, &block.payloads, &results) {
+        for (account, action) in
+            list_executed_actions(header.height, &block.payloads, &results, prices)
+        {
             let origin = *first_timestamp.get_or_insert(header.timestamp);
             time_us = header.timestamp.get_us_since(origin).max(time_us);
             let (trace_actions, is_exact) = convert_action(action, market_count);
@@ -98,11 +107,32 @@ pub fn export_actions(cluster: &Cluster, path: &Path) -> Result<u64> {
     writer.finish()
 }
 
+/// Returns the price in `engine` of each order that `payloads` amend with `KEEP_PRICE_TICKS`.
+fn read_kept_prices(engine: &MatchingEngine, payloads: &[LogPayload]) -> OrderPrices {
+    let mut prices = OrderPrices::new();
+    for payload in payloads {
+        let LogPayload::Requests(batch) = payload else { continue };
+        for request in batch.get_requests().iter().map(|signed| &signed.request) {
+            for action in &request.actions {
+                if let Action::AmendTotal { client_order_id, price_ticks, .. } = *action
+                    && price_ticks == Action::KEEP_PRICE_TICKS
+                    && let Some(view) = engine.get_order(request.account, client_order_id)
+                {
+                    prices.insert((request.account, client_order_id), view.order.price_ticks);
+                }
+            }
+        }
+    }
+    prices
+}
+
 /// Omits retries, which return the result of an earlier block or of an earlier copy in this one.
+/// `prices` are those before the block.
 pub fn list_executed_actions(
     height: BlockHeight,
     payloads: &[LogPayload],
     results: &[Vec<RequestResult>],
+    mut prices: OrderPrices,
 ) -> Vec<(AccountId, Action)> {
     let (mut actions, mut request_keys) = (Vec::new(), HashSet::new());
     for (payload, results) in payloads.iter().zip(results) {
@@ -116,7 +146,8 @@ pub fn list_executed_actions(
                 let pairs = request.actions.iter().zip(&ack.results);
                 let reached = pairs.filter(|(_, result)| has_reached_book(result));
                 actions.extend(reached.map(|(action, result)| {
-                    (request.account, resolve_total_quantity(*action, result))
+                    let action = resolve_total_quantity(*action, result);
+                    (request.account, resolve_price(&mut prices, request.account, action, result))
                 }));
             }
         }
@@ -139,6 +170,30 @@ fn resolve_total_quantity(action: Action, result: &ActionResult) -> Action {
         0 => Action::Cancel { client_order_id, market },
         _ => Action::Amend { client_order_id, market, price_ticks, quantity_lots },
     }
+}
+
+/// Replaces `KEEP_PRICE_TICKS` with the order's price, and records any other price in `prices`.
+fn resolve_price(
+    prices: &mut OrderPrices,
+    account: AccountId,
+    mut action: Action,
+    result: &ActionResult,
+) -> Action {
+    let Some((client_order_id, market)) = action.get_order_key() else { return action };
+    if let Action::Place(NewOrder { price_ticks, .. }) | Action::Amend { price_ticks, .. } =
+        &mut action
+    {
+        match (*price_ticks, result) {
+            (Action::KEEP_PRICE_TICKS, Ok(_)) => *price_ticks = prices[&(account, client_order_id)],
+            // The order was not resting, so a cancel has the same result.
+            (Action::KEEP_PRICE_TICKS, Err(_)) => {
+                return Action::Cancel { client_order_id, market };
+            }
+            (_, Ok(_)) => _ = prices.insert((account, client_order_id), *price_ticks),
+            (_, Err(_)) => {}
+        }
+    }
+    action
 }
 
 /// Any other error, such as insufficient funds, is raised before the matching rules apply.

@@ -31,7 +31,12 @@ fn lists_each_action_that_reached_a_book_once() {
     let requests =
         request_ids.into_iter().map(|id| create_request(AccountId(1), id, create_cancel(id)));
     let batch = RequestBatch::new(0, requests.collect());
-    let actions = list_executed_actions(BlockHeight(5), &[LogPayload::Requests(batch)], &[results]);
+    let actions = list_executed_actions(
+        BlockHeight(5),
+        &[LogPayload::Requests(batch)],
+        &[results],
+        [].into(),
+    );
     assert_eq!(actions, [1, 3].map(|id| (AccountId(1), create_cancel(id))));
 }
 
@@ -45,10 +50,43 @@ fn lists_a_total_amend_by_its_effect_on_the_remaining_quantity() {
         let effect = OrderEffect { filled_lots, resting_lots, ..OrderEffect::default() };
         let results = vec![create_ack(5, Ok(ActionEffect::Order(effect)))];
         let batch = RequestBatch::new(0, vec![create_request(AccountId(1), 1, action)]);
-        let actions =
-            list_executed_actions(BlockHeight(5), &[LogPayload::Requests(batch)], &[results]);
+        let actions = list_executed_actions(
+            BlockHeight(5),
+            &[LogPayload::Requests(batch)],
+            &[results],
+            [].into(),
+        );
         assert_eq!(actions, [(AccountId(1), expected)]);
     }
+}
+
+#[test]
+fn lists_a_total_amend_without_a_price_at_the_last_price_of_its_order() {
+    let (account, client_order_id, market) = (AccountId(1), ClientOrderId(1), MarketId(0));
+    let success = Ok(ActionEffect::Order(OrderEffect { resting_lots: 8, ..Default::default() }));
+    let create_amend =
+        |price_ticks| Action::Amend { client_order_id, market, price_ticks, quantity_lots: 8 };
+    let steps = [
+        (Action::KEEP_PRICE_TICKS, success, create_amend(100)),
+        (101, success, create_amend(101)),
+        (102, Err(ActionError::PostOnlyWouldCross), create_amend(102)),
+        (Action::KEEP_PRICE_TICKS, success, create_amend(101)),
+        (
+            Action::KEEP_PRICE_TICKS,
+            Err(ActionError::OrderNotResting { client_order_id }),
+            create_cancel(1),
+        ),
+    ];
+    let requests = steps.iter().zip(1..).map(|(&(price_ticks, ..), request_id)| {
+        let action =
+            Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots: 8 };
+        create_request(account, request_id, action)
+    });
+    let payloads = [LogPayload::Requests(RequestBatch::new(0, requests.collect()))];
+    let results = [steps.map(|(_, result, _)| create_ack(5, result)).into()];
+    let prices = [((account, client_order_id), 100)].into();
+    let actions = list_executed_actions(BlockHeight(5), &payloads, &results, prices);
+    assert_eq!(actions, steps.map(|(.., expected)| (account, expected)));
 }
 
 #[test]

@@ -36,7 +36,9 @@ impl MatchingEngine {
                 }
                 self.find_market(market)?;
                 let slot = self.find_slot_in_market((account, client_order_id), market)?;
-                let filled_lots = self.books.get_order(slot).get_filled_lots();
+                let order = self.books.get_order(slot);
+                let filled_lots = order.get_filled_lots();
+                let price_ticks = resolve_amended_price(order, price_ticks, total_quantity_lots)?;
                 if total_quantity_lots > filled_lots {
                     let remaining_lots = total_quantity_lots - filled_lots;
                     self.check_terms(market, price_ticks, remaining_lots)?;
@@ -232,6 +234,22 @@ impl MatchingEngine {
             return Err(ActionError::InsufficientFunds { asset, required, spendable });
         }
         Ok(())
+    }
+}
+
+/// Under rules version 2, `check_terms` has already rejected `KEEP_PRICE_TICKS`.
+fn resolve_amended_price(
+    order: &Order,
+    price_ticks: u64,
+    total_quantity_lots: u64,
+) -> Result<u64, ActionError> {
+    let max_quantity_lots = order.terms.quantity_lots - 1;
+    match price_ticks {
+        Action::KEEP_PRICE_TICKS if total_quantity_lots > max_quantity_lots => {
+            Err(ActionError::InvalidQuantity { max_quantity_lots })
+        }
+        Action::KEEP_PRICE_TICKS => Ok(order.terms.price_ticks),
+        _ => Ok(price_ticks),
     }
 }
 

@@ -192,3 +192,33 @@ fn total_amend_needs_rules_version_2() {
     assert_eq!(engine.check_request(&request, now), Err(expected));
     assert_eq!(exchange.submit_request(&request), Err(expected));
 }
+
+fn create_reduction(total_quantity_lots: u64) -> Action {
+    let (client_order_id, price_ticks) = (ClientOrderId(1), Action::KEEP_PRICE_TICKS);
+    Action::AmendTotal { client_order_id, market: MARKET, price_ticks, total_quantity_lots }
+}
+
+#[test]
+fn total_amend_without_a_price_only_reduces_the_order() {
+    let mut exchange = Exchange::new();
+    exchange.enter_order(ALICE, create_ask(1, 101, 10));
+    exchange.enter_order(CAROL, create_ask(1, 101, 10));
+    exchange.enter_order(BOB, create_bid(1, 101, 4));
+    assert_eq!(exchange.enter_order(ALICE, create_reduction(8)).resting_lots, 4);
+    for total_lots in [8, 9, u64::MAX] {
+        let expected = Err(ActionError::InvalidQuantity { max_quantity_lots: 7 });
+        assert_eq!(exchange.submit_action(ALICE, create_reduction(total_lots)), expected);
+    }
+    exchange.enter_order(BOB, create_bid(2, 101, 1));
+    let order = exchange.engine.get_order(ALICE, ClientOrderId(1)).unwrap();
+    assert_eq!((order.order.price_ticks, order.filled_lots, order.resting_lots), (101, 5, 3));
+    assert_eq!(exchange.enter_order(ALICE, create_reduction(5)).resting_lots, 0);
+}
+
+#[test]
+fn total_amend_needs_a_price_under_rules_version_2() {
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::V2);
+    exchange.enter_order(ALICE, create_ask(1, 100, 10));
+    let result = exchange.submit_action(ALICE, create_reduction(8));
+    assert!(matches!(result, Err(ActionError::InvalidPrice { .. })), "{result:?}");
+}

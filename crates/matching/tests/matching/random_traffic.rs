@@ -105,6 +105,7 @@ impl RandomTraffic {
             }
             62..70 => {
                 let total_quantity_lots = quantity_lots;
+                let price_ticks = self.choose_value(&[price_ticks, Action::KEEP_PRICE_TICKS]);
                 Action::AmendTotal { client_order_id, market, price_ticks, total_quantity_lots }
             }
             70..86 => Action::Amend { client_order_id, market, price_ticks, quantity_lots },

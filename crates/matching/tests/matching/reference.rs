@@ -109,6 +109,15 @@ impl Reference {
                         self.orders.remove(index);
                         Ok(ActionEffect::Order(OrderEffect::default()))
                     }
+                    remaining_lots if price_ticks == Action::KEEP_PRICE_TICKS => {
+                        let ReferenceOrder { terms, filled_lots, .. } = self.orders[index];
+                        if remaining_lots >= terms.quantity_lots {
+                            let max_quantity_lots = filled_lots + terms.quantity_lots - 1;
+                            return Err(ActionError::InvalidQuantity { max_quantity_lots });
+                        }
+                        self.check_terms(market, terms.price_ticks, remaining_lots)?;
+                        self.amend_order(index, terms.price_ticks, remaining_lots)
+                    }
                     remaining_lots => {
                         self.check_terms(market, price_ticks, remaining_lots)?;
                         self.amend_order(index, price_ticks, remaining_lots)
