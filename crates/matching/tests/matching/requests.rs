@@ -285,3 +285,17 @@ fn a_retry_with_a_later_expiry_never_executes() {
     exchange.restart_engine();
     assert_eq!(exchange.submit_request(&retry), Ok(ack));
 }
+
+#[test]
+fn backpressure_refuses_an_amend_to_a_total_of_zero() {
+    let mut exchange = Exchange::with_config(|config| config.rules_version = RulesVersion::NEWEST);
+    exchange.enter_order(ALICE, create_ask(1, 100, 9));
+    exchange.execute_block(RECEIPT_TTL_US, Vec::new());
+    let (client_order_id, market) = create_cancel(1).get_order_key().unwrap();
+    let amend =
+        Action::AmendTotal { client_order_id, market, price_ticks: 100, total_quantity_lots: 0 };
+    assert_eq!(
+        exchange.submit_actions(ALICE, [amend, create_cancel(1)]),
+        [Err(ActionError::SettlementBacklog), Ok(ActionEffect::Cancelled { order_count: 1 })]
+    );
+}
