@@ -355,3 +355,81 @@ def test_resent_lock_gets_the_later_deadline_and_locks_once(client, trader, monk
     assert trader.execute_operation(later_lock).digest == digest
     assert client.get_account(trader.account).lock_deadline_us == later_lock.lock_deadline
     assert get_available(client, trader) == 900
+
+
+def get_account_state(client, trader):
+    account = client.get_json(f"/accounts/{trader.account}", min_height=client._min_height)
+    return account["lock_deadline_us"], account["trading_keys"]
+
+
+def test_repeated_operation_restores_its_overwritten_state(cluster, client, trader):
+    other_client = Client(cluster.gateway_url, cluster.genesis)
+    other_trader = Trader(other_client, trader.account, trader._key)
+    add = bexley.TradingKey(SigningKey.generate().public_key)
+    revoke = bexley.RevokeTradingKey(add.public_key)
+    deadline = client.get_ledger_time() + bexley.DAY_US
+    deadlines = (bexley.SetLockDeadline(deadline), bexley.SetLockDeadline(deadline + 1))
+    trader.execute_operation(add)
+    for operation, overwrite in [(revoke, add), (add, revoke), deadlines]:
+        digest = execute_without_answer(client, trader, is_relayed=True, operation=operation)
+        wait_until(lambda digest=digest: other_client.find_transaction(digest))
+        expected_state = get_account_state(other_client, trader)
+        overwrite_height = other_trader.execute_operation(overwrite).height
+        assert trader.execute_operation(operation).height > overwrite_height
+        assert get_account_state(client, trader) == expected_state
+
+
+@pytest.mark.parametrize("payment_count", [0, 1])
+def test_repeated_revocation_of_an_absent_key_gets_its_first_outcome(
+    cluster, client, trader, payment_count
+):
+    add = bexley.TradingKey(SigningKey.generate().public_key)
+    revoke = bexley.RevokeTradingKey(add.public_key)
+    trader.execute_operation(add)
+    digest = execute_without_answer(client, trader, is_relayed=True, operation=revoke)
+    observer = Client(cluster.gateway_url, cluster.genesis)
+    wait_until(lambda: observer.find_transaction(digest))
+    for _ in range(payment_count):
+        trader.execute_operation(WITHDRAWAL)
+    assert trader.execute_operation(revoke).digest == digest
+
+
+def test_repeated_revocation_ignores_a_failure_from_before_the_key_was_added(
+    cluster, client, trader
+):
+    add = bexley.TradingKey(SigningKey.generate().public_key)
+    revoke = bexley.RevokeTradingKey(add.public_key)
+    digest = execute_without_answer(client, trader, is_relayed=True, operation=revoke)
+    observer = Client(cluster.gateway_url, cluster.genesis)
+    wait_until(lambda: observer.find_transaction(digest))
+    trader.execute_operation(add)
+    trader.execute_operation(revoke)
+    assert get_account_state(client, trader)[1] == []
+
+
+def test_repeated_revocation_executes_after_its_nonce_was_lost(client, trader):
+    add = bexley.TradingKey(SigningKey.generate().public_key)
+    revoke = bexley.RevokeTradingKey(add.public_key)
+    execute_without_answer(client, trader, is_relayed=False, operation=revoke)
+    trader.execute_operation(add)
+    trader.execute_operation(revoke)
+    assert get_account_state(client, trader)[1] == []
+
+
+def test_equal_payments_differ_at_an_equal_clock_reading(client, trader, monkeypatch):
+    now = client.get_settlement_time()
+    monkeypatch.setattr(client, "get_settlement_time", lambda: now)
+    assert len({trader.sign_operation(WITHDRAWAL) for _ in range(3)}) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both clients sign the same bytes")
+def test_equal_payments_do_not_merge_under_rules_version_1(cluster, client, trader, monkeypatch):
+    account, digests = client.get_account(trader.account), set()
+    for _ in range(2):
+        # Both clients read the nonce before either payment is final.
+        payer_client = Client(cluster.gateway_url, cluster.genesis)
+        monkeypatch.setattr(payer_client, "get_ledger_account", lambda _: account)
+        monkeypatch.setattr(payer_client, "get_rules_version", lambda: 1)
+        signed = Trader(payer_client, trader.account, trader._key).sign_operation(WITHDRAWAL)
+        digests.add(compute_transaction_digest(signed))
+    assert len(digests) == 2

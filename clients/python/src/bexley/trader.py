@@ -32,8 +32,10 @@ from .transactions import (
     Lock,
     OwnerCommand,
     OwnerOperation,
+    RevokeTradingKey,
     SetLockDeadline,
     SignedOwnerCommand,
+    TradingKey,
     compute_transaction_digest,
     remove_deadline,
 )
@@ -43,6 +45,10 @@ _REQUEST_LIFETIME_US = 10_000_000
 _COMMAND_LIFETIME_US = 3_600_000_000
 # It bounds the time from reading the ledger clock to a lock's execution.
 _LOCK_DEADLINE_TOLERANCE_US = 60_000_000
+# A random part of the expiry keeps two payments apart that have an equal operation and nonce.
+_EXPIRY_JITTER_US = 1_000_000
+# How a block reports the revocation of an absent key, under rules version 1 and later ones.
+_UNKNOWN_TRADING_KEY_REASONS = ("invalid_argument", "rejected")
 
 
 @dataclass(frozen=True)
@@ -133,10 +139,18 @@ class Trader:
         """Needs the owner key. `nonce` defaults to the account's next.
 
         After an unknown outcome, the same operation without `nonce` resends the same transaction.
+        One that sets state then executes again, if a later command may have overwritten it.
         """
         # Two threads that read the same nonce could not both pay.
         with self._operation_lock:
             attempts = self._pending_commands.get(remove_deadline(operation), [])
+            if (
+                nonce is None
+                and isinstance(operation, (SetLockDeadline, TradingKey, RevokeTradingKey))
+                and attempts
+                and self._is_pending(attempts)
+            ):
+                return self._repeat_state_change(operation, attempts[0].command.nonce)
             verified = self._execute_locked_operation(operation, nonce)
             if (
                 isinstance(operation, Lock)
@@ -148,6 +162,40 @@ class Trader:
                 elif not self._has_lock_duration(operation, verified):
                     raise LockDeadlineError(verified.height, verified.lock_deadline)
             return verified
+
+    def _is_pending(self, attempts: list[SignedOwnerCommand]) -> bool:
+        return self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts))
+
+    def _repeat_state_change(self, operation: OwnerOperation, nonce: int) -> VerifiedTransaction:
+        """Resends the pending command with `nonce`, and signs another if that one is outdated."""
+        try:
+            first = self._execute_locked_operation(operation, None)
+        except GatewayError as error:
+            if error.code != "transaction_failed" and error.reason != "sequence_used":
+                raise
+            self._remove_attempts(operation)
+            return self._execute_locked_operation(operation, None)
+        if self._is_last_nonce(nonce):
+            return first
+        try:
+            return self._execute_locked_operation(operation, None)
+        except GatewayError as error:
+            if (
+                isinstance(operation, RevokeTradingKey)
+                and error.code == "transaction_failed"
+                and error.reason in _UNKNOWN_TRADING_KEY_REASONS
+            ):
+                return first
+            raise
+
+    def _is_last_nonce(self, nonce: int) -> bool:
+        """Returns whether the gateway confirms that the account has used no later nonce."""
+        try:
+            self._client.wait_for_next_block()
+            next_nonce = self._client.get_ledger_account(self.account).next_nonce
+        except BexleyError:
+            return False
+        return max(next_nonce, self._client.get_min_nonce(self.account)) <= nonce + 1
 
     def _has_lock_duration(self, lock: Lock, verified: VerifiedTransaction) -> bool:
         """Compares durations, because a repetition computes its deadline from a later clock."""
@@ -177,7 +225,7 @@ class Trader:
     ) -> VerifiedTransaction:
         key = remove_deadline(operation)
         attempts = self._pending_commands.get(key, [])
-        if not self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts)):
+        if not self._is_pending(attempts):
             # Another call has returned the outcome.
             self._client.record_final_transaction(attempts[0])
             self._remove_attempts(key)
@@ -269,7 +317,8 @@ class Trader:
         if self._client.get_rules_version() < FIRST_RULES_VERSION_WITH_EXPIRY:
             return operation
         self._client.refresh_log_clock(self._client.get_status())
-        expires_at = self._client.get_settlement_time() + _COMMAND_LIFETIME_US
+        lifetime_us = _COMMAND_LIFETIME_US + secrets.randbelow(_EXPIRY_JITTER_US)
+        expires_at = self._client.get_settlement_time() + lifetime_us
         return ExpiringOperation(expires_at, operation)
 
     def _sign_command(

@@ -1,10 +1,10 @@
-//! A trader's ledger operations. One that is repeated after an unknown outcome executes once.
+//! A trader's ledger operations. A payment that is repeated after an unknown outcome executes once.
 
 use std::time::Duration;
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Amount, AssetId, BlockHeight, Ed25519PublicKey, KeyLimit, LedgerTime, OwnerCommand,
+    Amount, AssetId, BlockHeight, Ed25519PublicKey, ErrorCode, KeyLimit, LedgerTime, OwnerCommand,
     OwnerOperation, RulesVersion, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
     client_protocol::AccountSelector, create_owner_key_message,
 };
@@ -26,6 +26,22 @@ fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
         *lock_deadline = LedgerTime(0);
     }
     operation
+}
+
+/// Returns whether a later command can overwrite the effect, and a second execution moves no funds.
+/// `SetOwnerKey` is valid for only one nonce, which its signature covers.
+fn is_state_change(operation: &OwnerOperation) -> bool {
+    use OwnerOperation::{AddTradingKey, RevokeTradingKey, SetLockDeadline};
+    matches!(operation, SetLockDeadline { .. } | AddTradingKey(_) | RevokeTradingKey { .. })
+}
+
+/// Returns whether `operation` is a revocation that a block rejected because its key is absent.
+fn is_redundant_revocation(operation: &OwnerOperation, error: &ClientError) -> bool {
+    let ClientError::TransactionFailed { height: Some(_), error } = error else { return false };
+    // Rules version 1 has no error codes.
+    matches!(operation, OwnerOperation::RevokeTradingKey { .. })
+        && (matches!(error, TransactionError::InvalidArgument { .. })
+            || *error == ErrorCode::UnknownTradingKey.into())
 }
 
 impl Trader {
@@ -144,6 +160,7 @@ impl Trader {
 
     /// Signs `operation` with the account's next nonce, and waits until it is final. If an earlier
     /// call with the same operation ended without an outcome, it resends that transaction instead.
+    /// One that sets state then executes again, if a later command may have overwritten it.
     pub async fn execute_operation(
         &self,
         operation: OwnerOperation,
@@ -161,6 +178,28 @@ impl Trader {
             (remove_times(&operation), &mut *self.pending_commands.lock().await);
         let pending_digests = &self.client.pending_digests;
         pending.retain(|entry| pending_digests.lock().contains(&entry.1.compute_digest()));
+        let mut outdated_success = None;
+        if is_state_change(&operation)
+            && let Some(index) = pending.iter().position(|entry| entry.0 == key)
+        {
+            let (_, transaction, from_height) = &pending[index];
+            let digest = transaction.compute_digest();
+            *self.expected_credentials.lock() = None;
+            match self.client.resolve_transaction(transaction.clone(), *from_height).await {
+                Ok(success) if self.is_last_command(transaction).await => {
+                    if awaits_matchers {
+                        self.client.wait_for_settlement_height(success.height).await?;
+                    }
+                    pending_digests.lock().remove(&digest);
+                    return Ok(success);
+                }
+                Ok(success) => outdated_success = Some(success),
+                Err(ClientError::TransactionFailed { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            pending_digests.lock().remove(&digest);
+            pending.remove(index);
+        }
         if !pending.iter().any(|entry| entry.0 == key) {
             let from_height = self.client.get_next_height();
             let transaction = self.sign_operation(operation.clone(), None).await?;
@@ -191,7 +230,16 @@ impl Trader {
         if let Ok(_) | Err(ClientError::TransactionFailed { .. }) = result {
             pending_digests.lock().remove(&transaction.compute_digest());
         }
-        result
+        result.or_else(|error| {
+            outdated_success.filter(|_| is_redundant_revocation(&operation, &error)).ok_or(error)
+        })
+    }
+
+    /// Returns whether f + 1 validators confirm that the account has used no later nonce.
+    async fn is_last_command(&self, transaction: &Transaction) -> bool {
+        let Transaction::Owner { command, .. } = transaction else { return false };
+        let result = self.client.get_account_credentials(AccountSelector::Id(self.account)).await;
+        matches!(result, Ok(Some(credentials)) if credentials.next_nonce <= command.nonce + 1)
     }
 
     /// Raises the account's deadline to that of `requested`, if `executed` had an earlier one.

@@ -303,3 +303,51 @@ async fn lock_that_is_repeated_with_a_later_deadline_raises_it_and_locks_once() 
         assert_eq!(account.balances[0].locked.0, initial.balances[0].locked.0 + lock_count);
     }
 }
+
+#[tokio::test]
+async fn repeated_operation_restores_its_overwritten_state() {
+    use OwnerOperation::{AddTradingKey, RevokeTradingKey, SetLockDeadline};
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let other_trader = create_trader(&cluster, cluster.connect().await);
+    let get_state = || {
+        let view = cluster.read(|state| state.chain.ledger.get_account_view(ACCOUNT).unwrap());
+        (view.lock_deadline, view.trading_keys)
+    };
+    let execute_without_outcome = async |operation: &OwnerOperation| {
+        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+        trader.execute_operation(operation.clone()).await.unwrap_err();
+        cluster.set_fault(VALIDATORS, Fault::None);
+    };
+    let public_key =
+        cluster.read(|state| state.chain.genesis.create_owner(AccountId(2))).get_public_key();
+    let (add, revoke) =
+        (AddTradingKey(TradingKey::new(public_key, None)), RevokeTradingKey { public_key });
+    let [set_deadline, set_other_deadline] = [1, 2].map(|day_count| SetLockDeadline {
+        lock_deadline: LedgerTime(day_count * 86_400 * bexley_types::SECOND_US),
+    });
+    trader.execute_operation(add.clone()).await.unwrap();
+    for (operation, overwrite) in
+        [(&revoke, &add), (&add, &revoke), (&set_deadline, &set_other_deadline)]
+    {
+        execute_without_outcome(operation).await;
+        let expected_state = get_state();
+        other_trader.execute_operation(overwrite.clone()).await.unwrap();
+        trader.execute_operation(operation.clone()).await.unwrap();
+        assert_eq!(get_state(), expected_state, "{operation:?}");
+    }
+    for operation in [&revoke, &add, &set_deadline] {
+        execute_without_outcome(operation).await;
+        let expected_nonce = get_next_nonce(&cluster);
+        trader.execute_operation(operation.clone()).await.unwrap();
+        assert_eq!(get_next_nonce(&cluster), expected_nonce, "{operation:?}");
+    }
+    execute_without_outcome(&revoke).await;
+    let withdrawal = trader.execute_operation(create_withdrawal("bank")).await.unwrap();
+    assert!(trader.execute_operation(revoke.clone()).await.unwrap().height < withdrawal.height);
+    // This revocation fails in its block, because the key is absent.
+    execute_without_outcome(&revoke).await;
+    trader.execute_operation(add).await.unwrap();
+    trader.execute_operation(revoke).await.unwrap();
+    assert_eq!(get_state().1, []);
+}
