@@ -157,8 +157,12 @@ impl RepeatOptions {
 }
 
 impl Journal {
-    /// Fails if the command repeats an executed one without an idempotency key.
-    pub fn read_stage<S: DeserializeOwned, O: DeserializeOwned>(&mut self) -> Result<Stage<S, O>> {
+    /// Fails if the command repeats an executed one without an idempotency key, or one whose
+    /// outcome `check_outcome` rejects.
+    pub fn read_stage<S: DeserializeOwned, O: DeserializeOwned>(
+        &mut self,
+        check_outcome: impl Fn(&O) -> Result<()>,
+    ) -> Result<Stage<S, O>> {
         let mut bytes = Vec::new();
         let describe_error = || format!("cannot read {}", self.path.display());
         self.file.read_to_end(&mut bytes).with_context(describe_error)?;
@@ -173,6 +177,12 @@ impl Journal {
                 || matches!(stage, Stage::Unsigned),
             "--idempotency-key already names another command: {command}"
         );
+        if let Stage::Executed { outcome, .. } = &stage {
+            if !(is_recent || self.has_key || self.has_fixed_sequence) {
+                return Ok(Stage::Unsigned);
+            }
+            check_outcome(outcome)?;
+        }
         match stage {
             Stage::Unsigned => {}
             Stage::Pending(_) => eprintln!("Resuming the same command from {age_s} s ago"),
@@ -182,7 +192,6 @@ impl Journal {
             Stage::Executed { .. } if !is_recent && self.has_fixed_sequence => {
                 eprintln!("The command with this nonce or deposit_sequence has already executed");
             }
-            Stage::Executed { .. } if !is_recent => return Ok(Stage::Unsigned),
             Stage::Executed { height, .. } => bail!(
                 "these arguments were already used: the same command executed at height {height}, \
                  {age_s} s ago, so nothing was sent; set a new --idempotency-key to execute it again"

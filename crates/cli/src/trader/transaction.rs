@@ -124,19 +124,31 @@ impl TransactionCommand {
     }
 }
 
-/// Returns whether `record` credited `account`, and differs from `deposit` only in its keys.
-fn has_credited_deposit(
-    record: &TransactionRecord,
-    deposit: &Transaction,
-    account: AccountId,
-) -> bool {
+/// Fails if the transaction `digest` credited another account than `expected_account`.
+fn check_credited_account(
+    expected_account: Option<AccountId>,
+    &(effect, digest): &(TransactionEffect, Digest),
+) -> Result<()> {
+    if let (Some(expected), TransactionEffect::Deposited { account }) = (expected_account, effect) {
+        ensure!(
+            account == expected,
+            "deposit {digest} is final, but credited account {account}, not --account {expected}; \
+             this happens if the owner key is replaced while the deposit is pending. Do not deposit \
+             again before you have checked account {account}: its owner key can transfer the amount \
+             to account {expected}"
+        );
+    }
+    Ok(())
+}
+
+/// Returns whether `executed` has the amount and the reference of `deposit`.
+fn has_same_deposit_terms(executed: &Transaction, deposit: &Transaction) -> bool {
     let get_terms = |transaction: &Transaction| {
         let IssuerCommand { operation, reference, .. } = transaction.to_issuer_command()?;
         let IssuerOperation::Deposit { amount, .. } = operation else { return None };
         Some((amount, reference))
     };
-    record.outcome == Ok(TransactionEffect::Deposited { account })
-        && get_terms(&record.transaction) == get_terms(deposit)
+    get_terms(executed) == get_terms(deposit)
 }
 
 /// Fails if `record` is a successful lock, and the account's deadline is less than `duration_s`
@@ -175,7 +187,9 @@ pub async fn submit_once(
     mut journal: Journal,
     sign_transaction: impl AsyncFn() -> Result<Transaction>,
 ) -> Result<TransactionReport> {
-    let (mut stage, mut foreign_digest) = (journal.read_stage()?, None);
+    let expected_account = journal.deposit_account;
+    let check_outcome = |outcome: &_| check_credited_account(expected_account, outcome);
+    let (mut stage, mut foreign_digest) = (journal.read_stage(check_outcome)?, None);
     loop {
         let pending = match std::mem::replace(&mut stage, TransactionStage::Unsigned) {
             Stage::Executed { height, outcome: (effect, digest) } => {
@@ -240,8 +254,17 @@ pub async fn submit_once(
                 journal.write_stage(TransactionStage::Unsigned)?;
                 return Err(error);
             }
-            let is_same_deposit =
-                deposit_account.is_some_and(|it| has_credited_deposit(&record, &transaction, it));
+            let is_same_deposit = deposit_account.is_some()
+                && record.outcome.is_ok()
+                && has_same_deposit_terms(&record.transaction, &transaction);
+            // It may be another command's deposit, so its digest stays unclaimed.
+            if is_same_deposit
+                && let Ok(effect) = record.outcome
+                && let Err(error) = check_outcome(&(effect, record.transaction.compute_digest()))
+            {
+                journal.write_stage(TransactionStage::Unsigned)?;
+                return Err(error.context("the deposit_sequence was already used"));
+            }
             if outcome.is_ok()
                 || is_same_lock
                 || is_same_deposit
@@ -260,6 +283,7 @@ pub async fn submit_once(
                 // If this write fails, a repetition still finds the pending transaction's outcome.
                 let stage = TransactionStage::Executed { height, outcome: (effect, digest) };
                 journal.write_stage(stage).ok();
+                check_outcome(&(effect, digest))?;
                 return Ok(TransactionReport { transaction, digest });
             }
             // Another command's payment has used the nonce, so this one needs the next.

@@ -36,7 +36,7 @@ pub async fn unlock_once(
     mut journal: Journal,
     (asset, amount): (AssetId, Amount),
 ) -> Result<BlockHeight> {
-    let (mut pending, is_resumed) = match journal.read_stage()? {
+    let (mut pending, is_resumed) = match journal.read_stage(|_| Ok(()))? {
         UnlockStage::Executed { height, .. } => return Ok(height),
         Stage::Pending(pending) => (pending, true),
         Stage::Unsigned => {

@@ -326,3 +326,41 @@ fn repeats_a_deposit_by_its_sequence_on_another_machine_after_an_owner_key_chang
     }
     assert_eq!(test.call(&format!("{deposit} --amount 5 --reference a")), first);
 }
+
+#[test]
+fn fails_each_run_of_a_deposit_that_credited_a_replaced_owner_key() {
+    let test = start_with_account();
+    let account = get_account(&test)["account"].clone();
+    test.create_key("new.key");
+    test.call("account set-owner-key --key alice.key --new-key new.key");
+    for (options, expected_balance) in
+        [("--deposit-sequence 1", 5), ("--idempotency-key wire", 10), ("", 15)]
+    {
+        fs::remove_dir_all(test.get_path(".local")).unwrap();
+        let deposit = format!("account deposit --asset 0 --amount 5 --reference wire {options}");
+        // It signs what a deposit does that read the owner key before the replacement.
+        let result = test.call(&format!("{deposit} --key alice.key"));
+        let text = fs::read_to_string(&list_journals(&test)[0]).unwrap();
+        let mut record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();
+        record["arguments"] = record["command"].clone();
+        record["arguments"]["deposit"]["owner"] = json!({ "account": account });
+        fs::remove_dir_all(test.get_path(".local")).unwrap();
+        // A run that cannot sign creates the journal file for that pending record.
+        let deposit = format!("{deposit} --account {account}");
+        test.assert_call_failure(&format!("{deposit} --issuer-key new.key"), "not authorized");
+        edit_journals(&test, |records| records.push(record.clone()));
+
+        let credited_account = &result["effect"]["deposited"]["account"];
+        let expected = format!("credited account {credited_account}, not --account {account}");
+        for _ in 0..2 {
+            test.assert_call_failure(&deposit, &expected);
+        }
+        if options.starts_with("--deposit-sequence") {
+            fs::remove_dir_all(test.get_path(".local")).unwrap();
+            test.assert_call_failure(&deposit, &expected);
+        }
+        wait_for_balance(&test, expected_balance, 0);
+    }
+    let balances = &test.call("account show --key new.key")["account"]["balances"];
+    assert_eq!(balances[0]["available"], "1000");
+}
