@@ -7,7 +7,10 @@ use std::{
 };
 
 use bexley_cluster::operator::wait_for_epoch;
-use bexley_terminal::block_on;
+use bexley_terminal::{
+    block_on,
+    files::{read_json, replace_json_file},
+};
 use bexley_types::Epoch;
 use serde_json::json;
 
@@ -99,15 +102,37 @@ fn a_repeated_forced_rotation_keeps_the_books_of_the_interrupted_one() {
     );
 }
 
-#[test]
-fn a_repeated_forced_rotation_keeps_the_books_of_one_that_timed_out() {
+/// Returns once the new set trades.
+fn start_cluster_with_timed_out_rotation(arguments: &str) -> TestCluster {
     let test = TestCluster::start("--standby-matchers 4");
-    let arguments = "admin rotate-matchers --force --drain-period-ms 10000";
     test.assert_call_failure(&format!("{arguments} --timeout-s 0"), "epoch 1");
     let nodes =
         [4, 5, 6, 7].map(|index| test.cluster.find_node(&format!("matcher-{index}")).unwrap());
     block_on(wait_for_epoch(&test.cluster, Epoch(1), &nodes, Duration::from_secs(120))).unwrap();
+    test
+}
+
+#[test]
+fn a_repeated_forced_rotation_keeps_the_books_of_one_that_timed_out() {
+    let arguments = "admin rotate-matchers --force --drain-period-ms 10000";
+    let test = start_cluster_with_timed_out_rotation(arguments);
     assert_eq!(test.call(arguments)["book_generation"], 1);
+}
+
+#[test]
+fn a_forced_rotation_does_not_report_an_expired_record_as_its_success() {
+    let arguments = "admin rotate-matchers --force --drain-period-ms 10000";
+    let test = start_cluster_with_timed_out_rotation(arguments);
+    let path = test.get_path("net/pending-rotation.json");
+    let mut record: serde_json::Value = read_json(&path).unwrap();
+    record["recorded_at_us"] = json!(1);
+    replace_json_file(&path, &record).unwrap();
+    test.assert_call_failure(arguments, "nothing was changed");
+    assert_eq!(test.call("ledger")["epochs"][1]["status"], "active");
+    assert_eq!(
+        test.call("admin rotate-matchers --force --drain-period-ms 0")["book_generation"],
+        2
+    );
 }
 
 #[test]

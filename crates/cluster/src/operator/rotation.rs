@@ -9,8 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, FinalTransaction};
+use anyhow::{Context, Result, bail, ensure};
+use bexley_client::{Client, FinalTransaction, get_wall_time};
 use bexley_node::NodeRole;
 use bexley_terminal::{
     files::{read_json, replace_json_file},
@@ -18,7 +18,7 @@ use bexley_terminal::{
 };
 use bexley_types::{
     BookGeneration, Epoch, EpochStatus, GovernanceOperation, GovernanceProposal, MILLISECOND_US,
-    MatcherSet, Member, Tier, client_protocol::LedgerView, compute_quorum_size,
+    MatcherSet, Member, SECOND_US, Tier, client_protocol::LedgerView, compute_quorum_size,
 };
 use clap::Parser;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ use crate::{
 
 const PENDING_ROTATION_FILE: &str = "pending-rotation.json";
 const TRADING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time, a command with the recorded options may be meant as a new rotation.
+const RECORD_LIFETIME_US: u64 = 600 * SECOND_US;
 
 #[derive(Clone, Debug, Parser)]
 pub struct RotationOptions {
@@ -76,9 +78,16 @@ struct PendingRotation {
     /// The last command's wait failed. A repetition then replaces the set, unless it trades.
     #[serde(default)]
     has_failed: bool,
+    /// The wall time of the schedule, or of the last failed wait.
+    #[serde(default)]
+    recorded_at_us: u64,
 }
 
 impl PendingRotation {
+    fn is_expired(&self) -> bool {
+        get_wall_time().0.abs_diff(self.recorded_at_us) > RECORD_LIFETIME_US
+    }
+
     fn is_resumable(&self, options: &RotationOptions, ledger: &LedgerView) -> bool {
         let active_set = (ledger.epochs.last())
             .filter(|epoch| epoch.status == EpochStatus::Active)
@@ -98,16 +107,33 @@ pub async fn rotate_matchers(
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
     let pending = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
+        Some(pending) if pending.is_expired() => {
+            // A late repetition must not discard the books, and a new request must not be skipped.
+            if options.force && is_trading(cluster, &pending.set).await {
+                remove_record(&path)?;
+                bail!(
+                    "nothing was changed: an earlier forced rotation has completed, and epoch {} \
+                     trades; to close it and discard its books, run this command again",
+                    pending.set.epoch
+                );
+            }
+            schedule_rotation(cluster, &client, &ledger, options, &path).await?
+        }
         Some(pending) if !pending.has_failed || is_trading(cluster, &pending.set).await => pending,
         _ => schedule_rotation(cluster, &client, &ledger, options, &path).await?,
     };
     let report = wait_for_rotation(cluster, &client, &pending.set, options).await;
     if report.is_ok() {
-        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        remove_record(&path)?;
     } else {
-        replace_json_file(&path, &PendingRotation { has_failed: true, ..pending })?;
+        let recorded_at_us = get_wall_time().0;
+        replace_json_file(&path, &PendingRotation { has_failed: true, recorded_at_us, ..pending })?;
     }
     report
+}
+
+fn remove_record(path: &Path) -> Result<()> {
+    fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 
 /// Returns them in the order of `set`.
@@ -152,6 +178,7 @@ async fn schedule_rotation(
         force: options.force,
         set: set.clone(),
         has_failed: false,
+        recorded_at_us: get_wall_time().0,
     };
     replace_json_file(pending_path, &pending)?;
     execute_governance(cluster, client, GovernanceOperation::ScheduleMatchers(set)).await?;
