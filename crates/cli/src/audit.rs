@@ -104,6 +104,11 @@ pub struct ExportArguments {
 }
 
 pub fn run_export(command: ExportCommand, output: Output) -> Result<()> {
+    let (ExportCommand::Actions(arguments)
+    | ExportCommand::Fills(arguments)
+    | ExportCommand::Withdrawals { arguments, .. }
+    | ExportCommand::Statement { arguments, .. }) = &command;
+    let output = output.redirect_if_stdout(&arguments.output);
     let export_rows = |arguments: ExportArguments, export: fn(&Cluster, &Path) -> Result<u64>| {
         let row_count = export(&arguments.chain.open_cluster()?, &arguments.output)?;
         output.print_row_count(row_count, &arguments.output)

@@ -2,7 +2,9 @@
 
 use std::{
     fmt::Display,
+    fs::File,
     io::{self, Write},
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::Path,
 };
 
@@ -12,16 +14,25 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
     is_json: bool,
+    uses_stderr: bool,
 }
 
 impl Output {
     pub fn new(is_json: bool) -> Self {
-        Self { is_json }
+        Self { is_json, uses_stderr: false }
+    }
+
+    /// Prints results on stderr if `path`, to which the command writes its data, is stdout.
+    pub fn redirect_if_stdout(self, path: &Path) -> Self {
+        Self { uses_stderr: is_stdout(path).unwrap_or(false), ..self }
     }
 
     /// Prints `value` as one line of JSON with `--json`, and `text` otherwise.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> Result<()> {
         let line = if self.is_json { serde_json::to_string(value)? } else { text.to_string() };
+        if self.uses_stderr {
+            return writeln!(io::stderr(), "{}", line.trim_end()).context("cannot write to stderr");
+        }
         writeln!(io::stdout(), "{}", line.trim_end()).context("cannot write to stdout")
     }
 
@@ -42,6 +53,12 @@ impl Output {
         let value = serde_json::json!({ "row_count": row_count, "output": path.to_string_lossy() });
         self.print_result(&value, format_args!("Wrote {row_count} rows to {}", path.display()))
     }
+}
+
+fn is_stdout(path: &Path) -> io::Result<bool> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
+    let target = path.metadata()?;
+    Ok((stdout.dev(), stdout.ino()) == (target.dev(), target.ino()))
 }
 
 /// Left-aligns each column under its heading.

@@ -105,6 +105,7 @@ pub fn run_workload(
     WorkloadCommand::Generate(arguments): WorkloadCommand,
     output: Output,
 ) -> Result<()> {
+    let output = output.redirect_if_stdout(&arguments.output);
     let row_count = generate_trace(&arguments)?;
     output.print_row_count(row_count, &arguments.output)
 }

@@ -91,6 +91,23 @@ fn exports_withdrawals_and_a_statement_that_adds_up() {
     check_resolutions(&test, &withdrawals);
 }
 
+#[test]
+fn an_export_to_stdout_contains_only_the_table() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    test.call("cluster stop");
+    std::os::unix::fs::symlink("/proc/self/fd/1", test.get_path("link")).unwrap();
+    for kind in ["withdrawals", "statement --account 1", "fills", "actions"] {
+        test.call(&format!("export {kind} --output rows.csv"));
+        let expected = fs::read_to_string(test.get_path("rows.csv")).unwrap();
+        assert_eq!(
+            test.run_text(&format!("export {kind} --output link --directory net")),
+            expected
+        );
+    }
+}
+
 fn check_proofs(test: &TestCluster) {
     let rows = export_rows(test, "withdrawals --after 1 --asset 0 --proof-directory proofs");
     assert_eq!(join_columns(&rows, 0..1), ["2"]);
