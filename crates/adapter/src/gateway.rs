@@ -4,6 +4,7 @@
 //! selects another, and it then starts its reads again.
 
 use std::{
+    collections::BTreeSet,
     iter::successors,
     sync::{
         Arc,
@@ -61,6 +62,8 @@ pub struct GatewayClient {
     pub selection: watch::Sender<usize>,
     /// Whether no usable gateway retained every fill at the last selection.
     accepts_pruning: AtomicBool,
+    /// The gateways with which the tracker has failed to synchronize since it last succeeded.
+    failed_urls: Mutex<BTreeSet<String>>,
     tls_config: Arc<ClientConfig>,
     client: Mutex<HttpClient>,
     /// Rate-limited calls repeat in the order of their arrival, so that none starves.
@@ -86,6 +89,7 @@ impl GatewayClient {
             urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             selection: watch::Sender::new(urls.len() - 1),
             accepts_pruning: false.into(),
+            failed_urls: Default::default(),
             client: create_http_client(&tls_config).into(),
             tls_config: Arc::new(tls_config),
             retry_permits: Semaphore::new(MAX_CONCURRENT_RETRY_COUNT),
@@ -96,9 +100,18 @@ impl GatewayClient {
         &self.urls[*self.selection.borrow() % self.urls.len()]
     }
 
+    /// Records that the tracker's connection to the gateway in use has failed.
+    pub fn record_failure(&self, was_synced: bool) {
+        let mut failed_urls = self.failed_urls.lock();
+        match was_synced {
+            true => failed_urls.clear(),
+            false => _ = failed_urls.insert(self.get_url().to_owned()),
+        }
+    }
+
     /// Selects the next gateway that follows `chain_id` and has current data, and returns its view
-    /// of `account`. It prefers one that retains every fill. It tries the one in use last, and at
-    /// the start the first one first.
+    /// of `account`. It prefers one that retains every fill, unless it is in `failed_urls`. It
+    /// tries the one in use last, and at the start the first one first.
     pub async fn select_gateway(
         &self,
         chain_id: &str,
@@ -110,11 +123,14 @@ impl GatewayClient {
         for selection in (first_selection..).take(self.urls.len()) {
             let url = &self.urls[selection % self.urls.len()];
             match self.check_gateway(url, chain_id, account).await {
-                Ok((status, view)) if check_first_fill(&status).is_ok() => {
-                    candidate = Some((selection, view, false));
-                    break;
+                Ok((status, view)) => {
+                    let has_pruned = check_first_fill(&status).is_err();
+                    if !has_pruned && !self.failed_urls.lock().contains(url) {
+                        candidate = Some((selection, view, false));
+                        break;
+                    }
+                    candidate.get_or_insert((selection, view, has_pruned));
                 }
-                Ok((_, view)) => _ = candidate.get_or_insert((selection, view, true)),
                 Err(error) => {
                     use ErrorCode::{RateLimited, Syncing, Unavailable};
                     is_transient |=
@@ -315,9 +331,12 @@ fn check_first_fill(status: &Status) -> ApiResult<()> {
 pub fn check_fills_after(status: &Status, last_height: u64) -> ApiResult<()> {
     match status.first_fill_height.0 {
         height if height.saturating_sub(1) <= last_height => Ok(()),
-        height => Err(ApiError::for_gateway(format!(
-            "it has deleted the fills below height {height}; use a gateway with fill_retention_hours = 0"
-        ))),
+        height => {
+            let message = format!(
+                "it has deleted the fills below height {height}; use a gateway with fill_retention_hours = 0"
+            );
+            Err(bexley_api::ApiError::new(ErrorCode::FillPruned, message).into())
+        }
     }
 }
 

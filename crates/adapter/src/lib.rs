@@ -6,6 +6,7 @@
 
 mod balances;
 mod cancel_switch;
+mod candle_search;
 mod catalog;
 mod credentials;
 mod error;

@@ -6,25 +6,11 @@ Account 2's adapter has counted every fill, and account 3's has missed one. Acco
 """
 
 import json
-import subprocess
 
 from bexley import Side
 from support import IS_CONTROL, Adapter, run_scenario, wait_until
 
 SYMBOL = "COIN0USD"
-
-
-def advance_clock(cluster):
-    """Restarts the nodes three hours later. Programs that start afterwards have the same time."""
-    cluster.run_command("cluster stop")
-    library = subprocess.check_output(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    cluster.clock_offset_s += 3 * 3600
-    cluster.environment |= {
-        "LD_PRELOAD": library,
-        "FAKETIME": f"+{cluster.clock_offset_s}",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
-    cluster.start_nodes()
 
 
 def wait_for_executed_quantity(adapter, order, expected):
@@ -43,9 +29,9 @@ def check_cluster(cluster):
     wait_for_executed_quantity(current, order, "1.000")
     # The first step retains the fills, and the second deletes them.
     current.kill_process()
-    advance_clock(cluster)
+    cluster.advance_clock()
     current.start_process().kill_process()
-    advance_clock(cluster)
+    cluster.advance_clock()
     try:
         current.start_process()
     except ChildProcessError as error:

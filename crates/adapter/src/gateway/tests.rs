@@ -9,11 +9,12 @@ use axum::{
     routing::get,
 };
 use bexley_api::ErrorCode;
+use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::history::TradeQuery;
+use crate::{candle_search::CandleSearch, history::TradeQuery};
 
 async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
     serve_routes(create_routes(first_fill_height, false)).await
@@ -103,6 +104,59 @@ async fn selects_only_a_gateway_of_the_chain_with_every_fill() {
     }
     let error = gateways.select_gateway("other", 1).await.unwrap_err();
     assert!(error.to_string().contains("expected other"), "{error}");
+}
+
+#[tokio::test]
+async fn selects_a_pruned_gateway_once_the_others_have_failed_to_synchronize() {
+    let mut urls = Vec::new();
+    for first_fill_height in ["1", "3", "1"] {
+        urls.push(start_mock_gateway(first_fill_height).await.get_url().to_owned());
+    }
+    let gateways = GatewayClient::new(&urls).unwrap();
+    for (expected_index, was_synced) in
+        [(0, false), (2, false), (0, false), (1, true), (2, true), (0, true), (2, true)]
+    {
+        gateways.select_gateway("", 1).await.unwrap();
+        assert_eq!(gateways.get_url(), urls[expected_index]);
+        gateways.check_health().await.unwrap();
+        gateways.record_failure(was_synced);
+    }
+}
+
+#[tokio::test]
+async fn candle_search_finds_the_first_and_last_trade_in_closed_intervals() {
+    const PERIOD_START_S: u64 = 1_400 * 15 * 86_400;
+    let times_s = [7, 59, 60, 3_599, 3_600, 90_001, 1_295_999, 1_296_000, 99_000_061]
+        .map(|offset_s| PERIOD_START_S + offset_s);
+    for end_s in times_s.into_iter().flat_map(|time_s| [time_s, time_s + 1, time_s + 2_000_000]) {
+        // Market m lacks the first m trades.
+        let list_candles = async move |Path(market): Path<usize>, Query(query): Query<Value>| {
+            let [interval_s, end_us, limit] = ["interval_s", "end_time_us", "limit"]
+                .map(|name| query[name].as_str().unwrap().parse::<u64>().unwrap());
+            assert!(end_us <= end_s * SECOND_US && (1..=1_000).contains(&limit));
+            let range_us = end_us - limit * interval_s * SECOND_US..end_us;
+            let starts_us = times_s[market..].iter().map(|it| (it - it % interval_s) * SECOND_US);
+            Json(Value::from_iter(starts_us.filter(|it| range_us.contains(it)).map(|start_us| {
+                json!({
+                    "start_time_us": start_us.to_string(), "open_ticks": "1", "high_ticks": "1",
+                    "low_ticks": "1", "close_ticks": "1", "volume_lots": "1",
+                    "turnover_tick_lots": "1", "fill_count": "1", "is_closed": true,
+                })
+            })))
+        };
+        let router = Router::new().route("/v1/markets/{market}/candles", get(list_candles));
+        let gateway = serve_routes(router).await;
+        for market in 0..times_s.len() {
+            let search = CandleSearch { gateway: &gateway, market: market as u16 };
+            let first = search.find_first_candle(end_s * SECOND_US).await.unwrap();
+            let last = search.find_last_candle(end_s * SECOND_US).await.unwrap();
+            let expected_s = times_s[market..].iter().copied().filter(|time_s| *time_s < end_s);
+            assert_eq!(
+                [first, last].map(|it| it.map(|candle| candle.start_time_us.0 / SECOND_US)),
+                [expected_s.clone().min(), expected_s.max()]
+            );
+        }
+    }
 }
 
 #[tokio::test]

@@ -33,7 +33,8 @@ pub async fn follow_account(state: SharedState) {
     loop {
         let retry_at = Instant::now() + RECONNECT_DELAY;
         let Err(error) = follow_connection(&state).await;
-        state.is_synced.send_replace(false);
+        let was_synced = state.is_synced.send_replace(false);
+        state.gateway.record_failure(was_synced);
         let gateway = state.gateway.get_url();
         tracing::warn!(%error, gateway, "cannot follow the account; selecting the next gateway");
         sleep_until(retry_at).await;

@@ -6,12 +6,13 @@ use std::{
 };
 
 use axum::{Json, extract::State};
-use bexley_api::{Candle, Fill, Status};
+use bexley_api::{Candle, ErrorCode, Status};
 use bexley_types::SECOND_US;
 use serde_json::{Value, json};
 
 use super::JsonResult;
 use crate::{
+    candle_search::CandleSearch,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
     history::TradeQuery,
@@ -99,13 +100,11 @@ pub async fn list_candles(
     let interval_us = parse_interval_us(&parameters.require::<String>("interval")?)?;
     let ((start_us, end_us), limit) = (parameters.take_times()?, parameters.take_limit()? as u64);
     parameters.finish()?;
-    let create_query = || TradeQuery { market: listing.id, limit: 1, ..Default::default() };
-    let first_query = TradeQuery { first_trade_id: Some(0), ..create_query() };
-    let Some(first_fill) = find_fill(&state, first_query).await? else {
-        return Ok(Json(json!([])));
-    };
+    let search = CandleSearch { gateway: &state.gateway, market: listing.id };
     // An interval's index is its start time divided by its length.
-    let first_index = first_fill.time_us.0 / interval_us;
+    let open_index = find_open_index(&state, interval_us).await?;
+    let first_candle = search.find_first_candle(open_index * interval_us).await?;
+    let first_index = first_candle.map_or(open_index, |it| it.start_time_us.0 / interval_us);
     let select_indexes = |last_index: u64| {
         let end_index = last_index.min(end_us.unwrap_or(u64::MAX) / interval_us) + 1;
         let start_index =
@@ -113,7 +112,6 @@ pub async fn list_candles(
         let start_index = start_index.max(first_index).min(end_index);
         start_index..end_index.min(start_index + limit)
     };
-    let open_index = find_open_index(&state, interval_us).await?;
     let mut indexes = select_indexes(open_index);
     if indexes.is_empty() {
         return Ok(Json(json!([])));
@@ -125,15 +123,14 @@ pub async fn list_candles(
         indexes = select_indexes(open_index.saturating_sub(1));
         candles = read_candles(&state, listing.id, interval_us, indexes.start, limit).await?;
     }
-    let end_time_us = Some((indexes.start * interval_us).saturating_sub(1));
-    let previous_fill = find_fill(&state, TradeQuery { end_time_us, ..create_query() }).await?;
-    let mut close_ticks = previous_fill.unwrap_or(first_fill).price_ticks.0;
-    let klines = indexes.map(|index| {
-        let statistics = candles.get(&index).copied().unwrap_or(Statistics::for_price(close_ticks));
-        close_ticks = statistics.prices_ticks[3];
+    let previous_candle = search.find_last_candle(indexes.start * interval_us).await?;
+    let mut close_ticks = previous_candle.map(|candle| candle.close_ticks.0);
+    let klines = indexes.filter_map(|index| {
+        let statistics = candles.get(&index).copied().or(close_ticks.map(Statistics::for_price))?;
+        close_ticks = Some(statistics.prices_ticks[3]);
         let times_us =
             [0, interval_us - 1].map(|offset_us| (index * interval_us).saturating_add(offset_us));
-        statistics.format_kline(&listing, times_us.map(|time_us| unit.convert_time(time_us)))
+        Some(statistics.format_kline(&listing, times_us.map(|time_us| unit.convert_time(time_us))))
     });
     Ok(Json(klines.collect()))
 }
@@ -149,10 +146,7 @@ pub async fn get_average_price(
     let second_count = AVERAGE_PRICE_MINUTES * 60;
     let start_index = (get_time_us() / SECOND_US).saturating_sub(second_count - 1);
     let candles = read_candles(&state, listing.id, SECOND_US, start_index, second_count).await?;
-    let query = TradeQuery { market: listing.id, limit: 1, ..Default::default() };
-    let last_fill = find_fill(&state, query).await?;
-    let (last_ticks, time_us) =
-        last_fill.map_or((0, 0), |fill| (fill.price_ticks.0, fill.time_us.0));
+    let (last_ticks, time_us) = find_last_trade(&state, listing.id).await?.unwrap_or_default();
     let totals = candles.values().map(|candle| (candle.tick_lots, candle.lots));
     let (tick_lots, lots) = totals
         .reduce(|left, right| (left.0 + right.0, left.1 + right.1))
@@ -183,8 +177,17 @@ pub fn parse_interval_us(text: &str) -> ApiResult<u64> {
         .ok_or_else(|| ApiError::new(Code::BadInterval, "Invalid interval."))
 }
 
-async fn find_fill(state: &SharedState, query: TradeQuery) -> ApiResult<Option<Fill>> {
-    Ok(query.list_fills(&state.gateway).await?.pop())
+/// Returns its price and time. The time of a deleted fill is rounded down to a second.
+async fn find_last_trade(state: &SharedState, market: u16) -> ApiResult<Option<(u64, u64)>> {
+    let (gateway, query) = (&state.gateway, TradeQuery { market, limit: 1, ..Default::default() });
+    match query.list_fills(gateway).await {
+        Err(error) if error.gateway_code == Some(ErrorCode::FillPruned) => {
+            let end_us = gateway.get_status().await?.candles_closed_before_us.0;
+            let candle = CandleSearch { gateway, market }.find_last_candle(end_us).await?;
+            Ok(candle.map(|candle| (candle.close_ticks.0, candle.start_time_us.0)))
+        }
+        result => Ok(result?.pop().map(|fill| (fill.price_ticks.0, fill.time_us.0))),
+    }
 }
 
 /// Returns the intervals that have a trade, by index.
