@@ -1,10 +1,12 @@
 """The adapter while it, its gateway or the chain fails. Each test has its own cluster."""
 
+import contextlib
 import hmac
 import json
 import re
 import resource
 import shutil
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,7 @@ from websockets.sync.client import connect
 from bexley import Side
 
 TWO_VALIDATORS = "--node validator-0 --node validator-1"
+ALL_VALIDATORS = f"{TWO_VALIDATORS} --node validator-2 --node validator-3"
 
 
 @pytest.fixture
@@ -244,6 +247,51 @@ def test_start_waits_for_a_syncing_gateway(cluster, adapter):
         adapter.restart()
         assert refusal_count == 2
         assert adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)["id"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only validators serve settlement blocks")
+def test_gateway_reaches_the_matchers_ledger_without_validators(cluster):
+    def has_reached_matchers():
+        status = cluster.client.get_status()
+        return status.log_time_us > stop_time_us and status.height >= status.log_settlement_height
+
+    cluster.run_command("cluster stop --node gateway-0")
+    cluster.run_command("account unlock --account 0 --asset 0 --amount 1")
+    cluster.run_command(f"cluster stop {ALL_VALIDATORS}")
+    stop_time_us = time.time_ns() // 1000
+    cluster.run_command("cluster start --node gateway-0")
+    wait_until(has_reached_matchers)
+
+
+def test_cancels_work_while_the_start_waits_for_a_gateway(cluster, adapter):
+    def refuse_reads(data):
+        path = f"GET /v1/accounts/{adapter.market}"
+        return data.replace(f"{path} ".encode(), f"{path}?min_log_height={2**39} ".encode())
+
+    def is_serving():
+        with contextlib.suppress(requests.ConnectionError):
+            return adapter.call_public("time")
+
+    def count_orders():
+        return len(cluster.client.list_orders(adapter.market))
+
+    adapter.extra_arguments = "--cancel-after-s 0"
+    adapter.restart()
+    orders = [adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10) for _ in "ab"]
+    adapter.kill()
+    cluster.run_command(f"cluster stop {ALL_VALIDATORS}")
+    with run_proxy(cluster.gateway_url, refuse_reads) as adapter.gateway_url:
+        adapter.process = subprocess.Popen(adapter.get_command(), stdout=subprocess.PIPE)
+        wait_until(is_serving)
+        exchange = adapter.create_exchange(ccxt.binance)
+        with pytest.raises(ccxt.OperationFailed, match="-1001"):
+            exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+        assert adapter.call_signed("DELETE", "order", "orderId=1").json()["code"] == -1001
+        exchange.cancel_order(orders[0]["id"], adapter.symbol)
+        wait_until(lambda: count_orders() == 1)
+        exchange.cancel_all_orders(adapter.symbol)
+        wait_until(lambda: count_orders() == 0)
+        adapter.kill()
 
 
 def test_settlement_halt_does_not_fire_the_switch(cluster, adapter):

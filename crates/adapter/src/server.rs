@@ -5,21 +5,28 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, routing::get, serve::ListenerExt};
+use axum::{
+    Router,
+    extract::{Request, State},
+    middleware::map_request_with_state,
+    routing::get,
+    serve::ListenerExt,
+};
 use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
-use bexley_types::AccountId;
+use bexley_types::{AccountId, client_protocol::AccountSelector};
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::watch,
+    task::JoinSet,
 };
 
 use crate::{
     cancel_switch::{CancelSwitch, maintain_switch},
     catalog::Catalog,
     credentials::Credentials,
-    error::{ApiError, Code, StartError},
+    error::{ApiError, ApiResult, Code, StartError},
     gateway::GatewayClient,
     lock::maintain_lock,
     orders::{OrderStore, follow_account, prune_repeatedly, sync_repeatedly},
@@ -29,6 +36,8 @@ use crate::{
 };
 
 const SELECTION_INTERVAL: Duration = Duration::from_millis(500);
+/// How long calls wait in the listen backlog for the start to end. Cancels are then served without it.
+const START_TIMEOUT: Duration = Duration::from_secs(3);
 const CATALOG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct AccountKeys {
@@ -75,30 +84,17 @@ impl AdapterOptions {
             .and_then(|()| Credentials::load_or_create(&path))
             .map_err(|source| StartError::Credentials { path, source })
     }
-
-    async fn connect_gateway(
-        &self,
-        chain_id: &str,
-        account: u32,
-    ) -> Result<(GatewayClient, Account), StartError> {
-        let gateway = GatewayClient::new(&self.gateway_urls)?;
-        loop {
-            match gateway.select_gateway(chain_id, account).await {
-                Err(error @ StartError::GatewayNotReady { .. }) => tracing::warn!("{error}"),
-                result => return result.map(|view| (gateway, view)),
-            }
-            tokio::time::sleep(SELECTION_INTERVAL).await;
-        }
-    }
 }
 
 pub struct Adapter {
-    listener: TcpListener,
-    state: SharedState,
+    local_address: SocketAddr,
+    /// Has one task, which a drop aborts.
+    server_tasks: JoinSet<io::Result<()>>,
 }
 
 impl Adapter {
-    /// Returns once the port is bound and the account's orders and fills are up to date.
+    /// Returns once the port is bound and the account's orders and fills are up to date. If that
+    /// takes longer than `START_TIMEOUT`, it serves cancels meanwhile.
     pub async fn start(
         options: &AdapterOptions,
         client: Client,
@@ -114,18 +110,19 @@ impl Adapter {
         let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
         let is_new_database = orders.get_order_cursor().map_err(convert_error)?.is_none();
         let address = options.listen_address;
-        let listener =
-            bind_listener(address).map_err(|source| StartError::Bind { address, source })?;
-        let (gateway, view) = options.connect_gateway(&chain_id, account).await?;
-        let owner =
-            keys.find_owner(&view)?.map(|owner| Trader::new(client.clone(), keys.account, owner));
+        let (local_address, listener) = bind_listener(address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            .map_err(|source| StartError::Bind { address, source })?;
+        let gateway = GatewayClient::new(&options.gateway_urls)?;
+        let ledger_view = client.get_account(AccountSelector::Id(keys.account)).await?;
         let switch = CancelSwitch::load(&orders, options.cancel_timeout).map_err(convert_error)?;
         let state = Arc::new(AdapterState {
             switch,
             listen_key: Default::default(),
-            is_owner_key: keys.signer.get_public_key().to_string() == view.owner_key,
+            is_owner_key: ledger_view
+                .is_some_and(|it| it.owner_key == keys.signer.get_public_key()),
             gateway,
-            signer: keys.signer,
+            signer: keys.signer.clone(),
             sequencer: Default::default(),
             fill_reader: Default::default(),
             balance_sheet: Default::default(),
@@ -133,6 +130,7 @@ impl Adapter {
             symbol_changes: Default::default(),
             unanswered_orders: Default::default(),
             max_slippage_bps: options.max_slippage_bps,
+            has_started: watch::Sender::new(false),
             is_synced: watch::Sender::new(false),
             min_log_height: Default::default(),
             account,
@@ -140,6 +138,14 @@ impl Adapter {
             credentials,
             orders,
         });
+        let mut server_tasks = JoinSet::new();
+        server_tasks.spawn(serve_routes(listener, state.clone()));
+        let view = connect_gateway(&state.gateway, &chain_id, account).await?;
+        let create_trader = |owner| Trader::new(state.client.clone(), keys.account, owner);
+        let owner = keys.find_owner(&view)?.map(create_trader);
+        // The wait for a gateway has no limit, so the markets and the generation may have changed.
+        let catalog = Catalog::new(&*state.client.get_ledger().await?);
+        *state.catalog.write() = Arc::new(catalog);
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
         // An adapter that had a switch has left a schedule.
@@ -151,26 +157,60 @@ impl Adapter {
         tokio::spawn(maintain_switch(state.clone()));
         tokio::spawn(prune_repeatedly(state.clone(), options.max_closed_order_count));
         tokio::spawn(follow_catalog(state.clone()));
-        Ok(Self { listener, state })
+        state.has_started.send_replace(true);
+        Ok(Self { local_address, server_tasks })
     }
 
-    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
     }
 
     pub async fn serve_clients(self) -> io::Result<()> {
-        let refuse_call =
-            async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
-        let router = Router::new()
-            .merge(rest::create_router())
-            .route("/ws", get(streams::open_raw_streams))
-            .route("/ws/{*names}", get(streams::open_raw_streams))
-            .route("/stream", get(streams::open_combined_streams))
-            .route("/ws-api/v3", get(streams::open_user_stream))
-            .fallback(refuse_call)
-            .method_not_allowed_fallback(refuse_call);
-        let listener = self.listener.tap_io(|stream| _ = stream.set_nodelay(true));
-        axum::serve(listener, router.with_state(self.state)).await
+        self.server_tasks.join_all().await.into_iter().collect()
+    }
+}
+
+async fn connect_gateway(
+    gateway: &GatewayClient,
+    chain_id: &str,
+    account: u32,
+) -> Result<Account, StartError> {
+    loop {
+        match gateway.select_gateway(chain_id, account).await {
+            Err(error @ StartError::GatewayNotReady { .. }) => tracing::warn!("{error}"),
+            result => return result,
+        }
+        tokio::time::sleep(SELECTION_INTERVAL).await;
+    }
+}
+
+async fn serve_routes(listener: TcpListener, state: SharedState) -> io::Result<()> {
+    let mut has_started = state.has_started.subscribe();
+    _ = tokio::time::timeout(START_TIMEOUT, has_started.wait_for(|value| *value)).await;
+    let refuse_call =
+        async || ApiError::new(Code::UnsupportedOperation, "This operation is not supported.");
+    let router = Router::new()
+        .merge(rest::create_router())
+        .route("/ws", get(streams::open_raw_streams))
+        .route("/ws/{*names}", get(streams::open_raw_streams))
+        .route("/stream", get(streams::open_combined_streams))
+        .route("/ws-api/v3", get(streams::open_user_stream))
+        .fallback(refuse_call)
+        .method_not_allowed_fallback(refuse_call)
+        .layer(map_request_with_state(state.clone(), check_route_available));
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    axum::serve(listener, router.with_state(state)).await
+}
+
+/// Until the start ends, it passes only cancels and the two calls that clients make to build one.
+async fn check_route_available(
+    State(state): State<SharedState>,
+    request: Request,
+) -> ApiResult<Request> {
+    match (request.method().as_str(), request.uri().path()) {
+        ("DELETE", "/api/v3/order" | "/api/v3/openOrders")
+        | ("GET", "/api/v3/time" | "/api/v3/exchangeInfo") => Ok(request),
+        _ => state.check_started().map(|()| request),
     }
 }
 

@@ -55,6 +55,8 @@ pub struct AdapterState {
     /// Each order holds a read lock from its submission to its outcome.
     pub unanswered_orders: tokio::sync::RwLock<()>,
     pub max_slippage_bps: u16,
+    /// Whether the first synchronization has ended, and the background tasks run.
+    pub has_started: watch::Sender<bool>,
     /// Whether `orders` follows the gateway.
     pub is_synced: watch::Sender<bool>,
     /// The order log height that includes every reported ack and fill. Reads wait for it.
@@ -111,6 +113,12 @@ impl AdapterState {
 
     pub fn raise_min_log_height(&self, log_height: u64) {
         self.min_log_height.fetch_max(log_height, Ordering::Relaxed);
+    }
+
+    pub fn check_started(&self) -> ApiResult<()> {
+        let message = "The adapter is starting; only cancels of its stored orders are accepted.";
+        let has_started = *self.has_started.borrow();
+        has_started.then_some(()).ok_or_else(|| ApiError::new(Code::Disconnected, message))
     }
 
     /// Fails while the stored orders may be stale.

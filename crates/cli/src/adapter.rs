@@ -66,7 +66,7 @@ impl AdapterCommand {
             owner_signer: self.owner_key.as_deref().map(load_signer).transpose()?,
         };
         let adapter = Adapter::start(&options, client, keys).await?;
-        let url = format!("http://{}", adapter.get_local_address()?);
+        let url = format!("http://{}", adapter.get_local_address());
         let path = options.get_credentials_path();
         let text = format!("Listening on {url}\nAPI credentials: {}", path.display());
         output.print_result(&json!({ "url": url, "credentials_file": path }), text)?;

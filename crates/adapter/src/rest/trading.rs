@@ -233,6 +233,9 @@ impl CancelRequest {
         let record = self.selector.find_record(state)?.map(|(record, _)| record);
         // Another client may have reused the native ID of an order that is off the book.
         let record = record.filter(|record| record.is_open() && !record.is_off_book());
+        if record.is_none() {
+            state.check_started()?;
+        }
         let OrderRecord { key, native_id, cancel_name, .. } =
             record.ok_or_else(ApiError::for_unknown_order)?;
         if cancel_name != self.name {
