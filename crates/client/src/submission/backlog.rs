@@ -21,18 +21,46 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 /// A promotion takes up to 0.1 µs per waiting request, so this limits promotions to 10% of the task.
 const PROMOTION_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1);
 
+/// Tells a burst in one queue from a sustained overload.
 #[derive(Default)]
-struct Queue {
-    /// Oldest first, apart from promoted accounts.
-    requests: VecDeque<Box<PendingRequest>>,
+pub struct OverloadDetector {
     nonempty_since: Option<Instant>,
     overloaded_until: Option<Instant>,
 }
 
-impl Queue {
+impl OverloadDetector {
     fn is_overloaded(&self, now: Instant) -> bool {
         self.overloaded_until.is_some_and(|until| now < until)
     }
+
+    pub fn end_burst(&mut self) {
+        self.nonempty_since = None;
+    }
+
+    /// Returns whether the queue's oldest `request` must be refused.
+    pub fn should_refuse(
+        &mut self,
+        request: &Request,
+        queued_at: Instant,
+        max_burst: Duration,
+        now: Instant,
+    ) -> bool {
+        let is_sustained =
+            now - *self.nonempty_since.get_or_insert(now) >= max_burst || self.is_overloaded(now);
+        let is_shed =
+            is_sustained && now - queued_at >= OVERLOAD_QUEUE_DELAY && !request.is_cancel_only();
+        if is_shed {
+            self.overloaded_until = Some(now + OVERLOAD_MEMORY);
+        }
+        is_shed
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Oldest first, apart from promoted accounts.
+    requests: VecDeque<Box<PendingRequest>>,
+    overload: OverloadDetector,
 }
 
 /// All of an account's waiting requests are in one queue, even if the account changes its link.
@@ -123,30 +151,23 @@ impl Backlogs {
         now: Instant,
     ) -> Option<Box<PendingRequest>> {
         let queue = &mut self.queues[link_index];
-        if queue.requests.is_empty() {
-            queue.nonempty_since = None;
+        let Some(oldest) = queue.requests.front() else {
+            queue.overload.end_burst();
             return None;
-        }
-        let is_sustained =
-            now - *queue.nonempty_since.get_or_insert(now) >= max_burst || queue.is_overloaded(now);
-        let oldest = &queue.requests[0];
-        let is_shed = is_sustained
-            && now - oldest.submitted_at >= OVERLOAD_QUEUE_DELAY
-            && !oldest.is_cancel_only();
-        if is_shed {
-            queue.overloaded_until = Some(now + OVERLOAD_MEMORY);
-        }
-        (is_shed || queue.requests[0].has_waited_too_long(now)).then(|| self.pop_oldest(link_index))
+        };
+        let request = &oldest.request.request;
+        let is_shed = queue.overload.should_refuse(request, oldest.submitted_at, max_burst, now);
+        (is_shed || oldest.has_waited_too_long(now)).then(|| self.pop_oldest(link_index))
     }
 
     /// Returns how many links have had to refuse an order recently.
     pub fn count_overloaded_links(&self, now: Instant) -> usize {
-        self.queues.iter().filter(|queue| queue.is_overloaded(now)).count()
+        self.queues.iter().filter(|queue| queue.overload.is_overloaded(now)).count()
     }
 
     /// An outage is no overload, so it does not count toward `max_burst`.
     pub fn restart_bursts(&mut self) {
-        self.queues.iter_mut().for_each(|queue| queue.nonempty_since = None);
+        self.queues.iter_mut().for_each(|queue| queue.overload.end_burst());
     }
 
     /// Empties every queue, and returns the requests in submission order.

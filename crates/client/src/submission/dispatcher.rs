@@ -10,14 +10,14 @@ use std::{
 };
 
 use bexley_types::{
-    AccountId, RequestError, RequestResult,
+    AccountId, RequestError, RequestResult, SignedRequest,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
 
 use super::{
     RequestOutcome, Submission,
-    backlog::{Backlogs, OVERLOAD_QUEUE_DELAY},
+    backlog::{Backlogs, OVERLOAD_QUEUE_DELAY, OverloadDetector},
     congestion::Congestion,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
     pending::{Origin, PendingRequest},
@@ -39,6 +39,8 @@ const MAX_UNSENT_STARTED_COUNT: usize = 16_384;
 /// A scan takes up to 0.5 µs per pending request, so this interval limits scans to 5% of the task.
 const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 
+const OVERLOAD_ERROR: SubmitError =
+    SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
 const HELD_KEY_ERROR: SubmitError =
     SubmitError::Refused(RefusalReason::Request(RequestError::PredecessorMissing));
 
@@ -87,6 +89,8 @@ pub struct Dispatcher<'a> {
     probes: ProbeSchedule,
     /// These requests follow their accounts' requests in `requests`.
     backlogs: Backlogs,
+    /// For the channel from the callers, which grows while this task lacks CPU time.
+    channel_overload: OverloadDetector,
     congestion: Congestion,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
@@ -116,6 +120,7 @@ impl<'a> Dispatcher<'a> {
             scanned_at,
             sequencer,
             backlogs,
+            channel_overload: OverloadDetector::default(),
             held_keys: BTreeMap::new(),
         }
     }
@@ -134,12 +139,36 @@ impl<'a> Dispatcher<'a> {
             || self.backlogs.count_overloaded_links(now) >= self.router.thresholds.rejection_count
     }
 
-    pub fn add_requests(&mut self, submissions: impl Iterator<Item = Submission>, now: Instant) {
-        let wall_time = get_wall_time();
-        for submission in submissions {
+    fn get_max_burst(&self, now: Instant) -> Duration {
+        match self.is_overloaded(now) {
+            true => Duration::ZERO,
+            false => self.router.directory.options.max_burst_duration,
+        }
+    }
+
+    /// Takes each submission with the time at which it entered the channel. No cancel can pass an
+    /// order there, so an overload of the channel refuses orders, as that of a backlog does.
+    pub fn add_requests(
+        &mut self,
+        submissions: impl Iterator<Item = (Submission, Instant)>,
+        is_channel_drained: bool,
+        now: Instant,
+    ) {
+        let (wall_time, max_burst) = (get_wall_time(), self.get_max_burst(now));
+        for (submission, queued_at) in submissions {
+            let (SignedRequest { request, .. }, ..) = &submission;
+            if self.channel_overload.should_refuse(request, queued_at, max_burst, now) {
+                let (.., on_outcome) = submission;
+                self.free_slot_count.fetch_add(1, Relaxed);
+                on_outcome(Err(OVERLOAD_ERROR));
+                continue;
+            }
             let pending = Box::new(PendingRequest::new(submission, wall_time, now));
             self.router.retain_route(&pending);
             self.route_request(pending, now);
+        }
+        if is_channel_drained {
+            self.channel_overload.end_burst();
         }
     }
 
@@ -189,10 +218,7 @@ impl<'a> Dispatcher<'a> {
 
     /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
-        let max_burst = match self.is_overloaded(now) {
-            true => Duration::ZERO,
-            false => self.router.directory.options.max_burst_duration,
-        };
+        let max_burst = self.get_max_burst(now);
         if !self.router.links.iter().any(|link| link.is_usable) {
             self.backlogs.restart_bursts();
         }

@@ -43,7 +43,7 @@ type Submission = (SignedRequest, Option<u64>, OutcomeCallback);
 #[derive(Clone)]
 pub(crate) struct SubmissionQueue {
     /// Bounded by `free_slot_count`.
-    sender: mpsc::UnboundedSender<Submission>,
+    sender: mpsc::UnboundedSender<(Submission, Instant)>,
     free_slot_count: Arc<AtomicUsize>,
 }
 
@@ -77,8 +77,8 @@ impl SubmissionQueue {
         if self.free_slot_count.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_err() {
             return on_outcome(Err(SubmitError::Refused(RefusalReason::QueueFull)));
         }
-        if let Err(mpsc::error::SendError((.., on_outcome))) =
-            self.sender.send((request, source_id, on_outcome))
+        if let Err(mpsc::error::SendError(((.., on_outcome), _))) =
+            self.sender.send(((request, source_id, on_outcome), Instant::now()))
         {
             // The runtime has shut down.
             on_outcome(Err(SubmitError::Refused(RefusalReason::NoMatcherAvailable)));
@@ -89,7 +89,7 @@ impl SubmissionQueue {
 /// Returns once `submissions` is closed and every request has its outcome.
 async fn run_dispatcher(
     directory: &Directory,
-    mut submissions: mpsc::UnboundedReceiver<Submission>,
+    mut submissions: mpsc::UnboundedReceiver<(Submission, Instant)>,
     free_slot_count: &AtomicUsize,
 ) {
     let (event_sender, mut events) = mpsc::channel(STEP_CAPACITY);
@@ -108,8 +108,9 @@ async fn run_dispatcher(
                 if is_open && !is_coalescing =>
             {
                 is_open = count > 0;
-                dispatcher.add_requests(new_submissions.drain(..), Instant::now());
-                if count < STEP_CAPACITY && dispatcher.are_matchers_busy() {
+                let is_drained = count < STEP_CAPACITY;
+                dispatcher.add_requests(new_submissions.drain(..), is_drained, Instant::now());
+                if is_drained && dispatcher.are_matchers_busy() {
                     is_coalescing = true;
                     coalescing.as_mut().reset(Instant::now() + COALESCING_DELAY);
                 }

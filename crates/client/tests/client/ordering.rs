@@ -1,6 +1,6 @@
 //! An account's requests execute in submission order, or are refused.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bexley_client::{Client, ClientOptions, RefusalReason, SubmitError, Trader, get_wall_time};
 use bexley_types::*;
@@ -79,6 +79,34 @@ async fn cancel_in_a_burst_passes_only_orders_that_it_cannot_remove() {
         assert_eq!(ids.last() != Some(&ORDER_COUNT), runs_ahead, "{cancel:?}");
         ids.retain(|id| *id != ORDER_COUNT);
         assert!(ids.is_sorted(), "{cancel:?}");
+    }
+}
+
+#[tokio::test]
+async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
+    // More than the task takes in one step, and less than a link's window, so no backlog forms.
+    const ORDER_COUNT: u64 = 10_000;
+    const TASK_DELAY: Duration = Duration::from_millis(200);
+    let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
+    for (max_burst_duration, expected_error) in [(TASK_DELAY, Some(refusal)), (Duration::MAX, None)]
+    {
+        let cluster = MockCluster::start().await;
+        let mut options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
+        // The observer runs on the submission task.
+        options.attempt_observer = Some(Arc::new(|event| {
+            if event.request.request.request_id == 0 {
+                std::thread::sleep(TASK_DELAY);
+            }
+        }));
+        let client = cluster.connect_with(options).await;
+        let actions = (0..ORDER_COUNT).map(create_place).chain([create_cancel(0)]);
+        let mut outcomes = submit_actions(&client, actions);
+        outcomes.pop().unwrap().await.unwrap();
+        assert_eq!(outcomes.pop().unwrap().await.err(), expected_error);
+        outcomes.swap_remove(0).await.unwrap();
+        let ids = list_executed_ids(&cluster);
+        assert!(ids.is_sorted());
+        assert_eq!(ids.contains(&(ORDER_COUNT - 1)), expected_error.is_none());
     }
 }
 
