@@ -29,7 +29,7 @@ pub struct OverloadDetector {
 }
 
 impl OverloadDetector {
-    fn is_overloaded(&self, now: Instant) -> bool {
+    pub fn is_overloaded(&self, now: Instant) -> bool {
         self.overloaded_until.is_some_and(|until| now < until)
     }
 
@@ -170,9 +170,12 @@ impl Backlogs {
         self.queues.iter_mut().for_each(|queue| queue.overload.end_burst());
     }
 
-    /// Empties every queue, and returns the requests in submission order.
+    /// Empties every queue, and returns the requests in submission order. They can return to any
+    /// queue, so each queue continues the longest burst.
     pub fn take_requests(&mut self) -> VecDeque<Box<PendingRequest>> {
         (self.accounts, self.conflicts) = Default::default();
+        let since = self.queues.iter().filter_map(|queue| queue.overload.nonempty_since).min();
+        self.queues.iter_mut().for_each(|queue| queue.overload.nonempty_since = since);
         let queues = self.queues.iter_mut();
         let mut unsent: Vec<_> = queues.flat_map(|queue| queue.requests.drain(..)).collect();
         unsent.sort_by_key(|pending| pending.submitted_at);
@@ -218,6 +221,39 @@ mod tests {
         backlogs.promote_accounts(now);
         let request_ids = [(); 5].map(|()| backlogs.pop_oldest(0).request.request.request_id);
         assert_eq!(request_ids, [1, 3, 4, 0, 2]);
+    }
+
+    /// Calls `interrupt`, which returns the order's link index, halfway through a burst.
+    fn check_burst_continues(interrupt: impl FnOnce(&mut Backlogs) -> usize) {
+        let (mut backlogs, start) = (Backlogs::default(), Instant::now());
+        let max_burst = Duration::from_secs(4);
+        backlogs.set_link_count(2);
+        backlogs.push_request(0, create_order(start));
+        assert!(backlogs.pop_overdue(0, max_burst, start).is_none());
+        assert!(backlogs.pop_overdue(0, max_burst, start + max_burst / 2).is_none());
+        let link_index = interrupt(&mut backlogs);
+        assert!(backlogs.pop_overdue(link_index, max_burst, start + max_burst / 2).is_none());
+        let refused = backlogs.pop_overdue(link_index, max_burst, start + max_burst);
+        assert!(refused.is_some(), "the order is still queued after max_burst");
+    }
+
+    #[test]
+    fn a_burst_continues_on_another_link() {
+        check_burst_continues(|backlogs| {
+            let order = backlogs.take_requests().pop_front().unwrap();
+            backlogs.push_request(1, order);
+            1
+        });
+    }
+
+    /// A known issue: see `journal/missed-cancels.md`.
+    #[test]
+    #[should_panic(expected = "the order is still queued after max_burst")]
+    fn a_burst_continues_after_every_link_times_out() {
+        check_burst_continues(|backlogs| {
+            backlogs.restart_bursts();
+            0
+        });
     }
 
     #[test]

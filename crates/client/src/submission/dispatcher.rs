@@ -137,6 +137,7 @@ impl<'a> Dispatcher<'a> {
     fn is_overloaded(&self, now: Instant) -> bool {
         self.congestion.is_overloaded(self.router.directory.options.max_burst_duration / 2, now)
             || self.backlogs.count_overloaded_links(now) >= self.router.thresholds.rejection_count
+            || self.channel_overload.is_overloaded(now)
     }
 
     fn get_max_burst(&self, now: Instant) -> Duration {

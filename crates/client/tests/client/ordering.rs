@@ -111,6 +111,31 @@ async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
 }
 
 #[tokio::test]
+async fn slow_submission_task_stops_retrying_orders() {
+    let cluster = MockCluster::start().await;
+    let max_burst_duration = Duration::ZERO;
+    let options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::SettlementBacklog));
+    let mut signed = create_request(0, 1);
+    signed.request.actions = vec![create_place(1)];
+    let (expires_at, outcome) = (signed.request.expires_at, client.submit_request(signed));
+    // Its ack shows that the order has left the channel.
+    limit_time(client.submit_request(create_request(1, 0))).await.unwrap();
+    let delay_task = async {
+        loop {
+            drop(submit_actions(&client, [create_place(0)]));
+            // The submission task shares this thread.
+            std::thread::sleep(Duration::from_millis(100));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let outcome = tokio::select! { outcome = outcome => outcome, outcome = delay_task => outcome };
+    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+    assert!(get_wall_time() < expires_at, "the order was retried until expires_at");
+}
+
+#[tokio::test]
 async fn cancel_keeps_its_position_if_overtaking_is_off() {
     const ORDER_COUNT: u64 = 20_000;
     let cluster = MockCluster::start().await;
