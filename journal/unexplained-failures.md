@@ -33,7 +33,7 @@ Four matchers shared two cores with each other and with other work. `fill-heavy`
 | 100,000 | 34,000 | 2.4; 7.1 s | 0 |
 
 So **cancels can still be missed**, and their [latency target](cancels-under-overload.md) is far off on starved matchers. No action ended as `Syncing`.
-The run with misses also had a gap of 4.4 s between final fills, with one skipped view. Its cause was not found, and its logs were not kept.
+The run with misses also had a gap of 4.4 s between final fills, with one skipped view. Its logs were not kept. [A starved client](missed-cancels.md) later repeated the symptoms.
 
 ## Short stalls, and a validator's memory
 
