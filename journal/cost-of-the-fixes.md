@@ -1,0 +1,17 @@
+# What the fixes of 0.3.0 cost
+
+Each bug's entry has its own cost in availability or format. This one compares the whole release with `4b35992` on the order path.
+
+Method: `BENCH_SECONDS=30 scripts/benchmark fill-heavy`, with 12 matchers, 16 validators and 2,000,000 accounts on one idle 32-core AMD
+EPYC machine. The commits ran alternately, and every audit passed.
+
+| Commit | Actions/s | Final p99 of each run, ms | Host CPU time of each run, s |
+|---|--:|---|---|
+| `4b35992` | 60,000 | 207.9, 158.7, 155.6 | 1,297, 1,141, 1,159 |
+| `d09fb2f` | 60,000 | 154.6, 161.8, 145.4 | 1,130, 1,150, 1,134 |
+
+The first run of `4b35992` waited more for its virtual CPUs. The other differences are within the variation between runs.
+
+For capacity, the same machine ran `BENCH_RATE=120000 BENCH_SECONDS=15`, which overloads it with either commit. Of about 1,800,000
+measured actions, `4b35992` left 253,103, 243,075 and 175,059 without an ack, and `d09fb2f` left 90,803, 50,000 and 520. So no loss of
+capacity shows here. The capacity with a machine for each matcher was not measured again.
