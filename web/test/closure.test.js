@@ -23,8 +23,9 @@ test("lists a void fill with its amounts, also after a reload", async (context) 
   await page.locator("#fills .certified").waitFor();
   cluster.runCommand(`cluster stop --kill ${selectNodes("matcher")}`);
   cluster.runCommand(`cluster start ${selectNodes("validator")}`);
-  await cluster.runWhilePaused("gateway", () => {
+  await cluster.runWhilePaused("gateway", async () => {
     cluster.startWithoutWaiting(standbys);
+    await cluster.waitForAnswers([4, 5, 6, 7].map((index) => `matcher-${index}`));
     cluster.runCommand("admin rotate-matchers --force");
   });
   await page.locator("#fills .void").waitFor();

@@ -78,6 +78,16 @@ export class Cluster {
     }
   }
 
+  /** Waits until each node of `names` answers, which it does long before it is ready. */
+  async waitForAnswers(names) {
+    const deadlineMs = performance.now() + TIMEOUT_MS;
+    const isSilent = (node) => names.includes(node.name) && node.settlement_height === 0;
+    while (this.runCommand("cluster status").nodes.some(isSilent)) {
+      assert.ok(performance.now() < deadlineMs, `one of ${names} does not answer`);
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+
   createKey() {
     const file = `${this.#fileCount++}.key`;
     const { public_key } = this.runCommand(`key create --output ${file}`);
