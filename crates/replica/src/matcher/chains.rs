@@ -5,7 +5,7 @@ use std::{panic::resume_unwind, sync::Arc};
 use bexley_matching::MatchingEngine;
 use bexley_types::{
     BlockHeader, BlockHeight, Epoch, LogPayload, MonotonicTime, NodeKey, ReceiptBatch, SECOND_US,
-    SettlementBlock,
+    SettlementBlock, Timestamp,
 };
 use tracing::{Dispatch, dispatcher};
 
@@ -24,8 +24,10 @@ use crate::{
 const SETTLEMENT_HALT_US: u64 = 2 * SECOND_US;
 /// Without an order log block for this long, the node may have been cut off or paused.
 const LOG_STALL_US: u64 = 3 * SECOND_US;
-/// Without settlement data for this long, the validators count as down, whatever blocks are missing.
+/// A ready node that commits no settlement block for this long counts the validators as down.
 const SETTLEMENT_OUTAGE_US: u64 = 5 * SECOND_US;
+/// A settlement block that arrives at most this late is no part of a backlog.
+const MAX_ARRIVAL_LAG_US: u64 = SECOND_US;
 
 pub(super) type OrderLogChain = Chain<OrderLogApplication>;
 
@@ -38,8 +40,9 @@ pub(super) struct Chains {
     pub books: OrderLogApplication,
     /// When the startup, or the last stall of the order log, ended.
     resumed_at: Option<MonotonicTime>,
-    /// When a node outside the matchers last sent settlement data.
-    pub settlement_received_at: MonotonicTime,
+    /// While settlement blocks from during a stall may be arriving: the start of a measurement of their
+    /// pace, and the newest timestamp then.
+    backlog_sample: Option<(MonotonicTime, Timestamp)>,
 }
 
 impl Chains {
@@ -80,14 +83,7 @@ impl Chains {
         let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
-        Ok(Self {
-            settlement,
-            ledger,
-            order_log,
-            books,
-            resumed_at: None,
-            settlement_received_at: context.now,
-        })
+        Ok(Self { settlement, ledger, order_log, books, resumed_at: None, backlog_sample: None })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -106,24 +102,33 @@ impl Chains {
     }
 
     /// Tells the order log which settlement height its ledger should reach. After a start or a stall,
-    /// that is unknown until the validators have had time to answer.
+    /// that is unknown until the validators have had time to answer, and their backlog has arrived.
     pub fn update_settlement_tip(&mut self, context: &Context<'_>) {
         let (settlement, now) = (&self.settlement, context.now);
         self.resumed_at
             .take_if(|_| now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US);
         let known_at = self.resumed_at.get_or_insert(now).add_us(SETTLEMENT_HALT_US);
-        let is_silent = now.get_us_since(settlement.get_committed_at()) > SETTLEMENT_HALT_US;
+        let silence_us = now.get_us_since(settlement.get_committed_at());
+        let is_silent = silence_us > SETTLEMENT_HALT_US;
         let header = self.ledger.get_view().finalized_block.get_header();
-        let height = if settlement.is_ready() && !is_silent {
+        self.backlog_sample = match is_silent && now < known_at {
+            true => Some((now, header.timestamp)),
+            false => {
+                self.backlog_sample.and_then(|it| update_sample(context, it, header.timestamp))
+            }
+        };
+        let has_backlog = self.backlog_sample.is_some() && !is_silent;
+        let is_ready = settlement.is_ready() && !has_backlog;
+        let height = if is_ready && !is_silent {
             header.height
-        } else if now < known_at {
+        } else if has_backlog || now < known_at {
             BlockHeight(u64::MAX)
-        } else if now.get_us_since(self.settlement_received_at) > SETTLEMENT_OUTAGE_US {
+        } else if is_ready && silence_us > SETTLEMENT_OUTAGE_US {
             header.height
         } else {
             BlockHeight(settlement.get_height().0 + settlement.count_missing_blocks())
         };
-        self.books.set_settlement_tip((height, header.timestamp), settlement.is_ready());
+        self.books.set_settlement_tip((height, header.timestamp), is_ready);
     }
 
     /// A node that starts while the validators are down gets no recent settlement block. Its ledger is
@@ -203,6 +208,22 @@ impl Chains {
             let engine = MatchingEngine::new(start.ledger, &start.anchor);
             self.order_log.install_state(context, &mut self.books, start.anchor, engine);
         }
+    }
+}
+
+/// Returns `None` once `timestamp` is recent or, since clocks can differ, no longer gains on local time.
+fn update_sample(
+    context: &Context<'_>,
+    sample @ (sampled_at, sampled_timestamp): (MonotonicTime, Timestamp),
+    timestamp: Timestamp,
+) -> Option<(MonotonicTime, Timestamp)> {
+    let elapsed_us = context.now.get_us_since(sampled_at);
+    if context.latest_wall_time.get_us_since(timestamp) <= MAX_ARRIVAL_LAG_US {
+        None
+    } else if timestamp.get_us_since(sampled_timestamp) > elapsed_us + MAX_ARRIVAL_LAG_US {
+        Some((context.now, timestamp))
+    } else {
+        (elapsed_us < SETTLEMENT_HALT_US).then_some(sample)
     }
 }
 

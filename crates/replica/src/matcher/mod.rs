@@ -181,16 +181,6 @@ impl RoleLogic for Matcher {
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, sender: NodeKey, message: PeerMessage) {
-        if let PeerMessage::Settlement(
-            ChainMessage::Announcement { .. }
-            | ChainMessage::History { .. }
-            | ChainMessage::Manifest { .. }
-            | ChainMessage::Chunks { .. },
-        ) = message
-            && !self.membership.get_matchers().contains(&sender)
-        {
-            self.chains.settlement_received_at = context.now;
-        }
         let Chains { settlement, ledger, order_log, books, .. } = &mut self.chains;
         ledger.get_tracker_mut().handle_message(context, settlement, sender, &message);
         match message {

@@ -79,7 +79,14 @@ impl Simulation {
         let delay_us = self.random.draw_integer(latency_us / 2..latency_us)
             + if is_slow { severity } else { 0 }
             + self.conditions.delay_us.draw_value(now_us, &mut self.random);
+        let (paused_until_us, interval_us) =
+            (self.nodes[node].paused_until_us, self.conditions.backlog_interval_us);
+        let is_backlog =
+            interval_us > 0 && now_us < paused_until_us && self.nodes[peer].role == Role::Validator;
         let link = self.get_link(node, peer);
+        if is_backlog {
+            link.last_arrival_us = link.last_arrival_us.max(paused_until_us) + interval_us;
+        }
         link.last_arrival_us = link.last_arrival_us.max(now_us + delay_us);
         let arrival_us = link.last_arrival_us;
         self.schedule_process_event(node, arrival_us, ProcessEvent::Input(input.into()));

@@ -96,6 +96,8 @@ pub(crate) struct Conditions {
     pub delay_us: Condition,
     /// Every frame between two matchers takes the whole severity longer.
     pub matcher_latency_us: Condition,
+    /// The validators' frames to a paused node arrive this far apart after it resumes.
+    pub backlog_interval_us: u64,
     pub disk_delay_us: Condition,
     pub job_delay_us: Condition,
     pub partition_until_us: u64,

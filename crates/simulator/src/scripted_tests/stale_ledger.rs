@@ -21,9 +21,20 @@ fn has_orders(payload: &LogPayload) -> bool {
 
 #[test]
 fn no_order_executes_on_the_ledger_from_before_a_matcher_stall() {
+    check_matcher_stall(2, 0);
+}
+
+#[test]
+fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks() {
+    check_matcher_stall(4, SECOND_US / 20);
+}
+
+fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64) {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
-        simulation.pause_nodes(&FIRST_SET[..2], simulation.get_now_us() + 20 * SECOND_US);
+        simulation.conditions.backlog_interval_us = backlog_interval_us;
+        simulation
+            .pause_nodes(&FIRST_SET[..paused_count], simulation.get_now_us() + 20 * SECOND_US);
         simulation.advance_time(15 * SECOND_US);
         let min_height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
         let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
@@ -79,13 +90,13 @@ fn orders_execute_in_a_partition_that_let_some_announcements_pass() {
         (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
         simulation.conditions.partition_until_us = simulation.get_now_us() + 20 * SECOND_US;
         for (is_one_way, duration_us) in
-            [(false, SECOND_US / 2), (true, SECOND_US / 2), (false, 8 * SECOND_US)]
+            [(false, SECOND_US / 2), (true, SECOND_US / 2), (false, 3 * SECOND_US)]
         {
             simulation.conditions.is_partition_one_way = is_one_way;
             simulation.advance_time(duration_us);
         }
         let first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.advance_time(5 * SECOND_US);
+        simulation.advance_time(10 * SECOND_US);
         let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
         simulation.advance_time(7 * SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
@@ -95,14 +106,21 @@ fn orders_execute_in_a_partition_that_let_some_announcements_pass() {
     });
 }
 
+/// On a slow link, one response of a snapshot download delays every other frame for this long.
+#[test]
+fn no_order_executes_while_lagging_matchers_receive_no_settlement_data() {
+    check_stale_ledger(20 * SECOND_US, 12 * SECOND_US);
+}
+
 /// The validators prune the blocks of a partition, and their only archive is down when it ends. The
 /// matchers still hold order batches, download a snapshot, and cannot bring the log's ledger up to date.
 #[test]
 fn matchers_that_cannot_obtain_the_settlement_blocks_execute_only_cancels() {
-    [0, 15 * SECOND_US].into_iter().for_each(check_stale_ledger);
+    [0, 15 * SECOND_US].into_iter().for_each(|download_us| check_stale_ledger(download_us, 0));
 }
 
-fn check_stale_ledger(download_us: u64) {
+/// The validators send nothing in the last `silence_us` of the download.
+fn check_stale_ledger(download_us: u64, silence_us: u64) {
     run_script(false, |simulation| {
         simulation.archives.insert(Tier::Settlement, vec![0]);
         simulation.advance_time(2 * SECOND_US);
@@ -115,7 +133,9 @@ fn check_stale_ledger(download_us: u64) {
         simulation.advance_time(SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
         simulation.conditions.chunks_held_until_us = simulation.get_now_us() + download_us;
-        simulation.advance_time(download_us + 3 * SECOND_US);
+        simulation.advance_time(download_us - silence_us);
+        simulation.pause_nodes(&[1, 2, 3], simulation.get_now_us() + silence_us);
+        simulation.advance_time(silence_us + 3 * SECOND_US);
         let mut cancels = Vec::new();
         for _ in 0..20 {
             let cancel =

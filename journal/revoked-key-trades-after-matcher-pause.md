@@ -1,0 +1,11 @@
+# A revoked key traded when all matchers resumed from a pause
+
+- **Found by:** a model tester, in its record of clients' requests.
+- **Symptom:** After a 20 s SIGSTOP of every matcher beside a busy settlement chain, an order of a revoked key settled in 4 of 4 trials.
+- **Cause:** The first old block from a socket buffer counted as the validators' answer, which ended
+  [the wait after a stall](revoked-key-trades-after-matcher-stall.md). The simulator delivered a paused node's frames in no time.
+- **Fix:** After a stall of both chains, the wait lasts until a block is at most 1 s old. In case the clocks differ, it also ends once the
+  timestamps have gained under 1 s on local time in 2 s.
+- **Cost:** With a clock over 1 s fast, orders wait 2 s longer after such a stall.
+- **Limit:** A catch-up at under 1.5 times real time looks like a wrong clock.
+- **Test:** Simulator `no_order_executes_while_resumed_matchers_read_old_settlement_blocks`.
