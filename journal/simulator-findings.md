@@ -209,6 +209,6 @@ In seeds 1310046962 and 1310063872, the validators split in the same way, along 
 
 ## A retired matcher as the last holder
 
-Seed 2701204495 lost power on every node just after a rotation, retired the old set and destroyed the whole new one. Two blocks were then
+Seeds 2701204495 and 2701212392 stopped every node just after a rotation, destroyed the new set and retired the old one. Some blocks were then
 only on stopped nodes, and the checker waited for an archive to fetch them. Nothing was lost, so the simulated operator now starts such a
 node again. It does so only for a block that a destroyed node held, so a rotation that fails to hand a block over still fails the check.

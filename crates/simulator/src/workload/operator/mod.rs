@@ -323,6 +323,7 @@ impl Simulation {
                 self.retire_node(node);
             }
         }
+        self.redeploy_last_holders();
     }
 
     fn destroy_quorum(&mut self) {
@@ -331,21 +332,22 @@ impl Simulation {
         let min_count = compute_fault_limit(members.len()) + 1;
         members.retain(|member| !self.is_archive(*member));
         let count = self.random.choose_item(&[min_count, members.len()]);
-        let destroyed_nodes = self.random.choose_several(members, count);
-        destroyed_nodes.iter().for_each(|node| self.destroy_node(*node));
-        self.redeploy_last_holders(&destroyed_nodes);
+        for node in self.random.choose_several(members, count) {
+            self.destroy_node(node);
+        }
+        self.redeploy_last_holders();
     }
 
-    /// Starts a retired matcher again if it handed a block to `destroyed_nodes`, and no deployed
-    /// node has that block.
-    fn redeploy_last_holders(&mut self, destroyed_nodes: &[NodeId]) {
+    /// As in the runbook of a forced closure, starts a retired matcher again if it has a destroyed
+    /// node's block, and no deployed node does.
+    fn redeploy_last_holders(&mut self) {
         let headers = self.checkers.chains.iter_headers(Tier::OrderLog);
         for height in headers.map(|header| header.height).collect::<Vec<_>>() {
             let has_block = |node: &NodeId| {
                 self.nodes[*node].disk.lock_contents().has_intact_block(Tier::OrderLog, height)
             };
             let holders = self.list_block_holders(Tier::OrderLog, height);
-            if destroyed_nodes.iter().any(has_block)
+            if self.operator.destroyed_nodes.iter().any(has_block)
                 && !holders.iter().any(|node| self.nodes[*node].is_deployed)
                 && let Some(holder) = holders.first()
             {
