@@ -135,18 +135,25 @@ impl ValidatorRegistry {
     }
 
     /// Precedes `finish_block` from rules version 3. Reports expire only when they would end the
-    /// epoch, so a change that is pending for days causes no traffic. They expire together, so that
-    /// their replacements arrive together.
-    pub(crate) fn expire_reports(&mut self, clock: LedgerTime, max_clock_step_us: u64) {
+    /// epoch, or after an outage, so a change that is pending for days causes no traffic. They expire
+    /// together, so that their replacements arrive together. `paused_us` is the time before this
+    /// block that `clock` omits.
+    pub(crate) fn expire_reports(
+        &mut self,
+        clock: LedgerTime,
+        paused_us: u64,
+        max_clock_step_us: u64,
+    ) {
         if self.scheduled_reports.is_empty() {
             return;
         }
         let first_report_at = *self.report_round.first_report_at.get_or_insert(clock);
-        let Some(set) = self.find_ready_set() else { return };
+        let Some(set) = self.schedule.as_ref().map(|schedule| &schedule.set) else { return };
         let lifetime_us = (MIN_REPORT_LIFETIME_US
             + REPORT_LIFETIME_US_PER_MEMBER * set.members.len() as u64)
             .max(max_clock_step_us.saturating_mul(MIN_REPORT_LIFETIME_BLOCKS));
-        if clock.get_us_since(first_report_at) > lifetime_us {
+        let is_old = clock.get_us_since(first_report_at) > lifetime_us;
+        if (is_old && self.find_ready_set().is_some()) || paused_us > lifetime_us {
             self.start_report_round();
         }
     }

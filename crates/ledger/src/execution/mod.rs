@@ -164,7 +164,7 @@ impl Ledger {
         let outcomes = self.run_transactions(input.transactions, verifier.as_deref_mut(), log)?;
         self.admit_batches(input.batch_runs, input.batches, verifier)?;
         let (receipt_failures, fill_count) = self.settle_batches(input.batches, log);
-        self.finish_block();
+        self.finish_block(parent_globals.timestamp);
         if self.get_book_generation() != parent_globals.epoch_registry.book_generation {
             self.globals.replay_record.reset_fill_sequences();
             // They were checked against the previous generation's fill sequences.
@@ -199,7 +199,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn finish_block(&mut self) {
+    fn finish_block(&mut self, parent_timestamp: Timestamp) {
         let globals = &mut self.globals;
         let position = globals.replay_record.get_position();
         if globals.epoch_registry.has_pending_transition(position) {
@@ -211,7 +211,9 @@ impl Ledger {
         }
         if globals.extended.rules.version >= RulesVersion::V3 {
             let step_us = self.chain.genesis.parameters.max_clock_step_us;
-            globals.extended.validators.expire_reports(globals.clock, step_us);
+            let paused_us =
+                globals.timestamp.get_us_since(parent_timestamp).saturating_sub(step_us);
+            globals.extended.validators.expire_reports(globals.clock, paused_us, step_us);
         }
         globals.extended.validators.finish_block(globals.height);
         globals.account_count = self.accounts.get_count();

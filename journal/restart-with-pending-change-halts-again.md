@@ -1,0 +1,10 @@
+# A restart with a pending validator change halted again
+
+- **Found by:** a model tester, in a random sequence of procedures.
+- **Symptom:** Two members reported for a change and lost their disks. The first block after the restart with survivors ended the epoch
+  on those reports, and the new set had no quorum.
+- **Cause:** Reports aged by the ledger clock, which pauses in an outage.
+- **Fix:** Under rules version 3, an outage longer than the reports' lifetime discards them. Ageing them by block timestamps was
+  rejected, because a chain with slow blocks could then never collect enough reports.
+- **Cost:** One more round of reports.
+- **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch`.
