@@ -173,7 +173,11 @@ fn executes_a_burst_in_trace_order_across_a_failover() {
     fs::write(workspace.get_path("trace.csv"), trace).unwrap();
     let test = TestCluster::start_in(workspace, "--trace trace.csv");
     let bench = thread::scope(|scope| {
-        let bench = scope.spawn(|| test.call(BENCH));
+        let bench = scope.spawn(|| {
+            let report = test.call(BENCH);
+            eprintln!("{report}");
+            report
+        });
         // Account 0 uses `matcher-0`.
         wait_until("the burst has started", || {
             test.is_call_successful("order show --account 0 --client-order-id 1")
