@@ -165,16 +165,15 @@ impl Chains {
     /// Verifies a settlement block from the leader's proposal, as if the leader had announced it.
     pub fn verify_proposed_block(&mut self, context: &mut Context<'_>, block: &SettlementBlock) {
         let header = block.block.get_header();
-        if header.height <= self.settlement.get_height() {
-            // A state sync skipped it, and the validators may have pruned it.
-            if self.ledger.get_tracker().get_history().verify_finality(header, &block.proof).is_ok()
-            {
-                self.add_settlement_block(context, Arc::new(block.clone()));
-                context.schedule_poll(context.now);
-            }
-            return;
+        let is_skipped = header.height <= self.settlement.get_height();
+        // A state sync has skipped it or may do so, and the validators may have pruned it.
+        if (is_skipped || !self.settlement.is_ready())
+            && self.ledger.get_tracker().get_history().verify_finality(header, &block.proof).is_ok()
+        {
+            self.add_settlement_block(context, Arc::new(block.clone()));
+            context.schedule_poll(context.now);
         }
-        let Some(leader) = self.order_log.get_leader() else { return };
+        let Some(leader) = self.order_log.get_leader().filter(|_| !is_skipped) else { return };
         let announcement = ChainMessage::Announcement {
             block: ProvenBlock { block: block.block.clone(), proof: block.proof.clone() },
             payloads: block.payloads.clone(),

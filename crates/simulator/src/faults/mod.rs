@@ -106,6 +106,8 @@ pub(crate) struct Conditions {
     pub receipts_held_until_us: u64,
     /// No chunk of a settlement snapshot arrives until then.
     pub chunks_held_until_us: u64,
+    /// The same for each settlement history that has a block.
+    pub histories_held_until_us: u64,
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
     crashes_at_proposal: bool,
@@ -336,6 +338,10 @@ impl Simulation {
             }
             PeerMessage::Settlement(ChainMessage::Chunks { .. }) => {
                 return self.get_now_us() >= self.conditions.chunks_held_until_us;
+            }
+            PeerMessage::Settlement(ChainMessage::History { encoded_blocks, .. }) => {
+                return encoded_blocks.is_empty()
+                    || self.get_now_us() >= self.conditions.histories_held_until_us;
             }
             PeerMessage::ReceiptBatch(_) => {
                 return self.get_now_us() >= self.conditions.receipts_held_until_us;

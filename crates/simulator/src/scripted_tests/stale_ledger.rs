@@ -95,14 +95,61 @@ fn orders_execute_in_a_partition_that_let_some_announcements_pass() {
             simulation.conditions.is_partition_one_way = is_one_way;
             simulation.advance_time(duration_us);
         }
-        let first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.advance_time(10 * SECOND_US);
+        let mut first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.advance_time(5 * SECOND_US);
+        // With the lower limit, backpressure may have started by now.
+        if simulation.scenario.parameters.max_unresolved_receipts > 8 {
+            first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        }
+        simulation.advance_time(5 * SECOND_US);
         let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
         simulation.advance_time(7 * SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
         assert!((first_height.0..last_height.0).any(|height| {
             simulation.read_log_block(BlockHeight(height)).payloads.iter().any(has_orders)
         }));
+    });
+}
+
+#[test]
+fn no_order_executes_while_restarted_matchers_await_a_long_history() {
+    check_slow_restart(0, 40 * SECOND_US);
+}
+
+#[test]
+fn the_log_advances_while_matchers_of_unequal_heights_download_a_snapshot() {
+    check_slow_restart(2 * SECOND_US, 120 * SECOND_US);
+}
+
+/// Half of the matchers stop `stop_interval_us` after the others. No long response then reaches them.
+fn check_slow_restart(stop_interval_us: u64, outage_us: u64) {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        let restart_at_us = simulation.get_now_us() + 2 * stop_interval_us + outage_us;
+        let until_us = restart_at_us + 20 * SECOND_US;
+        // Without their archive the validators prune nothing, so each history has blocks.
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.crash_node(0, false, until_us);
+        simulation.crash_node(ARCHIVE, false, restart_at_us);
+        for nodes in FIRST_SET.chunks(2) {
+            nodes.iter().for_each(|node| simulation.crash_node(*node, false, restart_at_us));
+            simulation.advance_time(stop_interval_us);
+        }
+        simulation.advance_time(outage_us);
+        let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.conditions.chunks_held_until_us = until_us;
+        simulation.conditions.histories_held_until_us = until_us;
+        let [middle_height, last_height] = [(); 2].map(|()| {
+            simulation.advance_time(9 * SECOND_US);
+            simulation.checkers.chains.get_tip(Tier::OrderLog).height
+        });
+        assert!(last_height.0 > middle_height.0 + 10, "the log halts at {last_height}");
+        simulation.advance_time(20 * SECOND_US);
+        // Blocks that were proposed before the stop may become final after it.
+        for height in stalled_height.0 + 3..=last_height.0 {
+            let block = simulation.read_log_block(BlockHeight(height));
+            assert!(!block.payloads.iter().any(has_orders), "block {height} holds an order");
+        }
     });
 }
 

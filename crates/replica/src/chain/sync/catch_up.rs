@@ -19,6 +19,10 @@ use crate::{
 const HISTORY_TIMEOUT_US: u64 = SECOND_US;
 /// The least delay after a history request that brought nothing.
 const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
+/// A history from this height holds only the peer's tip.
+pub(super) const TIP_REQUEST_HEIGHT: BlockHeight = BlockHeight(u64::MAX);
+/// Without a commit for this long, any number of blocks may be missing.
+const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -38,6 +42,8 @@ pub(super) struct CatchUp {
     has_silent_publisher: bool,
     /// The last request has no response. A member's sync peers may all have been retired too.
     is_unanswered: bool,
+    /// The last response was to `TIP_REQUEST_HEIGHT`.
+    has_tip_response: bool,
 }
 
 impl CatchUp {
@@ -82,6 +88,21 @@ impl CatchUp {
             2 * config.idle_block_interval_us + config.min_view_timeout_us
         };
         context.is_due(state.committed_at.add_us(stall_us))
+    }
+
+    /// Returns whether to ask for the tip alone. On a slow link, one that comes with blocks would
+    /// tell the node too late that it is behind.
+    pub fn needs_tip(
+        &self,
+        now: MonotonicTime,
+        state: &ChainState,
+        final_height: BlockHeight,
+    ) -> bool {
+        !self.has_tip_response
+            && match state.lifecycle {
+                Lifecycle::Ready => now.get_us_since(state.committed_at) > MAX_COMMIT_AGE_US,
+                _ => final_height <= state.get_height(),
+            }
     }
 
     /// Returns the height after the last history, once that history is the next to be committed. The
@@ -148,7 +169,13 @@ impl CatchUp {
     ) -> bool {
         let request = (self.requests)
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
-        self.is_unanswered &= request.is_none();
+        if request.is_some() {
+            self.is_unanswered = false;
+            self.has_tip_response = history.from_height == TIP_REQUEST_HEIGHT;
+            if self.has_tip_response {
+                self.next_request_at = MonotonicTime(0);
+            }
+        }
         request.is_some()
     }
 
@@ -175,6 +202,7 @@ impl CatchUp {
             self.partial_history =
                 last_height.filter(|_| self.is_urgent).map(|last_height| from_height..=last_height);
         }
-        self.prefers_archive |= tip_height.is_some() && last_height.is_none();
+        self.prefers_archive |=
+            tip_height.is_some() && last_height.is_none() && from_height != TIP_REQUEST_HEIGHT;
     }
 }

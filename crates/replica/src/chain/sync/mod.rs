@@ -19,7 +19,7 @@ use rand::Rng;
 #[cfg(test)]
 pub(super) use self::chunk_spool::ChunkSpool;
 use self::{
-    catch_up::CatchUp,
+    catch_up::{CatchUp, TIP_REQUEST_HEIGHT},
     policy::{STALL_TIMEOUT_US, SyncPolicy},
     subscription::Subscription,
     verification::{BlockOrigin, verify_announcement, verify_history},
@@ -35,7 +35,7 @@ use super::{
     server::MAX_HISTORY_BLOCK_COUNT,
     state::ChainState,
 };
-use crate::{JobPriority, ProvenBlock, budget::Budget, context::Context};
+use crate::{JobPriority, ProvenBlock, Role, budget::Budget, context::Context};
 
 /// A node whose newest block is this much older than a final block, or than its clock, is syncing.
 pub(super) const MAX_READY_LAG_US: u64 = 5 * SECOND_US;
@@ -146,7 +146,11 @@ impl<A: Application> Synchronizer<A> {
                 context.now.get_us_since(state.committed_at) >= STALL_TIMEOUT_US
                     && context.environment.rng.random_ratio(1, 2)
             });
-            let from_height = from_height.unwrap_or(state.get_height().next());
+            let needs_tip = A::TIER == Tier::Settlement
+                && context.environment.config.role == Role::Matcher
+                && self.catch_up.needs_tip(context.now, state, final_height);
+            let from_height = (from_height.or(needs_tip.then_some(TIP_REQUEST_HEIGHT)))
+                .unwrap_or(state.get_height().next());
             self.request_history(context, state, from_height, final_height);
         }
     }
