@@ -221,3 +221,18 @@ fn assert_old_reports_expire(rules_version: RulesVersion, final_version: RulesVe
     chain.commit_block(0, &reports[1..], &[]).unwrap();
     assert!(chain.header.ends_epoch());
 }
+
+#[test]
+fn reports_from_before_an_outage_do_not_end_the_epoch() {
+    let config = TestConfig { rules_version: RulesVersion::V3, ..TestConfig::default() };
+    let mut chain = TestChain::new(create_crypto(), config);
+    let (change, next) = chain.create_validator_change(4..8);
+    assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
+    for (outage_us, ends_epoch) in [(30 * SECOND_US, false), (9 * SECOND_US, true)] {
+        let reports = [0, 1, 2].map(|index| chain.create_readiness_report(&next, index));
+        chain.commit_block(0, &reports[..2], &[]).unwrap();
+        chain.commit_block(outage_us, &[], &[]).unwrap();
+        chain.commit_block(0, &reports[2..], &[]).unwrap();
+        assert_eq!(chain.header.ends_epoch(), ends_epoch);
+    }
+}
