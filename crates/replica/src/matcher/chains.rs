@@ -43,6 +43,7 @@ pub(super) struct Chains {
     /// While settlement blocks from during a stall may be arriving: the start of a measurement of their
     /// pace, and the newest timestamp then.
     backlog_sample: Option<(MonotonicTime, Timestamp)>,
+    tip_updated_at: MonotonicTime,
 }
 
 impl Chains {
@@ -83,7 +84,15 @@ impl Chains {
         let validators = ledger.get_tracker().get_history().clone();
         let mut books = OrderLogApplication::new(context, &header, engine, validators);
         let order_log = Chain::new(context, config, &mut books, header, records);
-        Ok(Self { settlement, ledger, order_log, books, resumed_at: None, backlog_sample: None })
+        Ok(Self {
+            settlement,
+            ledger,
+            order_log,
+            books,
+            resumed_at: None,
+            backlog_sample: None,
+            tip_updated_at: context.now,
+        })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -105,13 +114,17 @@ impl Chains {
     /// that is unknown until the validators have had time to answer, and their backlog has arrived.
     pub fn update_settlement_tip(&mut self, context: &Context<'_>) {
         let (settlement, now) = (&self.settlement, context.now);
-        self.resumed_at
-            .take_if(|_| now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US);
+        // A paused node may commit a block that it had already verified before it gets here.
+        let was_paused =
+            now.get_us_since(std::mem::replace(&mut self.tip_updated_at, now)) > LOG_STALL_US;
+        self.resumed_at.take_if(|_| {
+            was_paused || now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US
+        });
         let known_at = self.resumed_at.get_or_insert(now).add_us(SETTLEMENT_HALT_US);
         let silence_us = now.get_us_since(settlement.get_committed_at());
         let is_silent = silence_us > SETTLEMENT_HALT_US;
         let header = self.ledger.get_view().finalized_block.get_header();
-        self.backlog_sample = match is_silent && now < known_at {
+        self.backlog_sample = match was_paused || (is_silent && now < known_at) {
             true => Some((now, header.timestamp)),
             false => {
                 self.backlog_sample.and_then(|it| update_sample(context, it, header.timestamp))
