@@ -207,8 +207,12 @@ In seeds 1310046962 and 1310063872, the validators split in the same way, along 
   fresh keys.
 - Settlement checkpoints, and so pruning, pause until a new generation's first batch.
 
-## A retired matcher as the last holder
+## 100,000 seeds at `d09fb2f`
 
-Seeds 2701204495 and 2701212392 stopped every node just after a rotation, destroyed the new set and retired the old one. Some blocks were then
-only on stopped nodes, and the checker waited for an archive to fetch them. Nothing was lost, so the simulated operator now starts such a
-node again. It does so only for a block that a destroyed node held, so a rotation that fails to hand a block over still fails the check.
+Five of the seeds from 2701200000 failed.
+
+| Seeds | Cause |
+|---|---|
+| 2701262145 | A product bug: [refetched blocks were not durable](refetched-blocks-not-durable.md). |
+| 2701204495, 2701212392, 2701217596 | After a forced closure, the simulated operator restarted the holders of the lowest block that the archive lacked. The archive needs the highest first. A first attempt kept such holders running, which was more lenient, and was removed. |
+| 2701279731 | A recovering matcher signed the batch of a final block before any node had stored that block, which is how the checker learns of blocks. Such a node's shares are now checked at the end of the run. |

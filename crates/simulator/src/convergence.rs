@@ -97,6 +97,7 @@ impl Simulation {
                         return Ok(Some(condition));
                     }
                 }
+                self.checkers.check_early_shares()?;
                 None
             }
         };

@@ -74,6 +74,7 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns the highest, because an archive links a sealed epoch's blocks downward from the seal.
     pub fn find_unarchived_height(
         &self,
         archive: NodeId,
@@ -83,10 +84,11 @@ impl Simulation {
         let disk = &self.nodes[archive].disk;
         (self.checkers.chains.iter_headers(tier).map(|header| header.height))
             .filter(|it| *it <= max_height && !disk.lock_contents().has_intact_block(tier, *it))
-            .find(|height| {
+            .filter(|height| {
                 tier == Tier::Settlement
                     || !self.is_in_closed_generation(*height)
                     || !self.list_block_holders(tier, *height).is_empty()
             })
+            .max()
     }
 }

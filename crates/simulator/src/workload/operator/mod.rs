@@ -323,7 +323,6 @@ impl Simulation {
                 self.retire_node(node);
             }
         }
-        self.redeploy_last_holders();
     }
 
     fn destroy_quorum(&mut self) {
@@ -334,25 +333,6 @@ impl Simulation {
         let count = self.random.choose_item(&[min_count, members.len()]);
         for node in self.random.choose_several(members, count) {
             self.destroy_node(node);
-        }
-        self.redeploy_last_holders();
-    }
-
-    /// As in the runbook of a forced closure, starts a retired matcher again if it has a destroyed
-    /// node's block, and no deployed node does.
-    fn redeploy_last_holders(&mut self) {
-        let headers = self.checkers.chains.iter_headers(Tier::OrderLog);
-        for height in headers.map(|header| header.height).collect::<Vec<_>>() {
-            let has_block = |node: &NodeId| {
-                self.nodes[*node].disk.lock_contents().has_intact_block(Tier::OrderLog, height)
-            };
-            let holders = self.list_block_holders(Tier::OrderLog, height);
-            if self.operator.destroyed_nodes.iter().any(has_block)
-                && !holders.iter().any(|node| self.nodes[*node].is_deployed)
-                && let Some(holder) = holders.first()
-            {
-                self.deploy_node(*holder);
-            }
         }
     }
 
