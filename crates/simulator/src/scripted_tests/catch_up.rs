@@ -1,11 +1,11 @@
 //! A node that is behind recovers from whatever its peers still hold, also while its chain is halted.
 
 use bexley_types::{
-    AccountId, BlockHeight, SECOND_US, SnapshotId, Store, Tier, client_protocol::Query,
+    AccountId, BlockHeight, Epoch, SECOND_US, SnapshotId, Store, Tier, client_protocol::Query,
 };
 
 use super::{ARCHIVE, FIRST_SET, STEP_US, run_script, run_sized_script};
-use crate::{cluster::NodeId, simulation::Simulation};
+use crate::{cluster::NodeId, faults::Fault, simulation::Simulation};
 
 const TIER: Tier = Tier::Settlement;
 
@@ -249,4 +249,19 @@ fn matchers_accept_proposed_settlement_blocks_that_their_state_sync_skipped() {
 #[test]
 fn matchers_keep_and_read_the_settlement_blocks_that_their_log_lacks() {
     check_order_log_resumes_without_settlement_archive(true);
+}
+
+/// Otherwise, disk losses in turn leave a final block on no disk at the next power loss.
+#[test]
+fn a_wiped_validator_syncs_the_fetched_blocks_when_it_votes_again() {
+    run_script(false, |simulation| {
+        simulation.advance_time(SECOND_US);
+        for node in 1..4 {
+            let (height, now_us) = (simulation.get_ledger_height(), simulation.get_now_us());
+            simulation.fail_disk(node, Fault::EmptyDisk, now_us).unwrap();
+            simulation.wait_until(|it| !it.is_faulty(node, Epoch(0)));
+            simulation.advance_time(SECOND_US / 20);
+            assert!(simulation.nodes[node].disk.get_durable_end(TIER) > height);
+        }
+    });
 }

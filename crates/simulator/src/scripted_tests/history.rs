@@ -107,6 +107,8 @@ fn an_archive_that_is_far_behind_starts_from_a_snapshot_and_fetches_the_older_bl
         }
         simulation.advance_time(305 * SECOND_US);
         let height = simulation.get_log_height();
+        // Otherwise the archive can replay the whole log before its ledger lets it trust a snapshot.
+        simulation.pause_nodes(&FIRST_SET, simulation.get_now_us() + 3 * SECOND_US);
         for node in [0, ARCHIVE] {
             simulation.deploy_node(node);
         }

@@ -2,8 +2,8 @@
 
 use bexley_replica::Role;
 use bexley_types::{
-    BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US, SnapshotId, Store,
-    Tier, ValidatorChange,
+    AccountId, Action, BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US,
+    SnapshotId, Store, Tier, ValidatorChange, client_protocol::Query,
 };
 
 use super::{ARCHIVE, FIRST_SET, run_script};
@@ -133,6 +133,9 @@ fn matchers_keep_the_logged_blocks_whose_validators_they_forgot() {
         simulation.replace_validators();
         simulation.advance_time(2 * SECOND_US);
         simulation.wait_until(|it| {
+            // An idle log may have fewer than five blocks between two checkpoints.
+            let cancel = it.sign_request(AccountId(1), vec![Action::CancelAll { market: None }]);
+            it.send_query(Query::SubmitRequest(cancel));
             let tip = it.checkers.chains.get_tip(Tier::OrderLog).height;
             let earlier_height = BlockHeight(tip.0 - 5);
             let has_synced = |node: &NodeId| {

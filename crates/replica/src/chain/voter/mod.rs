@@ -272,6 +272,9 @@ impl<A: Application> Voter<A> {
         let input = self.get_committee().filter(|it| it.get_epoch() == header.epoch).map(|_| {
             Input::BlockCommitted { header: header.clone(), proof: finalized.proof.clone() }
         });
+        if let Some(session) = self.session.as_mut().filter(|_| input.is_some()) {
+            session.record_commit(context, header.view);
+        }
         self.handle_input(context, input)
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Session {
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
     last_voted_view: View,
+    /// The view of the session's first vote, until a block of at least that view is committed.
+    first_voted_view: Option<View>,
 }
 
 impl Session {
@@ -57,6 +59,14 @@ impl Session {
             unsynced_records: VecDeque::new(),
             synced_record_count: 0,
             last_voted_view: View(0),
+            first_voted_view: None,
+        }
+    }
+
+    /// Syncs the blocks that were not final yet at the session's first vote, once they are.
+    pub fn record_commit(&mut self, context: &mut Context<'_>, view: View) {
+        if self.first_voted_view.take_if(|first_view| *first_view <= view).is_some() {
+            context.outputs.push(crate::Output::SyncBlocks);
         }
     }
 
@@ -153,6 +163,11 @@ impl Session {
                 let vote = if let VoteRecord::Vote(vote) = record { Some(vote) } else { None };
                 context.append_record(&A::wrap_record(ChainRecord::Consensus { epoch, record }));
                 let end = context.environment.appended_record_count;
+                // A lost vote log may have held the only durable copy of a block that is fetched again.
+                if let Some(vote) = vote.filter(|_| self.last_voted_view == View(0)) {
+                    self.first_voted_view = Some(vote.get_view());
+                    context.outputs.push(crate::Output::SyncBlocks);
+                }
                 let is_first_vote_of_view = vote
                     .map(|vote| vote.get_view())
                     .is_some_and(|view| std::mem::replace(&mut self.last_voted_view, view) < view);
