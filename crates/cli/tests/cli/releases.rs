@@ -59,21 +59,33 @@ fn opens_the_data_of_rules_version_1() {
 fn opens_the_data_of_rules_version_2() {
     let _lock = lock_ports(20150);
     let test = start_fixture("rules-2.tar.gz", 3);
-    check_book_and_proofs(&test);
-    let page = wait_for_json(&test, "accounts/0/fills", |_| true);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["0-0-2", "1"], ["1-0-1", "6"]]);
+    check_upgrade(&test, 5);
+}
+
+#[test]
+fn opens_the_data_of_rules_version_3() {
+    let _lock = lock_ports(20200);
+    let test = start_fixture("rules-3.tar.gz", 2);
+    check_history_after_closure(&test, &[["0-0-1", "4"], ["1-0-1", "6"]]);
+}
+
+/// Checks a fixture that `generate-rules` wrote. `expected_fills` has each fill's ID and quantity.
+fn check_history_after_closure(test: &TestCluster, expected_fills: &[[&str; 2]]) {
+    check_book_and_proofs(test);
+    let page = wait_for_json(test, "accounts/0/fills", |_| true);
     assert_eq!(
         select_fields(&page["fills"], &["id", "status", "quantity_lots"]),
-        json!([["0-0-1", "settled", "4"], ["0-0-2", "settled", "1"], ["1-0-1", "settled", "6"]])
+        expected_fills.iter().map(|[id, lots]| json!([id, "settled", lots])).collect::<Value>()
     );
-    let page = wait_for_json(&test, "withdrawals?after=0", |_| true);
+    let page = wait_for_json(test, "withdrawals?after=0", |_| true);
     assert_eq!(
         select_fields(&page["withdrawals"], &["amount", "status"]),
         json!([["70", "refunded"], ["30", "pending"]])
     );
-    check_adapter_and_trade(&test, 2);
-    check_recorded_payments(&test);
-    assert_eq!(test.call("audit --rematch")["fill_count"], 4);
-    check_upgrade(&test, 5);
+    check_adapter_and_trade(test, 2);
+    check_recorded_payments(test);
+    assert_eq!(test.call("audit --rematch")["fill_count"], expected_fills.len() + 1);
 }
 
 /// The journals hold one resolved payment, two that executed without a recorded outcome, and the
@@ -137,7 +149,7 @@ fn check_node_alone(test: &TestCluster, node: &NodeEntry, fill_count: u64) {
     // A damaged vote log, or an index of a new format, adds a directory.
     let mut names = list_names(&directory.join("data"));
     // An archive creates this file at its first check of an object.
-    names.retain(|name| name != "history.scrub");
+    names.retain(|name| name != "history.scrub" || expected_names.contains(name));
     assert_eq!(names, expected_names, "{}", node.name);
     let log = fs::read_to_string(directory.join("node.log")).unwrap();
     let chain_count = if node.role == NodeRole::Validator { 1 } else { 2 };
