@@ -144,6 +144,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [money-review](money-review.md) | Two model reviews of the code that guards money |
 | [design-review](design-review.md) | A model review of layout, names and duplication |
 | [feature-review](feature-review.md) | A model review of where the features after 0.1.0 meet |
+| [unexplained-failures](unexplained-failures.md) | Attempts to repeat failures whose cause was unknown |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost on the order path |
 | [remaining-limits](remaining-limits.md) | Why each stated limit remains |
 
 ## Bugs
@@ -152,13 +154,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 |---|---|
 | [account-read-omits-new-asset](account-read-omits-new-asset.md) | An account read omitted a new asset |
 | [adapter-accepts-client-certificate](adapter-accepts-client-certificate.md) | The adapter accepted a client's certificate from a gateway |
-| [adapter-amend-restores-price](adapter-amend-restores-price.md) | An adapter's amend can undo another client's price change (open) |
+| [adapter-amend-restores-price](adapter-amend-restores-price.md) | An adapter's amend could undo another client's amend |
 | [adapter-cancel-overtakes-order](adapter-cancel-overtakes-order.md) | The adapter's cancel overtook an earlier order |
 | [adapter-denies-order-of-listed-trade](adapter-denies-order-of-listed-trade.md) | The adapter denied the order of a trade that it listed |
 | [adapter-keeps-gateway-that-starts-pruning](adapter-keeps-gateway-that-starts-pruning.md) | The adapter kept a gateway that began to delete fills |
 | [adapter-known-issues](adapter-known-issues.md) | Three known limits of the adapter |
 | [adapter-never-recovers-from-full-disk](adapter-never-recovers-from-full-disk.md) | After a full disk, the adapter neither exited nor recovered |
 | [adapter-rate-limits-itself](adapter-rate-limits-itself.md) | The adapter exceeded its gateway's read limit, and then refused orders |
+| [adapter-refuses-pruned-gateway](adapter-refuses-pruned-gateway.md) | The adapter refused every gateway that had deleted a fill |
 | [adapter-refuses-self-signed-certificate](adapter-refuses-self-signed-certificate.md) | The adapter refused a trusted self-signed certificate |
 | [adapter-reports-unexecuted-order-as-new](adapter-reports-unexecuted-order-as-new.md) | An order that never executed read `NEW` after a forced rotation |
 | [adapter-retries-dead-pooled-connections](adapter-retries-dead-pooled-connections.md) | The adapter spent 8 s on each dead pooled connection |
@@ -170,16 +173,21 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [amend-total-zero-does-not-cancel](amend-total-zero-does-not-cancel.md) | An amend to a total of 0 left the order filling |
 | [archive-stop-fails-audit-after-closure](archive-stop-fails-audit-after-closure.md) | An archive that stopped during an audit failed it |
 | [audit-fails-on-restarting-archive](audit-fails-on-restarting-archive.md) | The audit reported a hole in an intact archive |
+| [audit-fails-on-stale-catalog](audit-fails-on-stale-catalog.md) | The audit reported a block that the archive held |
 | [audit-ignores-anchor](audit-ignores-anchor.md) | Audit and exports accepted a chain that retired keys extended |
 | [audit-passes-unreadable-store](audit-passes-unreadable-store.md) | The audit passed an archive that it could not read |
+| [audit-shares-signature-code](audit-shares-signature-code.md) | The audit verified signatures with the nodes' own code |
 | [backward-page-skips-on-lagging-gateway](backward-page-skips-on-lagging-gateway.md) | Backward pages skipped items after a failover |
+| [balance-proof-waits-for-checkpoint-holder](balance-proof-waits-for-checkpoint-holder.md) | Balance proofs waited for the validators that stored the checkpoint (partly open) |
 | [byte-order-mark-refused](byte-order-mark-refused.md) | A key or genesis file with a byte order mark was refused |
 | [cancel-all-needs-validators](cancel-all-needs-validators.md) | A cancel needed the validators |
 | [cancel-blocked-without-validators](cancel-blocked-without-validators.md) | Matchers that restarted without validators answered no read |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
 | [catch-up-without-fallback](catch-up-without-fallback.md) | Catch-up had no fallback between replay and snapshot |
+| [ccxt-user-stream-hangs-after-refusal](ccxt-user-stream-hangs-after-refusal.md) | ccxt's user stream hung after a refused subscription |
 | [certified-fill-absent-after-gateway-restart](certified-fill-absent-after-gateway-restart.md) | A restarted gateway denied a certified fill |
 | [chunked-order-weighs-161](chunked-order-weighs-161.md) | A chunked order had the weight of 161 |
+| [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
 | [concurrent-quote-buys-expire](concurrent-quote-buys-expire.md) | Concurrent buys by `quoteOrderQty` expired |
 | [countdown-lost-in-forced-rotation](countdown-lost-in-forced-rotation.md) | A countdown never fired after a forced rotation |
@@ -187,14 +195,20 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [damaged-adapter-journal-drops-orders](damaged-adapter-journal-drops-orders.md) | A damaged sector made the adapter forget later orders |
 | [damaged-gateway-journal-loses-history](damaged-gateway-journal-loses-history.md) | A damaged journal silently removed history |
 | [damaged-snapshot-discards-unarchived-blocks](damaged-snapshot-discards-unarchived-blocks.md) | A node that lost its snapshot discarded unarchived blocks |
+| [deposit-races-owner-key-change](deposit-races-owner-key-change.md) | A deposit that credited another account reported success |
 | [deposit-repeat-after-issuer-rotation-credits-twice](deposit-repeat-after-issuer-rotation-credits-twice.md) | A deposit that was repeated after an issuer key change was credited twice |
+| [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
 | [dropped-finalization](dropped-finalization.md) | A validator dropped a finalization while it checked another |
 | [duplicate-market-by-queued-proposals](duplicate-market-by-queued-proposals.md) | Queued proposals listed a duplicate market |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
+| [empty-history-objects](empty-history-objects.md) | Empty history objects stayed unnoticed, and hid their replacements |
 | [equal-deposits-merge](equal-deposits-merge.md) | Two equal deposits were credited once |
+| [equal-payments-merge-under-rules-1](equal-payments-merge-under-rules-1.md) | Equal payments of two clients merge under rules version 1 |
 | [export-actions-skips-generation](export-actions-skips-generation.md) | `export actions` omitted a closed generation |
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
+| [export-fails-while-archive-syncs](export-fails-while-archive-syncs.md) | An export failed while the archive waited for a quorum |
+| [export-replaces-link-or-device](export-replaces-link-or-device.md) | An export replaced a link or a pipe |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |
 | [fill-proof-needs-old-blocks](fill-proof-needs-old-blocks.md) | The proof of a new fill needed the history store |
@@ -205,39 +219,52 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
+| [gateway-rollback-skips-reindexing](gateway-rollback-skips-reindexing.md) | A gateway skipped the reindexing after a rollback |
+| [gateway-tests-stall](gateway-tests-stall.md) | A fill stream lost `certified` messages, which hung a test |
 | [genesis-snapshot-hides-governors](genesis-snapshot-hides-governors.md) | The assembler of a genesis could hide governors in its snapshot |
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
 | [halted-orders-block-new-orders](halted-orders-block-new-orders.md) | Orders that a halt had cancelled counted against an account's limit |
 | [history-store-checks](history-store-checks.md) | The checks of the history store had gaps |
 | [hung-store-blocks-start](hung-store-blocks-start.md) | A history directory that did not answer blocked the start |
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |
-| [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning pauses after a forced closure until the first fill (open) |
+| [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning paused after a forced closure until the first fill |
+| [invalid-key-request-executes-late](invalid-key-request-executes-late.md) | A request with a key that was not valid yet could execute after a later one |
 | [invisible-withdrawal-destination](invisible-withdrawal-destination.md) | A withdrawal destination could hold invisible characters |
 | [joining-validator-skips-unarchived-blocks](joining-validator-skips-unarchived-blocks.md) | Replacing members during an archive outage lost final blocks |
 | [kill-at-first-start-blocks-restart](kill-at-first-start-blocks-restart.md) | A kill during the creation of a database blocked every start |
 | [klines-reset-after-gateway-restart](klines-reset-after-gateway-restart.md) | A restart reopened every candle |
 | [lagging-fill-page-closes-adapter-order](lagging-fill-page-closes-adapter-order.md) | A lagging gateway's fill page closed an adapter's order early |
+| [lagging-gateway-refuses-executed-request](lagging-gateway-refuses-executed-request.md) | A lagging gateway refused a request that had executed |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
-| [lock-with-other-duration-reported-executed](lock-with-other-duration-reported-executed.md) | A lock with another duration is reported as applied (open) |
+| [lock-with-other-duration-reported-executed](lock-with-other-duration-reported-executed.md) | A lock with another duration was reported as applied |
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
+| [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
+| [lying-matcher-withholds-fill-proof](lying-matcher-withholds-fill-proof.md) | One matcher could withhold the proof of a market's newest fill |
+| [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
+| [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
+| [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
 | [members-reports-cut-off-node-voting](members-reports-cut-off-node-voting.md) | A cut-off member was listed as voting |
 | [my-trades-fails-for-busy-account](my-trades-fails-for-busy-account.md) | `myTrades` failed after 200,000 fills in other markets |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
+| [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
+| [order-log-halts-during-settlement-download](order-log-halts-during-settlement-download.md) | The order log halted while matchers downloaded a settlement snapshot |
 | [order-outlives-expired-switch-request](order-outlives-expired-switch-request.md) | Orders rested without a dead-man's switch |
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
+| [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads (partly open) |
 | [phantom-open-orders-after-forced-rotation](phantom-open-orders-after-forced-rotation.md) | Orders of a closed generation stayed `NEW` in the adapter |
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
+| [proposal-expires-by-local-clock](proposal-expires-by-local-clock.md) | A proposal's expiry came from the local clock |
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
 | [pruned-receipt-not-found](pruned-receipt-not-found.md) | A pruned receipt was not found |
 | [python-account-read-omits-acked-order](python-account-read-omits-acked-order.md) | Python's account read omitted its own acked order |
@@ -248,13 +275,16 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [read-error-deletes-open-segment](read-error-deletes-open-segment.md) | A read error at a start deleted the open segment |
 | [reads-close-order-stream](reads-close-order-stream.md) | Reads closed an order-entry WebSocket |
 | [recovered-validator-cannot-join-next-epoch](recovered-validator-cannot-join-next-epoch.md) | A recovered validator distrusted its vote log in each later epoch |
+| [refetched-blocks-not-durable](refetched-blocks-not-durable.md) | A final block was lost after disk losses in turn and a power loss |
 | [refused-countdown-executes](refused-countdown-executes.md) | A refused countdown executed later |
 | [relisted-market-stays-closed-in-adapter](relisted-market-stays-closed-in-adapter.md) | The adapter could not trade a pair after a tick change |
 | [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
 | [renew-lost-at-forced-closure](renew-lost-at-forced-closure.md) | `--renew` left a new generation without a schedule |
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
+| [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
 | [reposted-request-refused-after-executing](reposted-request-refused-after-executing.md) | A gateway refused a request that had executed |
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
+| [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
@@ -262,7 +292,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [reused-native-id-rewrites-cancelled-order](reused-native-id-rewrites-cancelled-order.md) | An ID reused within one block rewrote the cancelled order |
 | [reused-request-id-executes-later](reused-request-id-executes-later.md) | A request that was answered as a retry could execute later |
 | [revoked-key-blocks-owner-cancels](revoked-key-blocks-owner-cancels.md) | A revoked key's requests blocked the owner's cancels |
+| [revoked-key-trades-after-matcher-pause](revoked-key-trades-after-matcher-pause.md) | A revoked key traded when all matchers resumed from a pause |
 | [revoked-key-trades-after-matcher-stall](revoked-key-trades-after-matcher-stall.md) | Orders executed on an old ledger after a matcher stall |
+| [revoked-key-trades-during-slow-replay](revoked-key-trades-during-slow-replay.md) | A revoked key traded while matchers awaited their first history |
+| [revoked-key-trades-during-slow-state-sync](revoked-key-trades-during-slow-state-sync.md) | A revoked key traded during a slow state sync |
 | [rotate-reports-replaced-change](rotate-reports-replaced-change.md) | A rotation command reported a change that governance had replaced |
 | [sdk-get-order-none-for-filled-order](sdk-get-order-none-for-filled-order.md) | `get_order` returned `None` for an order that had filled |
 | [sdk-ignores-ledger-archives](sdk-ignores-ledger-archives.md) | Clients ignored the archives on the ledger |
@@ -278,6 +311,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stale-ledger-blocks-cancels](stale-ledger-blocks-cancels.md) | Held orders blocked cancels, and a state sync let orders through |
 | [stale-matcher-reports-end-the-log](stale-matcher-reports-end-the-log.md) | The old matchers ended their log for a set that had stopped |
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
+| [stalled-download-blocks-replay](stalled-download-blocks-replay.md) | A stalled snapshot download kept a node from replaying blocks |
 | [stalled-index-served-as-current](stalled-index-served-as-current.md) | A stalled index was served as current |
 | [state-sync-never-ends-on-slow-link](state-sync-never-ends-on-slow-link.md) | A state sync never ended on a slow link |
 | [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |
@@ -285,6 +319,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stopped-matchers-truncate-order-log](stopped-matchers-truncate-order-log.md) | The order log ended at its archives while the other matchers were stopped |
 | [store-outage-at-start-hides-blocks](store-outage-at-start-hides-blocks.md) | An outage of the history store hid blocks until the next restart |
 | [subscribe-confirms-deleted-listen-key](subscribe-confirms-deleted-listen-key.md) | `SUBSCRIBE` confirmed a `listenKey` that had ended |
+| [sudo-creates-unwritable-vote-log](sudo-creates-unwritable-vote-log.md) | A command under `sudo` created a vote log that the node could not write |
 | [sudo-leaves-unreadable-files](sudo-leaves-unreadable-files.md) | A command under `sudo` left a key and an anchor that others could not read |
 | [sweep-expires-certified-fills](sweep-expires-certified-fills.md) | One taker's sweeps made certified fills expire |
 | [switch-late-after-gateway-hangs](switch-late-after-gateway-hangs.md) | The switch fired 9 s late after the gateway hung |
@@ -292,6 +327,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [ticker-omits-trades-after-open-time](ticker-omits-trades-after-open-time.md) | `ticker/24hr` omitted trades after its `openTime` |
 | [tier-partition-hides-final-withdrawal](tier-partition-hides-final-withdrawal.md) | A gateway denied what the validators had finalized |
 | [tier-partition-refuses-orders](tier-partition-refuses-orders.md) | Matchers refused orders throughout a partition between the tiers |
+| [timed-out-forced-rotation-discards-books](timed-out-forced-rotation-discards-books.md) | Repeating a forced rotation that had timed out discarded the books again |
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
@@ -299,5 +335,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [user-stream-stays-open-while-stale](user-stream-stays-open-while-stale.md) | The user data stream stayed open without a gateway |
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
 | [vote-before-handover-is-durable](vote-before-handover-is-durable.md) | A new validator voted before its disk held the previous epoch's last block |
+| [wildcard-listener-announces-nothing](wildcard-listener-announces-nothing.md) | A moved node that listened on 0.0.0.0 announced no address |
 | [withdrawal-blocked-in-tier-partition](withdrawal-blocked-in-tier-partition.md) | An account read still waited for unreachable matchers |
 | [withdrawal-blocked-without-matchers](withdrawal-blocked-without-matchers.md) | A second withdrawal needed the matchers |
+| [withheld-batch-waits-for-resend](withheld-batch-waits-for-resend.md) | A withheld batch without a successor waits for its resend (open) |

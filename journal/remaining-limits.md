@@ -39,7 +39,7 @@ code; none is a formal proof.
 | Under rules version 1, equal concurrent payments of two clients [merge](equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
 | An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
 | A gateway's first statement of a busy account answers `syncing` once for each 200,000 later fills. | Stored balances for every account, at several keys for each fill. A longer call would only hold a read permit and overdraw the caller's budget. Each call keeps its progress, and no answer is wrong. Expected failure: `a_statement_from_before_220000_fills_takes_one_call`. |
-| The custom vector code could accept a bad signature. | No defect is known. Tests compare it with three libraries, but the audit uses the same code as the nodes. |
+| The custom vector code could accept a bad signature. | No defect is known. Tests compare it with three libraries, and the audit [verifies again](audit-shares-signature-code.md) with reference libraries. |
 
 ## Suspicions that were wrong
 
