@@ -62,7 +62,11 @@ impl Backend for FixedBackend {
         self.cluster.stream_archived_blocks(height)
     }
 
-    fn submit_request(&self, _: SignedRequest) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
+    fn submit_request(
+        &self,
+        _: SignedRequest,
+        _: u64,
+    ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
         async { Err(SubmitError::Timeout.into()) }.boxed()
     }
 
