@@ -98,7 +98,7 @@ impl Simulation {
             self.recover_later_epochs(node, epoch);
         }
         self.serve_forged_parent(node, &message);
-        if self.apply_message_faults(node, &message) {
+        if self.apply_message_faults(node, &recipients, &message) {
             recipients.iter().for_each(|recipient| self.transmit_frame(node, recipient, &frame));
         }
         Ok(())

@@ -6,7 +6,7 @@ mod disks;
 
 use bexley_consensus::Grid;
 use bexley_replica::{ChainMessage, MatcherMessage, PeerMessage, Role};
-use bexley_types::{Tier, Transaction};
+use bexley_types::{NodeKey, Tier, Transaction};
 
 use crate::{
     byzantine::find_proposal,
@@ -106,8 +106,9 @@ pub(crate) struct Conditions {
     pub receipts_held_until_us: u64,
     /// No chunk of a settlement snapshot arrives until then.
     pub chunks_held_until_us: u64,
-    /// The same for each settlement history that has a block.
+    /// The same for each settlement history that has a block, and for the recipient's later ones.
     pub histories_held_until_us: u64,
+    held_history_recipients: Vec<NodeKey>,
     /// An index into `HANDOVER_STEPS`.
     crashing_handover_step: Option<usize>,
     crashes_at_proposal: bool,
@@ -313,7 +314,12 @@ impl Simulation {
     }
 
     /// Returns whether `message` is transmitted.
-    pub fn apply_message_faults(&mut self, sender: NodeId, message: &PeerMessage) -> bool {
+    pub fn apply_message_faults(
+        &mut self,
+        sender: NodeId,
+        recipients: &[NodeKey],
+        message: &PeerMessage,
+    ) -> bool {
         if find_proposal(message).is_some()
             && std::mem::take(&mut self.conditions.crashes_at_proposal)
             && !self.is_healed()
@@ -340,8 +346,12 @@ impl Simulation {
                 return self.get_now_us() >= self.conditions.chunks_held_until_us;
             }
             PeerMessage::Settlement(ChainMessage::History { encoded_blocks, .. }) => {
-                return encoded_blocks.is_empty()
-                    || self.get_now_us() >= self.conditions.histories_held_until_us;
+                if self.get_now_us() >= self.conditions.histories_held_until_us {
+                    return true;
+                }
+                let held = &mut self.conditions.held_history_recipients;
+                held.extend(recipients.iter().filter(|_| !encoded_blocks.is_empty()));
+                return !recipients.iter().any(|recipient| held.contains(recipient));
             }
             PeerMessage::ReceiptBatch(_) => {
                 return self.get_now_us() >= self.conditions.receipts_held_until_us;

@@ -88,20 +88,15 @@ fn orders_execute_in_a_partition_that_let_some_announcements_pass() {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
         (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
-        simulation.conditions.partition_until_us = simulation.get_now_us() + 20 * SECOND_US;
+        simulation.conditions.partition_until_us = simulation.get_now_us() + 40 * SECOND_US;
         for (is_one_way, duration_us) in
-            [(false, SECOND_US / 2), (true, SECOND_US / 2), (false, 3 * SECOND_US)]
+            [(false, SECOND_US / 2), (true, SECOND_US / 2), (false, 8 * SECOND_US)]
         {
             simulation.conditions.is_partition_one_way = is_one_way;
             simulation.advance_time(duration_us);
         }
-        let mut first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.advance_time(5 * SECOND_US);
-        // With the lower limit, backpressure may have started by now.
-        if simulation.scenario.parameters.max_unresolved_receipts > 8 {
-            first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        }
-        simulation.advance_time(5 * SECOND_US);
+        let first_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+        simulation.advance_time(25 * SECOND_US);
         let last_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
         simulation.advance_time(7 * SECOND_US);
         (0..simulation.nodes.len()).for_each(|node| simulation.refresh_links(node));
@@ -136,21 +131,43 @@ fn check_slow_restart(stop_interval_us: u64, outage_us: u64) {
             simulation.advance_time(stop_interval_us);
         }
         simulation.advance_time(outage_us);
-        let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
-        simulation.conditions.chunks_held_until_us = until_us;
-        simulation.conditions.histories_held_until_us = until_us;
-        let [middle_height, last_height] = [(); 2].map(|()| {
-            simulation.advance_time(9 * SECOND_US);
-            simulation.checkers.chains.get_tip(Tier::OrderLog).height
-        });
-        assert!(last_height.0 > middle_height.0 + 10, "the log halts at {last_height}");
-        simulation.advance_time(20 * SECOND_US);
-        // Blocks that were proposed before the stop may become final after it.
-        for height in stalled_height.0 + 3..=last_height.0 {
-            let block = simulation.read_log_block(BlockHeight(height));
-            assert!(!block.payloads.iter().any(has_orders), "block {height} holds an order");
-        }
+        check_slow_link(simulation, until_us);
     });
+}
+
+/// The matchers commit the blocks of the pause's first second, and have lost the later ones.
+#[test]
+fn no_order_executes_while_resumed_matchers_await_a_long_history() {
+    run_script(false, |simulation| {
+        simulation.advance_time(2 * SECOND_US);
+        let resume_at_us = simulation.get_now_us() + 60 * SECOND_US;
+        let until_us = resume_at_us + 20 * SECOND_US;
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.crash_node(0, false, until_us);
+        simulation.pause_nodes(&[&FIRST_SET[..], &[ARCHIVE]].concat(), resume_at_us);
+        simulation.advance_time(SECOND_US);
+        (0..4).for_each(|node| simulation.nodes[node].partition_side = 1);
+        simulation.conditions.partition_until_us = resume_at_us;
+        simulation.advance_time(59 * SECOND_US);
+        check_slow_link(simulation, until_us);
+    });
+}
+
+fn check_slow_link(simulation: &mut Simulation, until_us: u64) {
+    let stalled_height = simulation.checkers.chains.get_tip(Tier::OrderLog).height;
+    simulation.conditions.chunks_held_until_us = until_us;
+    simulation.conditions.histories_held_until_us = until_us;
+    let [middle_height, last_height] = [(); 2].map(|()| {
+        simulation.advance_time(9 * SECOND_US);
+        simulation.checkers.chains.get_tip(Tier::OrderLog).height
+    });
+    assert!(last_height.0 > middle_height.0 + 10, "the log halts at {last_height}");
+    simulation.advance_time(20 * SECOND_US);
+    // Blocks that were proposed before the stop may become final after it.
+    for height in stalled_height.0 + 3..=last_height.0 {
+        let block = simulation.read_log_block(BlockHeight(height));
+        assert!(!block.payloads.iter().any(has_orders), "block {height} holds an order");
+    }
 }
 
 /// On a slow link, one response of a snapshot download delays every other frame for this long.

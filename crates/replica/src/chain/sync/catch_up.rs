@@ -21,7 +21,7 @@ const HISTORY_TIMEOUT_US: u64 = SECOND_US;
 const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
 /// A history from this height holds only the peer's tip.
 pub(super) const TIP_REQUEST_HEIGHT: BlockHeight = BlockHeight(u64::MAX);
-/// Without a commit for this long, any number of blocks may be missing.
+/// If the last commit or its timestamp is older, any number of blocks may be missing.
 const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
 
 #[derive(Default)]
@@ -94,13 +94,17 @@ impl CatchUp {
     /// tell the node too late that it is behind.
     pub fn needs_tip(
         &self,
-        now: MonotonicTime,
+        context: &Context<'_>,
         state: &ChainState,
         final_height: BlockHeight,
     ) -> bool {
         !self.has_tip_response
             && match state.lifecycle {
-                Lifecycle::Ready => now.get_us_since(state.committed_at) > MAX_COMMIT_AGE_US,
+                Lifecycle::Ready => {
+                    let age_us =
+                        context.latest_wall_time.get_us_since(state.get_header().timestamp);
+                    age_us.max(context.now.get_us_since(state.committed_at)) > MAX_COMMIT_AGE_US
+                }
                 _ => final_height <= state.get_height(),
             }
     }

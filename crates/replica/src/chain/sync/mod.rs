@@ -148,7 +148,7 @@ impl<A: Application> Synchronizer<A> {
             });
             let needs_tip = A::TIER == Tier::Settlement
                 && context.environment.config.role == Role::Matcher
-                && self.catch_up.needs_tip(context.now, state, final_height);
+                && self.catch_up.needs_tip(context, state, final_height);
             let from_height = (from_height.or(needs_tip.then_some(TIP_REQUEST_HEIGHT)))
                 .unwrap_or(state.get_height().next());
             self.request_history(context, state, from_height, final_height);
