@@ -92,7 +92,8 @@ impl Simulation {
         self.check_seal_durability(node, &message)?;
         let (now_us, machine) = (self.get_now_us(), &mut self.nodes[node]);
         let sender = VoteSender { node, key: machine.key, disk: &machine.disk, now_us };
-        let is_recovering = !machine.unrecovered_epochs.is_empty();
+        let matcher_epoch = self.checkers.get_last_epoch().matcher_set.epoch;
+        let is_recovering = machine.unrecovered_epochs.contains(&matcher_epoch);
         if let Some(epoch) = self.checkers.check_message(&sender, &message, is_recovering)? {
             machine.unrecovered_epochs.remove(&epoch);
             self.recover_later_epochs(node, epoch);
