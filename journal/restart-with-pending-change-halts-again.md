@@ -6,7 +6,8 @@
 - **Cause:** Reports aged by the ledger clock, which pauses in an outage.
 - **Fix:** Under rules version 3, an outage longer than the reports' lifetime discards them. Ageing them by block timestamps was
   rejected, because a chain with slow blocks could then never collect enough reports.
-- **First attempt:** It also discarded the reports of the block after the outage. A model tester showed that no change then completes with
-  blocks 12 s apart (slow-blocks-prevent-validator-change). Now a round survives if all its reports are in that block.
+- **First attempt:** With a fixed limit, a model tester showed that no change completes with
+  blocks 12 s apart (slow-blocks-prevent-validator-change). Sparing the newest block's reports did not help, because reports
+  span blocks. The limit now doubles in each round.
 - **Cost:** One more round of reports.
-- **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_the_block_after_a_long_interval_end_the_epoch`.
+- **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_slow_blocks_end_the_epoch_in_a_later_round`.

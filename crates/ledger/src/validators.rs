@@ -147,16 +147,16 @@ impl ValidatorRegistry {
         if self.scheduled_reports.is_empty() {
             return;
         }
-        let has_earlier_report = self.report_round.first_report_at.is_some();
         let first_report_at = *self.report_round.first_report_at.get_or_insert(clock);
         let Some(set) = self.schedule.as_ref().map(|schedule| &schedule.set) else { return };
         let lifetime_us = (MIN_REPORT_LIFETIME_US
             + REPORT_LIFETIME_US_PER_MEMBER * set.members.len() as u64)
             .max(max_clock_step_us.saturating_mul(MIN_REPORT_LIFETIME_BLOCKS));
+        // It doubles in each round, so that slow blocks do not count as outages forever.
+        let max_paused_us =
+            lifetime_us.saturating_mul(2u64.saturating_pow(self.report_round.index));
         let is_old = clock.get_us_since(first_report_at) > lifetime_us;
-        if (is_old && self.find_ready_set().is_some())
-            || (has_earlier_report && paused_us > lifetime_us)
-        {
+        if (is_old && self.find_ready_set().is_some()) || paused_us > max_paused_us {
             self.start_report_round();
         }
     }

@@ -223,14 +223,16 @@ fn assert_old_reports_expire(rules_version: RulesVersion, final_version: RulesVe
 }
 
 #[test]
-fn reports_in_the_block_after_a_long_interval_end_the_epoch() {
+fn reports_in_slow_blocks_end_the_epoch_in_a_later_round() {
     let config = TestConfig { rules_version: RulesVersion::V3, ..TestConfig::default() };
     let mut chain = TestChain::new(create_crypto(), config);
     let (change, next) = chain.create_validator_change(4..8);
     assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
-    let reports = [0, 1, 2].map(|index| chain.create_readiness_report(&next, index));
-    chain.commit_block(30 * SECOND_US, &reports, &[]).unwrap();
-    assert!(chain.header.ends_epoch());
+    assert!((0..10).any(|index| {
+        let report = chain.create_readiness_report(&next, index % 3);
+        chain.commit_block(30 * SECOND_US, &[report], &[]).unwrap();
+        chain.header.ends_epoch()
+    }));
 }
 
 #[test]
