@@ -6,7 +6,8 @@
 - **Fix:** After a start, or if its last settlement block is 2 s old, a matcher first asks for the history above every height. Validators of
   every release answer that with the tip alone.
 - **First attempt:** It took the age from the commit, which an old block in a socket buffer renews after a pause
-  (revoked-key-trades-after-pause-on-slow-link). The timestamp now counts too.
+  (revoked-key-trades-after-pause-on-slow-link). The timestamp now counts too. A tip from before the pause also suppressed the
+  request, and now expires; only the tester's script showed that.
 - **Cost:** One round trip at the start of a catch-up.
 - **Limit:** Matchers that get no answer in 2 s still count the validators as down.
 - **Test:** Simulator `no_order_executes_while_restarted_matchers_await_a_long_history`, and the same for `resumed`. Its first version passed without the fix,

@@ -42,8 +42,8 @@ pub(super) struct CatchUp {
     has_silent_publisher: bool,
     /// The last request has no response. A member's sync peers may all have been retired too.
     is_unanswered: bool,
-    /// The last response was to `TIP_REQUEST_HEIGHT`.
-    has_tip_response: bool,
+    /// The time of the last response, if it was to `TIP_REQUEST_HEIGHT`.
+    tip_received_at: Option<MonotonicTime>,
 }
 
 impl CatchUp {
@@ -98,7 +98,7 @@ impl CatchUp {
         state: &ChainState,
         final_height: BlockHeight,
     ) -> bool {
-        !self.has_tip_response
+        self.tip_received_at.is_none_or(|it| context.now.get_us_since(it) > MAX_COMMIT_AGE_US)
             && match state.lifecycle {
                 Lifecycle::Ready => {
                     let age_us =
@@ -175,8 +175,8 @@ impl CatchUp {
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         if request.is_some() {
             self.is_unanswered = false;
-            self.has_tip_response = history.from_height == TIP_REQUEST_HEIGHT;
-            if self.has_tip_response {
+            self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);
+            if self.tip_received_at.is_some() {
                 self.next_request_at = MonotonicTime(0);
             }
         }
