@@ -158,12 +158,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-cancel-overtakes-order](adapter-cancel-overtakes-order.md) | The adapter's cancel overtook an earlier order |
 | [adapter-denies-order-of-listed-trade](adapter-denies-order-of-listed-trade.md) | The adapter denied the order of a trade that it listed |
 | [adapter-keeps-gateway-that-starts-pruning](adapter-keeps-gateway-that-starts-pruning.md) | The adapter kept a gateway that began to delete fills |
+| [adapter-klines-fail-on-pruned-gateway](adapter-klines-fail-on-pruned-gateway.md) | Every klines call failed on a gateway that had deleted fills |
 | [adapter-known-issues](adapter-known-issues.md) | Three known limits of the adapter |
 | [adapter-never-recovers-from-full-disk](adapter-never-recovers-from-full-disk.md) | After a full disk, the adapter neither exited nor recovered |
 | [adapter-rate-limits-itself](adapter-rate-limits-itself.md) | The adapter exceeded its gateway's read limit, and then refused orders |
 | [adapter-refuses-pruned-gateway](adapter-refuses-pruned-gateway.md) | The adapter refused every gateway that had deleted a fill |
 | [adapter-refuses-self-signed-certificate](adapter-refuses-self-signed-certificate.md) | The adapter refused a trusted self-signed certificate |
 | [adapter-reports-unexecuted-order-as-new](adapter-reports-unexecuted-order-as-new.md) | An order that never executed read `NEW` after a forced rotation |
+| [adapter-reselects-closed-generation-gateway](adapter-reselects-closed-generation-gateway.md) | The adapter never moved to a healthy gateway that had deleted fills |
 | [adapter-retries-dead-pooled-connections](adapter-retries-dead-pooled-connections.md) | The adapter spent 8 s on each dead pooled connection |
 | [adapter-start-fails-on-stale-first-gateway](adapter-start-fails-on-stale-first-gateway.md) | The adapter exited if its first gateway was stale or syncing |
 | [alerts-omit-drops-and-history-store](alerts-omit-drops-and-history-store.md) | No alert covered dropped clients or the history store |
@@ -209,6 +211,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [export-ends-at-stale-archive](export-ends-at-stale-archive.md) | Audit and exports ended at a stale archive |
 | [export-fails-while-archive-syncs](export-fails-while-archive-syncs.md) | An export failed while the archive waited for a quorum |
 | [export-replaces-link-or-device](export-replaces-link-or-device.md) | An export replaced a link or a pipe |
+| [export-to-stdout-appends-summary](export-to-stdout-appends-summary.md) | An export to stdout ended with its summary |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |
 | [fill-proof-needs-old-blocks](fill-proof-needs-old-blocks.md) | The proof of a new fill needed the history store |
@@ -234,6 +237,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [kill-at-first-start-blocks-restart](kill-at-first-start-blocks-restart.md) | A kill during the creation of a database blocked every start |
 | [klines-reset-after-gateway-restart](klines-reset-after-gateway-restart.md) | A restart reopened every candle |
 | [lagging-fill-page-closes-adapter-order](lagging-fill-page-closes-adapter-order.md) | A lagging gateway's fill page closed an adapter's order early |
+| [lagging-gateway-blocks-adapter-without-validators](lagging-gateway-blocks-adapter-without-validators.md) | Without validators, a lagging gateway kept a restarted adapter from taking cancels |
 | [lagging-gateway-refuses-executed-request](lagging-gateway-refuses-executed-request.md) | A lagging gateway refused a request that had executed |
 | [late-order-update-loses-native-fills](late-order-update-loses-native-fills.md) | A late order update lost another client's fill |
 | [lock-nonce-repeat-locks-twice](lock-nonce-repeat-locks-twice.md) | A lock that was repeated by its nonce locked twice |
@@ -252,6 +256,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
+| [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
@@ -313,6 +318,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
 | [stalled-download-blocks-replay](stalled-download-blocks-replay.md) | A stalled snapshot download kept a node from replaying blocks |
 | [stalled-index-served-as-current](stalled-index-served-as-current.md) | A stalled index was served as current |
+| [state-sync-livelocks-on-busy-chain](state-sync-livelocks-on-busy-chain.md) | A wiped validator does not catch up with a busy chain on a very slow link (open) |
 | [state-sync-never-ends-on-slow-link](state-sync-never-ends-on-slow-link.md) | A state sync never ended on a slow link |
 | [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |
 | [statement-empty-for-millisecond-times](statement-empty-for-millisecond-times.md) | A statement in the wrong unit was empty |

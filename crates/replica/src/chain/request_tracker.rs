@@ -87,4 +87,20 @@ mod tests {
             assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), expected);
         }
     }
+
+    /// A known issue: see `journal/state-sync-livelocks-on-busy-chain.md`.
+    #[test]
+    #[should_panic(expected = "a request expires before the link can deliver its response")]
+    fn a_slow_link_gets_no_more_requests_than_it_can_answer() {
+        let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
+        tracker.record_request(fixture.now, 1);
+        fixture.now = fixture.now.add_us(3 * SECOND_US);
+        tracker.take_request(fixture.now, &[vec![0; MIN_MEASURED_BYTES]], |_| true);
+        let expired = [(2, 7), (3, 2)].map(|(request, duration_s)| {
+            tracker.record_request(fixture.now, request);
+            fixture.now = fixture.now.add_us(duration_s * SECOND_US);
+            tracker.expire_request(&mut fixture.create_context(), SECOND_US)
+        });
+        assert!(expired[1].is_none(), "a request expires before the link can deliver its response");
+    }
 }
