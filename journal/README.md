@@ -252,6 +252,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
 | [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
 | [members-reports-cut-off-node-voting](members-reports-cut-off-node-voting.md) | A cut-off member was listed as voting |
+| [missed-cancels](missed-cancels.md) | Cancels without an ack in an overload |
 | [my-trades-fails-for-busy-account](my-trades-fails-for-busy-account.md) | `myTrades` failed after 200,000 fills in other markets |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |

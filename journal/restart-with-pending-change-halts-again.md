@@ -9,5 +9,7 @@
 - **First attempt:** With a fixed limit, a model tester showed that no change completes with
   blocks 12 s apart (slow-blocks-prevent-validator-change). Sparing the newest block's reports did not help, because reports
   span blocks. The limit now doubles in each round.
+- **Still open:** Real outages double the limit too. After two of 23 s, the halt returned in 4 of 5 runs
+  (earlier-outages-keep-stale-reports). Expected failure: `reports_from_before_a_third_outage_do_not_end_the_epoch`.
 - **Cost:** One more round of reports.
 - **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_slow_blocks_end_the_epoch_in_a_later_round`.

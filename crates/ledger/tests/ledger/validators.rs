@@ -237,11 +237,23 @@ fn reports_in_slow_blocks_end_the_epoch_in_a_later_round() {
 
 #[test]
 fn reports_from_before_an_outage_do_not_end_the_epoch() {
+    check_outages(&[(30 * SECOND_US, false), (9 * SECOND_US, true)]);
+}
+
+/// A known issue: see `journal/restart-with-pending-change-halts-again.md`.
+#[test]
+#[should_panic(expected = "left: true")]
+fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
+    check_outages(&[(30 * SECOND_US, false); 3]);
+}
+
+/// Each outage precedes the last report of a round, and has that report's expected result.
+fn check_outages(outages: &[(u64, bool)]) {
     let config = TestConfig { rules_version: RulesVersion::V3, ..TestConfig::default() };
     let mut chain = TestChain::new(create_crypto(), config);
     let (change, next) = chain.create_validator_change(4..8);
     assert_eq!(run_proposal(&mut chain, ScheduleValidators(change)), APPLIED);
-    for (outage_us, ends_epoch) in [(30 * SECOND_US, false), (9 * SECOND_US, true)] {
+    for &(outage_us, ends_epoch) in outages {
         let reports = [0, 1, 2].map(|index| chain.create_readiness_report(&next, index));
         chain.commit_block(0, &reports[..2], &[]).unwrap();
         chain.commit_block(outage_us, &[], &[]).unwrap();
