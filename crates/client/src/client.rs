@@ -105,8 +105,9 @@ impl Client {
     }
 
     /// Like [`Self::enqueue_request`], for a request from an untrusted source such as a connection.
-    /// Any key can name any account, so an unanswered request with an invalid key delays its account
-    /// for at most 10 s. It then stays ordered only with the requests of its key or its `source_id`.
+    /// Any key can name any account, so an unanswered request with an invalid key ends after 10 s,
+    /// or once another key and source wait for it. It then stays ordered only with the requests of
+    /// its key or its `source_id`.
     pub fn enqueue_relayed_request(
         &self,
         request: SignedRequest,

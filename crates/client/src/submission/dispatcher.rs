@@ -4,7 +4,7 @@
 //! one. `Sequencer` keeps each account's order, and `Router` chooses its matcher.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -206,7 +206,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_request(&mut self, mut pending: Box<PendingRequest>, now: Instant) {
-        if pending.iter_origins().any(|it| self.held_keys.get(&it).is_some_and(|end| now < *end)) {
+        if self.has_held_origin(&pending, now) {
             return self.report_outcome(pending, Err(HELD_KEY_ERROR));
         }
         self.last_call_id += 1;
@@ -272,6 +272,7 @@ impl<'a> Dispatcher<'a> {
         if is_scan_due {
             self.apply_timeouts(now);
         }
+        self.end_blocking_rejections();
         self.refuse_held_orders(now);
         self.backlogs.promote_accounts(now);
         match is_scan_due || self.router.links.iter().any(|link| link.has_new_failure) {
@@ -297,6 +298,31 @@ impl<'a> Dispatcher<'a> {
         }
         for call_id in expired_call_ids {
             self.complete_request(call_id, Err(self.requests[&call_id].create_expiry_error()));
+        }
+    }
+
+    /// Ends each rejected relayed request behind which another key and another source wait, since
+    /// any key can name any account. `hold_key` then keeps the order of its own key and source.
+    fn end_blocking_rejections(&mut self) {
+        let call_ids = self.sequencer.list_held_call_ids();
+        let mut later_origins: BTreeMap<_, (BTreeSet<_>, BTreeSet<_>)> = (call_ids.iter())
+            .map(|call_id| &self.requests[call_id])
+            .filter(|pending| pending.is_rejected_relay())
+            .map(|pending| (pending.get_account(), Default::default()))
+            .collect();
+        if later_origins.is_empty() {
+            return;
+        }
+        for call_id in call_ids.into_iter().rev() {
+            let pending = &self.requests[&call_id];
+            let Some((keys, source_ids)) = later_origins.get_mut(&pending.get_account()) else {
+                continue;
+            };
+            keys.insert(pending.request.request.public_key);
+            source_ids.insert(pending.source_id);
+            if pending.is_rejected_relay() && keys.len() > 1 && source_ids.len() > 1 {
+                self.complete_request(call_id, Err(pending.create_expiry_error()));
+            }
         }
     }
 
@@ -522,9 +548,17 @@ impl<'a> Dispatcher<'a> {
         self.report_outcome(pending, outcome);
     }
 
+    fn has_held_origin(&self, pending: &PendingRequest, now: Instant) -> bool {
+        pending.iter_origins().any(|it| self.held_keys.get(&it).is_some_and(|end| now < *end))
+    }
+
     /// Holding the whole account would let anyone stall it through a shared client.
     fn hold_key(&mut self, pending: &PendingRequest) {
-        if let Some(end) = pending.find_open_attempt_end().filter(|end| Instant::now() < *end) {
+        let now = Instant::now();
+        // A request that ends for one held origin can still execute, so its other origin is held too.
+        let end = (pending.find_open_attempt_end())
+            .or(self.has_held_origin(pending, now).then_some(pending.expiry_deadline));
+        if let Some(end) = end.filter(|end| now < *end) {
             for origin in pending.iter_origins() {
                 let held_end = self.held_keys.entry(origin).or_insert(end);
                 *held_end = end.max(*held_end);
@@ -535,15 +569,18 @@ impl<'a> Dispatcher<'a> {
     /// Ends the started requests of held keys, which precedes any resend.
     fn end_held_key_requests(&mut self, now: Instant) {
         self.held_keys.retain(|_, end| now < *end);
-        let call_ids: Vec<_> = (self.held_keys.keys())
-            .flat_map(|key| self.sequencer.iter_earlier(key.0, u64::MAX).map(move |id| (key, id)))
-            .filter(|(key, call_id)| self.requests[call_id].iter_origins().any(|it| it == **key))
-            .map(|(_, call_id)| call_id)
+        let accounts: BTreeSet<_> = self.held_keys.keys().map(|(account, _)| *account).collect();
+        let call_ids: Vec<_> = (accounts.into_iter())
+            .flat_map(|account| self.sequencer.iter_earlier(account, u64::MAX))
             .collect();
+        // In ascending order, because ending a request can hold the origins of later ones.
         for call_id in call_ids {
             let pending = &self.requests[&call_id];
             // The answer to an attempt in flight is more useful than `Timeout`.
-            if pending.attempts.is_empty() && !pending.has_ack() {
+            if self.has_held_origin(pending, now)
+                && pending.attempts.is_empty()
+                && !pending.has_ack()
+            {
                 let error =
                     if pending.may_have_executed() { SubmitError::Timeout } else { HELD_KEY_ERROR };
                 self.complete_request(call_id, Err(error));

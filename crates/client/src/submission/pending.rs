@@ -21,7 +21,7 @@ const MAX_LIFETIME: Duration = Duration::from_secs(120);
 /// no capacity for requests that can still execute.
 const MIN_LIFETIME_AFTER_WAITING: Duration = Duration::from_millis(500);
 /// How long a relayed request that is rejected waits for the answer to an earlier attempt, which may
-/// still execute. It blocks its account meanwhile, so its signer must not choose this time.
+/// still execute. A request of another key and source ends the wait earlier.
 const MAX_OPEN_ATTEMPT_WAIT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ pub enum Origin {
 pub struct PendingRequest {
     pub request: SignedRequest,
     /// Set for a relayed request.
-    source_id: Option<u64>,
+    pub source_id: Option<u64>,
     pub on_outcome: OutcomeCallback,
     pub submitted_at: Instant,
     /// When it left the backlog.
@@ -57,7 +57,7 @@ pub struct PendingRequest {
     pub may_run_ahead: bool,
     pub deadline: Instant,
     /// The first value of `deadline`, which a rejection can advance.
-    expiry_deadline: Instant,
+    pub expiry_deadline: Instant,
     has_temporary_rejection: bool,
     pub retry_at: Instant,
     /// The attempts that await an answer.
@@ -242,6 +242,14 @@ impl PendingRequest {
     /// request for a reason that can pass.
     pub fn find_open_attempt_end(&self) -> Option<Instant> {
         (self.has_temporary_rejection && self.may_have_executed()).then_some(self.expiry_deadline)
+    }
+
+    /// Returns whether a relayed request is rejected, and awaits only abandoned attempts.
+    pub fn is_rejected_relay(&self) -> bool {
+        self.source_id.is_some()
+            && self.has_temporary_rejection
+            && self.attempts.is_empty()
+            && !self.has_ack()
     }
 
     pub fn may_have_executed(&self) -> bool {

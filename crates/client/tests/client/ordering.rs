@@ -237,14 +237,14 @@ async fn request_of_a_future_generation_does_not_block_its_account() {
     assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Timeout));
 }
 
-async fn relay_request(
+fn relay_request(
     client: &Client,
     signed: SignedRequest,
     source_id: u64,
-) -> Result<RequestAck, SubmitError> {
+) -> impl Future<Output = Result<RequestAck, SubmitError>> + use<> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     client.enqueue_relayed_request(signed, source_id, |outcome| drop(sender.send(outcome)));
-    limit_time(receiver).await.unwrap()
+    async { limit_time(receiver).await.unwrap() }
 }
 
 fn create_other_key_request(request_id: u64) -> SignedRequest {
@@ -288,6 +288,48 @@ async fn refuses_a_keys_requests_while_its_unanswered_one_can_become_valid() {
         assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
     }
     relay_request(&client, create_other_key_request(3), 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn unanswered_order_with_an_invalid_key_does_not_block_another_source() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::RejectsZeroKey);
+    cluster.set_fault([0], Fault::Paused);
+    let (mut order, mut cancel) = (create_request(0, 0), create_other_key_request(1));
+    order.request.actions = vec![create_place(0)];
+    order.request.expires_at = get_wall_time().add_us(58 * SECOND_US);
+    cancel.request.actions = vec![CANCEL_ALL];
+    cancel.request.expires_at = get_wall_time().add_us(8 * SECOND_US);
+    let order = relay_request(&client, order, 0);
+    relay_request(&client, cancel, 1).await.unwrap();
+    assert_eq!(order.await, Err(SubmitError::Timeout));
+    cluster.set_fault(1..4, Fault::None);
+    let outcome = relay_request(&client, create_request(0, 2), 2).await;
+    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn refuses_the_key_of_an_unanswered_request_that_ended_with_its_source() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::RejectsZeroKey);
+    cluster.set_fault([0], Fault::Paused);
+    let relay_order = |request_id, key_byte, source_id| {
+        let mut signed = create_request(0, request_id);
+        signed.request.public_key.0[0] = key_byte;
+        signed.request.actions = vec![create_place(request_id)];
+        signed.request.expires_at = get_wall_time().add_us(58 * SECOND_US);
+        relay_request(&client, signed, source_id)
+    };
+    let outcomes = [relay_order(0, 0, 0), relay_order(1, 1, 0)];
+    let (started, unrelated) = (relay_order(2, 1, 1), relay_order(3, 2, 2));
+    unrelated.await.unwrap();
+    for outcome in outcomes {
+        assert_eq!(outcome.await, Err(SubmitError::Timeout));
+    }
+    assert!(started.await.is_err() && relay_order(4, 1, 3).await.is_err());
+    assert_eq!(list_executed_ids(&cluster), [3]);
 }
 
 #[tokio::test]
