@@ -5,5 +5,6 @@
   of 6,990. It caught up in 76 s at 1 MB/s.
 - **Cause:** By reading, each expiry resets the measured timeout, so a history is requested again faster than the link delivers it.
   The duplicates starve the snapshot's chunks.
-- **Fix:** None yet.
+- **Fix:** None yet. Lowering that timeout by a quarter at each expiry did not suffice: in one run on a loaded machine, the node
+  started four downloads in 400 s, and reached height 2,816 of 3,575. So the cause may lie elsewhere too.
 - **Test:** `a_slow_link_gets_no_more_requests_than_it_can_answer`, an expected failure that shows only that reset.

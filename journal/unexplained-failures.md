@@ -56,3 +56,16 @@ replicas moves a seed's schedule. So they were also run on `d2fb382`, with each 
 | The simulator's fix, `faae35b` | Two fail | All pass |
 
 Each fix thus cures the seeds that were attributed to it. Seed 1310028115 passes with either, which shows that a moved schedule alone can hide a failure.
+
+## Scenarios with many validators
+
+These ran once each on one 32-core machine beside other work, with 12 matchers, on a release build of 0.3.0 before its last fixes to the SDK.
+
+| Scenario and options | Result |
+|---|---|
+| `rotation`, `bad-receipts` and `replay`, each with `--size small --validators 1000` | Passed with their audits, in 121, 37 and 141 s. That size has 100 fills a second, and enforces no timing. |
+| `rotation --size full --validators 250 --rate 5000` | **Failed one check.** 200,703 receipts were in flight at the seal, each settled once, and the audit passed. But 41,553 of 871,169 orders got no ack. |
+
+All of those orders got `Overloaded`, in the 10 s in which all 250 validators restarted after a `kill -9`. No rotation lost an ack, and no
+order exceeded its allowance. The restart may have starved the matchers of CPU time, or they may have held orders for a ledger that they
+took for stale; the run does not tell which. The same step at 100 fills a second lost no ack.

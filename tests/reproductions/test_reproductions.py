@@ -24,7 +24,9 @@ def list_scripts():
 
 @pytest.mark.parametrize("script", list(list_scripts()))
 def test_promise_holds(script):
-    command = [*ISOLATION, 'ip link set lo up && "$@"; exit $?', "-", sys.executable, "-u", script]
+    # faketime names its semaphores in /dev/shm by process ID, which repeats between namespaces.
+    setup = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?'
+    command = [*ISOLATION, setup, "-", sys.executable, "-u", script]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         environment = {**os.environ, "TMPDIR": directory}
         try:
