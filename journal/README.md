@@ -218,6 +218,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [filled-order-reported-expired](filled-order-reported-expired.md) | The adapter reported a filled order as `EXPIRED` |
 | [fills-expire-early-when-settlement-time-is-ahead](fills-expire-early-when-settlement-time-is-ahead.md) | Fills expired at once while settlement time was ahead |
 | [find-transaction-drops-next-payment](find-transaction-drops-next-payment.md) | A payment after `find_transaction` moved nothing |
+| [foreign-key-order-blocks-owner-cancel](foreign-key-order-blocks-owner-cancel.md) | An order with a foreign key made the owner's cancel expire |
 | [forged-blocks-of-sealed-epochs](forged-blocks-of-sealed-epochs.md) | Nodes stored blocks that a sealed epoch's keys had forged |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
