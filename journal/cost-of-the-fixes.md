@@ -15,3 +15,7 @@ The first run of `4b35992` waited more for its virtual CPUs. The other differenc
 For capacity, the same machine ran `BENCH_RATE=120000 BENCH_SECONDS=15`, which overloads it with either commit. Of about 1,800,000
 measured actions, `4b35992` left 253,103, 243,075 and 175,059 without an ack, and `d09fb2f` left 90,803, 50,000 and 520. So no loss of
 capacity shows here. The capacity with a machine for each matcher was not measured again.
+
+The first comparison was repeated with `c49cac5`, which has the later fixes, on a contended host: each run waited 193 to 374 s for its
+virtual CPUs. Final p99 was a miss, 512 and 432 ms for `4b35992`, and 1,114, 496 and 639 ms for `c49cac5`. Host CPU time was 1,046 to 1,092 s,
+and 979 to 1,050 s. That noise is too large to show or exclude a cost in latency.

@@ -126,7 +126,7 @@ impl Harness {
             Adapter::start(&options, client, keys).await.ok()
         };
         let adapter = (0..100).find_map(|_| runtime.block_on(start_adapter())).unwrap();
-        let address = adapter.get_local_address().unwrap();
+        let address = adapter.get_local_address();
         runtime.spawn(adapter.serve_clients());
         let credentials = fs::read(options.get_credentials_path()).unwrap();
         Self {
