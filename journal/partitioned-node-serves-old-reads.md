@@ -1,4 +1,4 @@
-# A node in a minority partition served old reads (partly open)
+# A node in a minority partition served old reads
 
 - **Found by:** a model's review of [stale data](stale-data.md).
 - **Symptom:** While it had any peer, a matcher's client port answered with books and orders of any age. The SDK of 0.3.0 checks their
@@ -6,9 +6,12 @@
 - **Cause:** The port refused reads only without a peer, because a halted chain must stay readable.
 - **Fix:** A matcher refuses books and orders once its log has not advanced for 5 s, as a gateway does. It measures that on the monotonic
   clock, so a step of the system clock causes no refusal.
-- **Cost:** Books and orders are unreadable on the client port while trading is halted.
-- **Open:** Accounts and the ledger are still served with their height, and `is_ready` stays true on that port. A node sees the same
-  messages whether the majority is down or unreachable, and cancels and withdrawals need those reads in the first case. Clearing
-  `is_ready` was considered and not built: the audit, also that of 0.2.0, checks only a ready archive for holes, so it would skip every
-  archive of a halted chain. `/health`, `/members` and `cluster status` do report the node.
-- **Test:** `crates/node/tests/node/staleness.rs`. Its second test is an expected failure.
+- **Second fix:** `is_ready` on that port only recorded that the node had once caught up. It is now false while either chain has not
+  advanced for 5 s, by the same clock. The audit, the cluster commands and `/members` must tell a halted node from a syncing one, so
+  they ask a node that is not ready for its last block. Only a syncing node refuses that.
+- **Cost:** Books and orders are unreadable on the client port while trading is halted. On a halted chain, the tools of 0.3.0 and
+  earlier take every node for syncing, so their audit does not check its archives for holes.
+- **Limit:** Accounts and the ledger are still served, with their height. A node sees the same messages whether the majority is down or
+  unreachable, and cancels and withdrawals need those reads in the first case.
+- **Tests:** `crates/node/tests/node/staleness.rs`; `a_chain_advances_whatever_the_system_clock_shows`;
+  `audit_checks_the_archives_of_a_halted_chain_although_they_are_not_ready`.

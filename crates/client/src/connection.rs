@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bexley_types::{
     ChainId,
-    client_protocol::{Call, ClientFrame, NodeStatus, Query, Response, Subscription},
+    client_protocol::{Call, CallError, ClientFrame, NodeStatus, Query, Response, Subscription},
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -74,6 +74,23 @@ impl NodeConnection {
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         match_response!(self.query(Query::GetStatus).await?, Response::Status(status) => *status)
+    }
+
+    /// Like [`Self::get_status`], but `is_ready` stays true on a node that has synced and is now cut
+    /// off or on a halted chain. Such a node serves its blocks. `timeout` applies to each of two calls.
+    pub async fn get_sync_status(&self, timeout: Duration) -> Result<NodeStatus, ClientError> {
+        let status = self.run_with_timeout(timeout, self.get_status()).await?;
+        let subscription = match &status.order_log {
+            Some(log) => Subscription::OrderLog { from_height: log.height },
+            None => Subscription::Blocks { from_height: status.settlement.height },
+        };
+        let read_block = async { self.subscribe(subscription).await?.recv().await };
+        let is_ready = status.is_ready
+            || match self.run_with_timeout(timeout, read_block).await {
+                Err(ClientError::Call(error)) => error != CallError::Syncing,
+                result => result.is_ok(),
+            };
+        Ok(NodeStatus { is_ready, ..status })
     }
 
     pub async fn subscribe(

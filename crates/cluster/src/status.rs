@@ -99,15 +99,14 @@ async fn query_newest_ledger(
     None
 }
 
-/// Returns each node's answer in order, or `None` if it gives none in time.
+/// Returns each node's `get_sync_status` in order, or `None` if it gives none in time.
 pub async fn query_statuses(cluster: &Cluster, nodes: &[&NodeEntry]) -> Vec<Option<NodeStatus>> {
     let chain_id = cluster.genesis.compute_chain_id();
     let permits = &Semaphore::new(MAX_CONCURRENT_QUERIES);
     let queries = nodes.iter().map(|node| async move {
         let _permit = permits.acquire().await;
         let connection = NodeConnection::open(node.get_endpoint(), chain_id);
-        let status = connection.run_with_timeout(STATUS_TIMEOUT, connection.get_status()).await;
-        let mut status = status.ok()?;
+        let mut status = connection.get_sync_status(STATUS_TIMEOUT).await.ok()?;
         if let Some(url) = node.url.clone() {
             let is_ready = tokio::task::spawn_blocking(move || query_gateway_ready(&url)).await;
             status.is_ready &= matches!(is_ready, Ok(Ok(true)));

@@ -199,7 +199,10 @@ impl Backend for NodeBackend {
     }
 
     fn probe_node(&self, endpoint: NodeEndpoint) -> BoxFuture<'_, Option<NodeStatus>> {
-        async { NodeConnection::open(endpoint, self.chain_id).get_status().await.ok() }.boxed()
+        async {
+            NodeConnection::open(endpoint, self.chain_id).get_sync_status(Duration::MAX).await.ok()
+        }
+        .boxed()
     }
 
     fn read_local_block(&self, height: BlockHeight) -> Option<SettlementBlock> {

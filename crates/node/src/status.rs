@@ -32,6 +32,8 @@ impl Staleness {
 /// When a chain's height last changed on this node.
 struct ChainProgress {
     advanced_at: Instant,
+    /// The first change only reports the block that the node has loaded.
+    change_count: u64,
     max_block_age: Duration,
 }
 
@@ -40,7 +42,11 @@ impl ChainProgress {
         // A chain whose idle blocks are over a second apart needs that interval as a margin.
         let margin_us = Some(settings.idle_block_interval_us).filter(|us| *us > SECOND_US);
         let max_age_us = MAX_BLOCK_AGE_US.saturating_add(margin_us.unwrap_or(0));
-        Self { advanced_at: Instant::now(), max_block_age: Duration::from_micros(max_age_us) }
+        Self {
+            advanced_at: Instant::now(),
+            change_count: 0,
+            max_block_age: Duration::from_micros(max_age_us),
+        }
     }
 
     /// The block's timestamp detects a node that advances far behind the chain. `advanced_at`
@@ -49,6 +55,15 @@ impl ChainProgress {
         let produced_at = SystemTime::UNIX_EPOCH + Duration::from_micros(block_time.0);
         let block_age = produced_at.elapsed().unwrap_or_default();
         block_age > self.max_block_age || self.is_stalled()
+    }
+
+    fn record_change(&mut self, now: Instant) {
+        (self.advanced_at, self.change_count) = (now, self.change_count + 1);
+    }
+
+    /// Once a block has arrived, the result does not depend on the system clock.
+    fn is_advancing(&self, block_time: Timestamp) -> bool {
+        !if self.change_count > 1 { self.is_stalled() } else { self.is_stale(block_time) }
     }
 
     fn is_stalled(&self) -> bool {
@@ -106,10 +121,10 @@ impl SharedStatus {
         let previous = std::mem::replace(&mut report.status, status.clone());
         (report.readiness, report.updated_at) = (readiness, now);
         if previous.settlement.height != status.settlement.height {
-            report.settlement.advanced_at = now;
+            report.settlement.record_change(now);
         }
         if previous.log_position != status.log_position {
-            report.order_log.advanced_at = now;
+            report.order_log.record_change(now);
         }
         drop(report);
         if (previous.is_ready, previous.matcher_epoch) != (status.is_ready, status.matcher_epoch) {
@@ -147,6 +162,13 @@ impl SharedStatus {
         NodeStatus { is_ready, ..report.status.clone() }
     }
 
+    /// Clears `status.is_ready` for the client port, unless each of the node's chains advances.
+    pub fn clear_ready_if_stalled(&self, status: &mut NodeStatus) {
+        let report = self.0.lock();
+        status.is_ready &= report.settlement.is_advancing(status.settlement.timestamp)
+            && status.log_position.is_none_or(|it| report.order_log.is_advancing(it.log_time));
+    }
+
     /// Unlike `Staleness::is_log_stale`, it does not depend on the system clock.
     pub fn is_log_stalled(&self) -> bool {
         let report = self.0.lock();
@@ -159,6 +181,21 @@ impl SharedStatus {
         Staleness {
             is_settlement_stale: report.settlement.is_stale(report.status.settlement.timestamp),
             is_log_stale: log_time.is_some_and(|time| report.order_log.is_stale(time)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chain_advances_whatever_the_system_clock_shows() {
+        let (advanced_at, max_block_age) = (Instant::now(), Duration::from_secs(3_600));
+        let mut progress = ChainProgress { advanced_at, change_count: 0, max_block_age };
+        for is_expected in [false, true] {
+            progress.record_change(advanced_at);
+            assert_eq!(progress.is_advancing(Timestamp(0)), is_expected);
         }
     }
 }

@@ -57,15 +57,14 @@ struct StoreFile {
     history: HistorySettings,
 }
 
-/// Also returns whether the node is ready.
+/// Also returns whether the node has synced.
 pub(super) async fn query_chain_status(
     node: &NodeEntry,
     chain_id: ChainId,
     tier: Tier,
 ) -> Result<(ChainStatus, bool)> {
     let status =
-        timeout(STATUS_TIMEOUT, NodeConnection::open(node.get_endpoint(), chain_id).get_status())
-            .await??;
+        NodeConnection::open(node.get_endpoint(), chain_id).get_sync_status(STATUS_TIMEOUT).await?;
     let chain = if tier == Tier::Settlement { Some(status.settlement) } else { status.order_log };
     Ok((chain.context("the node has no order log")?, status.is_ready))
 }

@@ -120,7 +120,7 @@ impl QueryRouter {
         }
     }
 
-    pub fn route_responses(&self, responses: Vec<(Caller, Response)>) {
+    pub fn route_responses(&self, context: &NodeContext, responses: Vec<(Caller, Response)>) {
         let mut pending = self.0.lock();
         let deliveries: Vec<_> = (responses.into_iter())
             .filter_map(|(caller, response)| {
@@ -134,7 +134,10 @@ impl QueryRouter {
             })
             .collect();
         drop(pending);
-        for (call, response) in deliveries {
+        for (call, mut response) in deliveries {
+            if let Response::Status(status) = &mut response {
+                context.status.clear_ready_if_stalled(status);
+            }
             let wasted_cost = find_wasted_cost(&response, call.refusal_cost, call.acked_height);
             call.destination.send_response(response, call.received_at, wasted_cost);
         }
@@ -236,7 +239,11 @@ fn refuse_query(
     call_error: CallError,
 ) -> Response {
     match query {
-        Query::GetStatus => Response::Status(Box::new(context.status.get_status())),
+        Query::GetStatus => {
+            let mut status = context.status.get_status();
+            context.status.clear_ready_if_stalled(&mut status);
+            Response::Status(Box::new(status))
+        }
         Query::SubmitRequest(_) | Query::SubmitRequestAfter { .. } => {
             Response::Request(Err(request_error))
         }

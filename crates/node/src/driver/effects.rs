@@ -152,6 +152,6 @@ async fn forward_responses(
 ) {
     let mut groups = Vec::new();
     while receiver.recv_many(&mut groups, usize::MAX).await > 0 {
-        groups.drain(..).for_each(|responses| context.router.route_responses(responses));
+        groups.drain(..).for_each(|responses| context.router.route_responses(&context, responses));
     }
 }

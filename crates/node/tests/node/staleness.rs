@@ -27,6 +27,8 @@ async fn a_matcher_whose_log_has_stalled_serves_accounts_but_no_book_or_order() 
     wait_until(async || node.handle.get_staleness().is_log_stale).await;
 
     let (mut client, account) = (node.connect().await, AccountId(1));
+    client.send_call(1, Call::Query(Query::GetStatus)).await;
+    assert!(matches!(client.receive_response(1).await, Response::Status(it) if !it.is_ready));
     let (min_height, min_log_height) = Default::default();
     let create_book_query = |max_level_count| Query::GetOrderBook {
         market: MarketId(0),
@@ -56,7 +58,6 @@ async fn a_matcher_whose_log_has_stalled_serves_accounts_but_no_book_or_order() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "is_ready is true without a recent block")]
 async fn a_validator_without_a_recent_block_is_not_ready_on_its_client_port() {
     let mut files = [NodeRole::Validator; 2].map(NodeFiles::create);
     files[0].status.settlement.timestamp = Timestamp(0);

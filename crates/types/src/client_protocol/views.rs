@@ -14,7 +14,7 @@ pub const MAX_BLOCK_AGE_US: u64 = 5 * SECOND_US;
 
 wire_types! {
     pub struct NodeStatus {
-        /// False while the node is syncing.
+        /// False while the node is syncing, or one of its chains has not advanced for 5 s.
         pub is_ready: bool,
         pub matcher_epoch: Epoch,
         pub book_generation: BookGeneration,
