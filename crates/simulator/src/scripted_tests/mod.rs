@@ -9,6 +9,8 @@ mod stale_ledger;
 mod timing;
 mod validators;
 
+use std::{fmt::Debug, str::FromStr};
+
 use bexley_replica::Role;
 use bexley_types::{Epoch, EpochStatus, GovernanceOperation, SECOND_US, Tier};
 
@@ -22,6 +24,10 @@ const FIRST_SET: [NodeId; 4] = [4, 5, 6, 7];
 /// The only order log archive, unless a script adds one.
 const ARCHIVE: NodeId = 8;
 
+fn read_variable<T: FromStr<Err: Debug>>(name: &str) -> Option<T> {
+    std::env::var(name).ok().map(|value| value.parse().expect(name))
+}
+
 fn run_script(has_prepared_keys: bool, script: impl Fn(&mut Simulation)) {
     run_sized_script((4, 4), has_prepared_keys, script);
 }
@@ -32,10 +38,14 @@ fn run_sized_script(
     has_prepared_keys: bool,
     script: impl Fn(&mut Simulation),
 ) {
-    for seed in 0..SEED_COUNT {
+    let first_seed = read_variable("BEXLEY_SCRIPT_SEED").unwrap_or(0);
+    let seed_count = read_variable("BEXLEY_SCRIPT_SEED_COUNT").unwrap_or(SEED_COUNT);
+    for seed in first_seed..first_seed + seed_count {
+        println!("seed {seed}");
         let (validators, matchers) = (Some(validator_count), Some(matcher_count));
         let options = Options { seed, validators, matchers, no_faults: true, ..Options::default() };
         let mut simulation = Simulation::new(&options);
+        simulation.verbosity = read_variable("BEXLEY_SCRIPT_VERBOSITY").unwrap_or(0);
         simulation.scenario.healing_at_us = 3_600 * SECOND_US;
         // It sets the number of prepared keys. The operator's steps are already drawn.
         simulation.scenario.rotation_count = 1;

@@ -1,8 +1,8 @@
 //! After a matcher stall, orders wait for the settlement blocks that became final meanwhile.
 
 use bexley_types::{
-    AccountId, Action, BlockHeight, LogPayload, OrderLogBlock, SECOND_US, Store, Tier,
-    client_protocol::Query, decode_value,
+    AccountId, Action, BlockHeader, BlockHeight, LogPayload, OrderLogBlock, SECOND_US, Store, Tier,
+    Timestamp, client_protocol::Query, decode_value,
 };
 
 use super::{ARCHIVE, FIRST_SET, run_script};
@@ -11,6 +11,13 @@ use crate::{faults::Condition, simulation::Simulation};
 impl Simulation {
     fn read_log_block(&self, height: BlockHeight) -> OrderLogBlock {
         decode_value(&self.nodes[ARCHIVE].disk.read_block(Tier::OrderLog, height).unwrap()).unwrap()
+    }
+
+    /// Returns the timestamp of an order log block without its proposer's clock skew.
+    fn compute_proposal_time(&self, header: &BlockHeader) -> Timestamp {
+        let members = &self.checkers.get_last_epoch().matcher_set.members;
+        let node = self.nodes_by_key[&members[usize::from(header.proposer.0)].node_key][0];
+        Timestamp(header.timestamp.0.saturating_add_signed(-self.nodes[node].clock_skew_us))
     }
 }
 
@@ -33,6 +40,7 @@ fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64) {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);
         simulation.conditions.backlog_interval_us = backlog_interval_us;
+        let paused_at = simulation.get_wall_time();
         simulation
             .pause_nodes(&FIRST_SET[..paused_count], simulation.get_now_us() + 20 * SECOND_US);
         simulation.advance_time(15 * SECOND_US);
@@ -44,7 +52,9 @@ fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64) {
         let (mut ledger_height, mut order_count) = (None::<BlockHeight>, 0);
         for height in (stalled_height.0..=last_height.0).map(BlockHeight) {
             let block = simulation.read_log_block(height);
+            // A block that was proposed before the pause may become final after it.
             if let Some(ledger_height) = ledger_height
+                && simulation.compute_proposal_time(block.block.get_header()) > paused_at
                 && block.payloads.iter().any(has_orders)
             {
                 assert!(ledger_height >= min_height, "{ledger_height} is below {min_height}");
