@@ -7,7 +7,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bexley_crypto::Committee;
-use bexley_types::{CertifiedBatch, MILLISECOND_US, NodeKey, Payload, Timestamp};
+use bexley_types::{CertifiedBatch, MILLISECOND_US, MonotonicTime, NodeKey, Payload, Timestamp};
 
 use super::{
     batch_routes::BatchRoutes,
@@ -32,6 +32,7 @@ pub(super) struct Disseminator {
     oldest_sequence: Option<u64>,
     /// A final block with a later timestamp had time to include the oldest batch.
     overdue_at: Timestamp,
+    earliest_resend_at: MonotonicTime,
     resend: Option<Resend>,
     pulled_bytes: Budget<NodeKey>,
 }
@@ -49,6 +50,7 @@ impl Disseminator {
             routes: BatchRoutes::new(validators),
             oldest_sequence: None,
             overdue_at: Timestamp(0),
+            earliest_resend_at: MonotonicTime(0),
             resend: None,
             pulled_bytes: Budget::new(PULLED_BYTES_PER_SECOND),
         }
@@ -126,10 +128,9 @@ impl Disseminator {
         let oldest_sequence = oldest.as_ref().map(get_sequence);
         // A committed block resolves its batches only once it is executed.
         let final_timestamp = chains.ledger.get_view().finalized_block.get_header().timestamp;
-        let settlement_time = estimate_settlement_time(context.wall_time, final_timestamp);
         let turn = context.wall_time.0 / interval_us;
         if std::mem::replace(&mut self.oldest_sequence, oldest_sequence) != oldest_sequence {
-            self.overdue_at = settlement_time.add_us(interval_us);
+            self.restart_timeout(context, final_timestamp, interval_us);
             // A ledger that is past the resent batches had the later ones already.
             if let Some(resend) = self.resend.take()
                 && oldest_sequence.is_some_and(|sequence| sequence <= resend.remaining.start)
@@ -141,9 +142,10 @@ impl Disseminator {
             }
         }
         // Slow blocks alone cause no resend, which would only make them slower.
-        let is_overdue = final_timestamp > self.overdue_at;
+        let is_overdue =
+            final_timestamp > self.overdue_at && context.now >= self.earliest_resend_at;
         let Some(oldest) = oldest.filter(|_| is_overdue) else { return };
-        self.overdue_at = settlement_time.add_us(interval_us);
+        self.restart_timeout(context, final_timestamp, interval_us);
         context.increment_counter("batch_resends_total", 1);
         if find_own_rank(context, matchers, turn, |_| true) == Some(0) {
             self.send_to_rows(context, &oldest, turn);
@@ -155,6 +157,19 @@ impl Disseminator {
         let remaining = get_sequence(&oldest) + 1..get_sequence(&newest) + 1;
         let resend = Resend { remaining, window_bytes: MIN_RESEND_WINDOW_BYTES };
         self.send_window(context, (matchers, certifier), resend, turn);
+    }
+
+    fn restart_timeout(
+        &mut self,
+        context: &Context<'_>,
+        final_timestamp: Timestamp,
+        interval_us: u64,
+    ) {
+        let settlement_time = estimate_settlement_time(context.wall_time, final_timestamp);
+        self.overdue_at = settlement_time.add_us(interval_us);
+        // Late finality resembles lagging clocks, but its timestamps then pass `overdue_at` at once.
+        let wait_us = if settlement_time < context.wall_time { MAX_CLOCK_LEAD_US } else { 0 };
+        self.earliest_resend_at = context.now.add_us(wait_us);
     }
 
     /// Sends this member's part of the remaining batches among the oldest `resend.window_bytes`
