@@ -1,11 +1,12 @@
-# A withheld batch without a successor waits for its resend (open)
+# A withheld batch without a successor waited for its resend
 
 - **Found by:** a model's measurement of [bad-receipt isolation](bad-receipt-isolation.md).
-- **Symptom:** If neither of its two senders reaches the leader, and no later batch does, a batch settles about 450 ms late.
-- **Cause:** The leader pulls a batch only once it holds a later one.
-- **Attempt:** A leader without the next batch asked a matcher for it every 50 ms. The test then passed on 30 of 30 seeds, against none.
-  The new messages change every simulated schedule, and four other scripted tests failed. Three of them assume a particular schedule.
-  In the fourth, `trading_resumes_once_matchers_that_started_with_a_wrong_clock_are_corrected`, a trade took 4.5 s instead of under 4 s.
-  That happens on 4 of 200 seeds with the change and on 3 without it. Its cause is unknown; accepting the proposal of a leader that
-  adopts the corrected clock first did not help. The change was therefore not merged.
-- **Test:** Simulator `the_leader_pulls_a_withheld_batch_that_has_no_successor`, as an expected failure.
+- **Symptom:** If neither of its two senders reached the leader, and no later batch did, a batch settled about 450 ms late.
+- **Cause:** The leader pulled a batch only once it held a later one.
+- **Fix:** A leader without the next batch asks one matcher for it every 50 ms.
+- **First attempt:** The same change moved every simulated schedule, and scripted tests failed. They had found
+  [a split vote](split-vote-after-clock-correction.md), [a needless resend](no-resend-while-validator-clocks-lag.md), and
+  [a wrong assumption in two tests](revoked-key-trades-after-matcher-stall.md).
+- **Cost:** An idle leader sends 20 small requests a second, which get no response. A withheld batch still waits 50 ms for each
+  matcher that is asked.
+- **Test:** Simulator `the_leader_pulls_a_withheld_batch_that_has_no_successor`, which passes on 200 of 200 seeds.

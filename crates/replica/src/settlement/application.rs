@@ -208,10 +208,10 @@ impl SettlementApplication {
     }
 
     /// The leader's work between proposals. Returns the batch sequences to pull.
-    pub fn prepare_batches(&mut self, context: &mut Context<'_>) -> Vec<u64> {
+    pub fn prepare_batches(&mut self, context: &mut Context<'_>) -> (Vec<u64>, Option<u64>) {
         let tip = &self.executor.get_view().tip;
         self.batches.start_certificate_check(context, tip, &mut self.verifier);
-        self.batches.list_missing_sequences(tip)
+        (self.batches.list_missing_sequences(tip), self.batches.find_awaited_sequence(tip))
     }
 
     /// A voter's work between proposals.

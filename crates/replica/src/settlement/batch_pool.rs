@@ -235,6 +235,17 @@ impl BatchPool {
         missing.into_iter().take(MAX_PULLED_BATCH_COUNT).collect()
     }
 
+    /// Returns the ledger's next sequence, unless a candidate could start the next run.
+    pub fn find_awaited_sequence(&self, ledger: &LedgerHead) -> Option<u64> {
+        let position = ledger.get_replay_position();
+        let has_candidate =
+            self.list_candidates(position.next_batch_sequence).any(|(_, batch, _)| {
+                batch.get_header().parent_digest == position.last_header_digest
+                    && ledger.check_batch_header(batch.get_header(), &batch.get_digest()).is_ok()
+            });
+        (!has_candidate).then_some(position.next_batch_sequence)
+    }
+
     /// Returns whether the pool holds the parent of `batch`, or a verified batch with that sequence.
     fn has_parent(&self, batch: &ReceiptBatch) -> bool {
         let BatchHeader { batch_sequence, parent_digest, .. } = *batch.get_header();

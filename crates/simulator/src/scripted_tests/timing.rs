@@ -177,7 +177,6 @@ fn lost_batches_are_resent_but_those_of_slow_blocks_are_not() {
 }
 
 #[test]
-#[should_panic(expected = "waited for its resend")]
 fn the_leader_pulls_a_withheld_batch_that_has_no_successor() {
     run_script(false, |simulation| {
         simulation.clients.is_stopped = true;
