@@ -108,19 +108,6 @@ impl Client {
         .await
     }
 
-    /// Like [`Self::get_ledger`], with the `next_governance_nonce` and `rules_version` of f + 1 validators.
-    pub async fn get_governance_ledger(&self) -> Result<LedgerView, ClientError> {
-        let view = self.get_ledger().await?;
-        let query = Query::GetLedger { min_height: self.directory.settlement_height.get() };
-        let parse = |response| {
-            let ledger = match_response!(response, Response::Ledger(ledger) => ledger)?;
-            Ok((ledger.height, (ledger.next_governance_nonce, ledger.rules_version)))
-        };
-        let (next_governance_nonce, rules_version) =
-            self.read_from_validators(query, parse).await?;
-        Ok(LedgerView { next_governance_nonce, rules_version, ..(*view).clone() })
-    }
-
     /// A node that understates the version would obtain transactions without an expiry, so `false`
     /// needs f + 1 validators.
     pub(crate) async fn has_rules_version(
@@ -175,6 +162,28 @@ impl Directory {
         parse: impl Fn(Response) -> Result<T, ClientError>,
         is_equal: fn(&T, &T) -> bool,
     ) -> Result<Vec<T>, ClientError> {
+        let decide = |answers: &mut Vec<T>, fault_limit| {
+            let answer = answers.pop()?;
+            let is_confirming = |other: &T| is_equal(other, &answer);
+            let is_decided = answers.iter().filter(|it| is_confirming(it)).count() == fault_limit;
+            if is_decided {
+                answers.retain(is_confirming);
+            }
+            answers.push(answer);
+            is_decided.then(|| std::mem::take(answers))
+        };
+        self.read_until_decided(tier, query, parse, decide).await
+    }
+
+    /// Sends `query` to the members of `tier` in rounds. After each answer, `decide` gets those of
+    /// the round so far, and f.
+    pub async fn read_until_decided<T, R>(
+        &self,
+        tier: Tier,
+        query: Query,
+        parse: impl Fn(Response) -> Result<T, ClientError>,
+        decide: impl Fn(&mut Vec<T>, usize) -> Option<R>,
+    ) -> Result<R, ClientError> {
         let mut last_error = ClientError::UnexpectedResponse { expected: "equal on f + 1 nodes" };
         let read_rounds = async {
             let mut round_count = 0;
@@ -188,14 +197,12 @@ impl Directory {
                 while let Some(response) = responses.next().await {
                     match response.and_then(&parse) {
                         Ok(answer) => {
-                            let is_confirming = |other: &T| is_equal(other, &answer);
-                            let count = answers.iter().filter(|other| is_confirming(other)).count();
-                            if count == compute_fault_limit(member_count) {
-                                answers.retain(is_confirming);
-                                answers.push(answer);
-                                return answers;
-                            }
                             answers.push(answer);
+                            if let Some(result) =
+                                decide(&mut answers, compute_fault_limit(member_count))
+                            {
+                                return result;
+                            }
                         }
                         Err(error) => last_error = error,
                     }

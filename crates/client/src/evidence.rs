@@ -99,6 +99,25 @@ impl Directory {
         self.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
     }
 
+    /// Reads ledgers until headers have proven the epochs and the book generation of `agreed`.
+    pub async fn follow_epochs(&self, agreed: &LedgerView) -> Result<(), ClientError> {
+        let check_epochs = || {
+            let cached = self.get_cached_ledger();
+            let is_current = self.get_validators().get_epoch() >= agreed.validator_epoch
+                && cached.epochs.len() >= agreed.epochs.len()
+                && cached.book_generation >= agreed.book_generation;
+            is_current.then_some(()).ok_or(CallError::Behind { height: cached.height })
+        };
+        if check_epochs().is_ok() {
+            return Ok(());
+        }
+        let attempt = |node| async move {
+            self.read_node_ledger(node, agreed.height).await?;
+            Ok(check_epochs()?)
+        };
+        self.call_with_failover(NodeGroup::ValidatorsThenMatchers, attempt).await
+    }
+
     async fn read_node_ledger(
         &self,
         node: NodeConnection,

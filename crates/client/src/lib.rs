@@ -3,6 +3,7 @@
 //! Blocks, transaction outcomes, final fills and proofs are verified from the genesis header.
 //! `docs/sdk.md` lists what each other answer rests on.
 
+mod agreed_views;
 mod anchor;
 mod channel;
 mod client;

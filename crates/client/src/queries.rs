@@ -87,6 +87,20 @@ impl Client {
         .await
     }
 
+    /// Fails if `position` is below `min_height`, stale, or of a closed generation.
+    pub(crate) fn check_log_position(
+        &self,
+        position: &LogPosition,
+        min_height: BlockHeight,
+    ) -> Result<(), ClientError> {
+        check_min_height(position.log_height, min_height)?;
+        check_log_age(position)?;
+        if position.book_generation < self.get_book_generation() {
+            return Err(ClientError::BooksDiscarded { book_generation: position.book_generation });
+        }
+        Ok(())
+    }
+
     /// Waits only for a while for the height of an ack that has no proof.
     pub(crate) async fn read_log<T>(
         &self,
@@ -98,13 +112,7 @@ impl Client {
             directory.call_with_failover(NodeGroup::Matchers, move |node| async move {
                 let response = directory.query_node(&node, create_query(min_height)).await?;
                 let (position, view) = parse(response)?;
-                check_min_height(position.log_height, min_height)?;
-                check_log_age(&position)?;
-                if position.book_generation < self.get_book_generation() {
-                    return Err(ClientError::BooksDiscarded {
-                        book_generation: position.book_generation,
-                    });
-                }
+                self.check_log_position(&position, min_height)?;
                 tokio::try_join!(
                     directory.confirm_height(&node, Tier::OrderLog, position.log_height),
                     directory.confirm_height(&node, Tier::Settlement, position.settlement_height),

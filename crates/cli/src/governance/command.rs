@@ -24,6 +24,8 @@ const HOUR_US: u64 = 3_600 * SECOND_US;
 const DEFAULT_VALID_HOURS: u32 = 7 * 24;
 /// A chain without a new block for this long counts as halted.
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The validators count as down after this time.
+const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct GovernanceCommand {
@@ -82,6 +84,15 @@ enum GovernanceAction {
     },
 }
 
+/// Asks the matchers only if the validators are down, since a proposal may replace a compromised set.
+async fn read_ledger(client: &Client) -> Result<LedgerView> {
+    if let Ok(result) = timeout(VALIDATOR_TIMEOUT, client.get_governance_ledger()).await {
+        return Ok(result?);
+    }
+    eprintln!("warning: f + 1 validators did not answer, so f + 1 matchers may supply the ledger");
+    Ok(client.get_agreed_ledger().await?)
+}
+
 /// Returns the time by which proposals expire. A halted chain's time jumps to the present when it
 /// resumes, so only then does the local clock count.
 async fn read_chain_time(client: &Client, ledger: &LedgerView) -> Timestamp {
@@ -113,7 +124,7 @@ impl GovernanceCommand {
                     Some(nonce) => (nonce, None),
                     None => {
                         let client = self.chain.connect_client().await?;
-                        let ledger = client.get_governance_ledger().await?;
+                        let ledger = read_ledger(&client).await?;
                         now = read_chain_time(&client, &ledger).await;
                         (ledger.next_governance_nonce, Some(ledger))
                     }
@@ -136,7 +147,7 @@ impl GovernanceCommand {
             }
             GovernanceAction::Show { proposal, online } => {
                 if online {
-                    assets = self.chain.connect_client().await?.get_ledger().await?.assets.clone();
+                    assets = read_ledger(&self.chain.connect_client().await?).await?.assets;
                 }
                 ProposalFile::read(&proposal, &genesis)?
             }

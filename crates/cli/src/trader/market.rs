@@ -1,17 +1,23 @@
 //! `bexley ledger` and `bexley market`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
 use bexley_types::{
     BookGeneration, FillId, MarketId,
-    client_protocol::{LogPosition, OrderBookView},
+    client_protocol::{LedgerView, OrderBookView},
 };
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::text::{describe_staleness, format_book, format_fill, format_ledger, format_name};
 use crate::chain::ChainOptions;
+
+/// It exceeds the time that a silent matcher adds to two rounds of reads.
+const BOOK_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct LedgerCommand {
@@ -73,7 +79,7 @@ impl MarketCommand {
         let client = &self.chain.connect_client().await?;
         match self.action {
             MarketAction::Book { market, levels } => {
-                let (_, book) = read_book(client, market, levels).await?;
+                let book = read_book(client, market, levels).await?;
                 output.print_result(&book, format_book(&book))
             }
             MarketAction::Fills(options) => options.print_fills(client, output).await,
@@ -84,15 +90,14 @@ impl MarketCommand {
 impl FillOptions {
     async fn print_fills(self, client: &Client, output: Output) -> Result<()> {
         let sequence = self.from_sequence.unwrap_or(1);
-        let mut next_fill =
-            create_fill_id(client, self.book_generation, self.market, sequence).await?;
+        let ledger = client.get_agreed_ledger().await?;
+        let mut next_fill = create_fill_id(&ledger, self.book_generation, self.market, sequence)?;
         // After a forced closure, the new generation has no books until its first matchers are active.
         if self.from_sequence.is_none()
-            && client.get_ledger().await?.find_generation_start(next_fill.book_generation).is_some()
+            && ledger.find_generation_start(next_fill.book_generation).is_some()
         {
-            let (position, book) = read_book(client, self.market, 0).await?;
-            next_fill.book_generation = position.book_generation;
-            next_fill.fill_sequence = book.next_fill_sequence;
+            next_fill = (client.get_next_fill_id(self.market).await?)
+                .with_context(|| describe_missing_book(self.market))?;
         }
         let mut events = client.stream_fills(FillCursor { next_fill, height_hint: None });
         let mut final_count = 0;
@@ -111,13 +116,12 @@ impl FillOptions {
 }
 
 /// Fails if `market` is not listed, because a stream would wait for it forever.
-pub async fn create_fill_id(
-    client: &Client,
+pub fn create_fill_id(
+    ledger: &LedgerView,
     book_generation: Option<BookGeneration>,
     market: MarketId,
     fill_sequence: u64,
 ) -> Result<FillId> {
-    let ledger = client.get_ledger().await?;
     ledger
         .markets
         .get(usize::from(market.0))
@@ -129,11 +133,23 @@ pub async fn create_fill_id(
     })
 }
 
-async fn read_book(
-    client: &Client,
-    market: MarketId,
-    level_count: u32,
-) -> Result<(LogPosition, OrderBookView)> {
-    let (position, book) = client.get_order_book(market, level_count).await?;
-    Ok((position, book.with_context(|| format!("market {market} has no book; it is not listed"))?))
+fn describe_missing_book(market: MarketId) -> String {
+    format!("market {market} has no book; it is not listed")
+}
+
+async fn read_book(client: &Client, market: MarketId, level_count: u32) -> Result<OrderBookView> {
+    let agreed = timeout(BOOK_AGREEMENT_TIMEOUT, client.get_agreed_order_book(market, level_count));
+    let (_, book) = match agreed.await {
+        Ok(result) => result?,
+        // Matchers serve only their newest book, so honest ones can differ in every round.
+        Err(_) => {
+            let result = client.get_order_book(market, level_count).await?;
+            eprintln!(
+                "warning: no f + 1 matchers reported an equal book within {BOOK_AGREEMENT_TIMEOUT:?}, \
+                 so this is one matcher's"
+            );
+            result
+        }
+    };
+    book.with_context(|| describe_missing_book(market))
 }

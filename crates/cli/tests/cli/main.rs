@@ -8,6 +8,8 @@ mod demo;
 mod documentation;
 mod examples;
 mod exports;
+mod faulty_node;
+mod forging_proxy;
 mod gateway;
 mod generation;
 mod history;

@@ -103,7 +103,7 @@ pub async fn rotate_matchers(
     options: &RotationOptions,
 ) -> Result<RotationReport> {
     let client = cluster.connect_client().await?;
-    let ledger = client.get_ledger().await?;
+    let ledger = client.get_governance_ledger().await?;
     let path = cluster.directory.join(PENDING_ROTATION_FILE);
     let pending = path.exists().then(|| read_json::<PendingRotation>(&path)).transpose()?;
     let pending = match pending.filter(|pending| pending.is_resumable(options, &ledger)) {
@@ -193,8 +193,8 @@ async fn wait_for_rotation(
 ) -> Result<RotationReport> {
     let nodes = list_member_nodes(cluster, set);
     let timeout = Duration::from_secs(options.timeout_s);
-    let book_generation = wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
-    tokio::time::timeout(timeout, compare_matcher_set(client, set))
+    wait_for_epoch(cluster, set.epoch, &nodes, timeout).await?;
+    let book_generation = tokio::time::timeout(timeout, compare_matcher_set(client, set))
         .await
         .with_context(|| format!("no validator reports epoch {}", set.epoch))??;
     Ok(RotationReport {
@@ -205,15 +205,17 @@ async fn wait_for_rotation(
 }
 
 /// Waits until the ledger has activated the epoch of `expected`, and fails if it has another set.
-async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<()> {
+/// Returns the ledger's book generation.
+async fn compare_matcher_set(client: &Client, expected: &MatcherSet) -> Result<BookGeneration> {
     let epoch = expected.epoch;
     loop {
-        if let Some(view) = client.get_ledger().await?.epochs.get(epoch.0 as usize) {
+        let ledger = client.get_governance_ledger().await?;
+        if let Some(view) = ledger.epochs.get(epoch.0 as usize) {
             ensure!(
                 view.matcher_set == *expected,
                 "another proposal has replaced the change: epoch {epoch} has other members"
             );
-            return Ok(());
+            return Ok(ledger.book_generation);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -277,7 +279,7 @@ pub async fn execute_governance(
     operation: GovernanceOperation,
 ) -> Result<FinalTransaction> {
     let genesis = &cluster.genesis;
-    let ledger = client.get_ledger().await?;
+    let ledger = client.get_governance_ledger().await?;
     let proposal = GovernanceProposal::new(ledger.next_governance_nonce, operation);
     let file = ProposalFile::new(genesis, proposal)?;
     let create_approval = |index| {
@@ -289,23 +291,21 @@ pub async fn execute_governance(
     Ok(client.submit_transaction(file.create_transaction(&ledger, approvals)?).await?)
 }
 
-/// Returns the book generation once a quorum of `nodes` accepts requests in `epoch`.
+/// Returns once a quorum of `nodes` accepts requests in `epoch`.
 pub async fn wait_for_epoch(
     cluster: &Cluster,
     epoch: Epoch,
     nodes: &[&NodeEntry],
     timeout: Duration,
-) -> Result<BookGeneration> {
+) -> Result<()> {
     let (_spinner, start_time) =
         (create_spinner(format!("Waiting for epoch {epoch}")), Instant::now());
     loop {
         let statuses: Vec<_> = (query_statuses(cluster, nodes).await.into_iter().flatten())
             .filter(|status| status.matcher_epoch >= epoch && status.accepts_requests)
             .collect();
-        if let Some(status) =
-            statuses.first().filter(|_| statuses.len() >= compute_quorum_size(nodes.len()))
-        {
-            return Ok(status.book_generation);
+        if statuses.len() >= compute_quorum_size(nodes.len()).max(1) {
+            return Ok(());
         }
         ensure!(
             start_time.elapsed() < timeout,

@@ -7,12 +7,17 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bexley_terminal::progress::create_spinner;
-use bexley_types::{BlockHeight, GovernanceOperation, RulesActivation, RulesVersion};
+use bexley_types::{
+    BlockHeight, GovernanceOperation, RulesActivation, RulesVersion, compute_fault_limit,
+};
 use clap::Parser;
 use serde::Serialize;
 
 use super::{POLL_INTERVAL, execute_governance};
 use crate::{Cluster, query_statuses};
+
+/// After this time, up to f matchers that are still behind count as faulty.
+const LAGGING_MATCHER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Parser)]
 pub struct UpgradeOptions {
@@ -37,15 +42,17 @@ pub struct UpgradeReport {
 }
 
 /// Returns once the ledger, and the order log of each matcher that accepts requests, execute
-/// under the newest rules. It can be repeated.
+/// under the newest rules, apart from f faulty matchers. It can be repeated.
 pub async fn upgrade_rules(cluster: &Cluster, options: &UpgradeOptions) -> Result<UpgradeReport> {
     let client = cluster.connect_client().await?;
     let (version, previous_rules_version) =
-        (RulesVersion::NEWEST, client.get_ledger().await?.rules_version);
+        (RulesVersion::NEWEST, client.get_governance_ledger().await?.rules_version);
+    let mut min_height = BlockHeight(0);
     if previous_rules_version < version {
         let activation = RulesActivation { version, height: options.height.unwrap_or_default() };
-        execute_governance(cluster, &client, GovernanceOperation::ActivateRules(activation))
-            .await?;
+        let operation = GovernanceOperation::ActivateRules(activation);
+        let proposal_height = execute_governance(cluster, &client, operation).await?.height;
+        min_height = activation.height.max(proposal_height.next());
     }
     let _spinner = create_spinner(format!("Waiting for rules version {version}"));
     let (start_time, timeout) = (Instant::now(), Duration::from_secs(options.timeout_s));
@@ -57,22 +64,28 @@ pub async fn upgrade_rules(cluster: &Cluster, options: &UpgradeOptions) -> Resul
         tokio::time::sleep(POLL_INTERVAL).await;
         Ok(())
     };
-    let mut ledger = client.get_ledger().await?;
+    let mut ledger = client.get_governance_ledger().await?;
     while ledger.rules_version < version {
         wait_for_next_poll().await?;
-        ledger = client.get_ledger().await?;
+        ledger = client.get_governance_ledger().await?;
     }
-    while has_matcher_below_height(cluster, ledger.height).await {
+    let fault_limit = compute_fault_limit(client.get_matcher_set().members.len());
+    let lag_deadline = (start_time.elapsed() + LAGGING_MATCHER_TIMEOUT).min(timeout / 2);
+    let get_tolerated_count = || if start_time.elapsed() < lag_deadline { 0 } else { fault_limit };
+    while count_matchers_below_height(cluster, min_height.max(ledger.height)).await
+        > get_tolerated_count()
+    {
         wait_for_next_poll().await?;
     }
     Ok(UpgradeReport { previous_rules_version, rules_version: ledger.rules_version })
 }
 
-async fn has_matcher_below_height(cluster: &Cluster, settlement_height: BlockHeight) -> bool {
+async fn count_matchers_below_height(cluster: &Cluster, settlement_height: BlockHeight) -> usize {
     let matchers: Vec<_> = cluster.list_nodes(bexley_node::NodeRole::Matcher).collect();
     (query_statuses(cluster, &matchers).await.into_iter().flatten())
         .filter_map(|status| status.log_position.filter(|_| status.accepts_requests))
-        .any(|position| position.settlement_height < settlement_height)
+        .filter(|position| position.settlement_height < settlement_height)
+        .count()
 }
 
 impl fmt::Display for UpgradeReport {

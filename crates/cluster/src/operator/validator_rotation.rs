@@ -147,7 +147,7 @@ fn create_record(cluster: &Cluster, epoch: Epoch, node: &NodeEntry) -> Result<Me
 async fn wait_for_validator_epoch(client: &Client, epoch: Epoch, timeout: Duration) -> Result<()> {
     let start_time = Instant::now();
     loop {
-        let ledger = client.get_ledger().await?;
+        let ledger = client.get_governance_ledger().await?;
         if ledger.validator_epoch >= epoch {
             return Ok(());
         }

@@ -1,0 +1,103 @@
+//! Commands while one node gives false answers, and while the validators are down.
+
+use std::{process::Stdio, thread};
+
+use bexley_types::{Epoch, EpochStatus, RulesVersion, client_protocol::Response};
+use serde_json::Value;
+
+use crate::{
+    forging_proxy::ProxiedCluster,
+    support::{TestCluster, wait_until},
+};
+
+fn forge_ledger(response: &mut Response) {
+    if let Response::Ledger(view) = response {
+        view.markets.clear();
+        view.assets[0].asset.symbol = "FORGED".into();
+        view.next_governance_nonce += 5;
+        view.next_epoch = Epoch(9);
+        view.epochs.last_mut().unwrap().status = EpochStatus::Closed;
+        (view.rules_version, view.scheduled_validators) = (RulesVersion::NEWEST, None);
+    }
+}
+
+fn forge_book(response: &mut Response) {
+    if let Response::OrderBook { book: Some(book), .. } = response {
+        book.asks.clear();
+        book.next_fill_sequence = 1;
+    }
+}
+
+#[test]
+fn market_commands_ignore_one_false_ledger() {
+    let cluster = ProxiedCluster::start("");
+    cluster.test.place_order(0, "sell", 1);
+    cluster.set_forgery(forge_ledger).place_order(1, "buy", 1);
+    let command = "market fills --market 0 --from-sequence 1 --count 1 --directory net";
+    assert!(cluster.set_forgery(forge_ledger).run_text(command).contains("settled"));
+    let key = cluster.test.create_key("issuer.key");
+    let command = format!("governance propose set-issuer --asset 0 --issuer-key {key} --output p");
+    assert_eq!(cluster.set_forgery(forge_ledger).call(&command)["proposal"]["nonce"], 0);
+    let report = cluster.set_forgery(forge_ledger).call("governance show p --online");
+    assert!(!report.to_string().contains("FORGED"), "{report}");
+}
+
+#[test]
+fn market_commands_ignore_one_false_book() {
+    let cluster = ProxiedCluster::start("");
+    cluster.test.place_order(0, "sell", 10_000);
+    cluster.test.buy_and_prove();
+    let book = cluster.set_forgery(forge_book).call("market book --market 0");
+    assert_eq!(book["asks"][0]["price_ticks"], 100);
+    let test = cluster.set_forgery(forge_book);
+    let mut command =
+        test.create_command("market fills --market 0 --count 1 --directory net --json");
+    let process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let output = thread::spawn(|| process.wait_with_output().unwrap().stdout);
+    wait_until("the command prints a fill", || {
+        test.place_order(1, "buy", 1);
+        output.is_finished()
+    });
+    let text = String::from_utf8(output.join().unwrap()).unwrap();
+    let event: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    assert!(event["fill_id"]["fill_sequence"].as_u64().unwrap() > 1);
+}
+
+#[test]
+fn upgrade_ignores_one_false_ledger_or_status() {
+    let cluster = ProxiedCluster::start("--rules-version 2");
+    let report = cluster.set_forgery(forge_ledger).call("admin upgrade");
+    assert_eq!(report["previous_rules_version"], 2);
+    let test = cluster.set_forgery(|response| {
+        if let Response::Status(status) = response
+            && let Some(position) = &mut status.log_position
+        {
+            position.settlement_height.0 = 0;
+        }
+    });
+    assert_eq!(test.call("admin upgrade")["previous_rules_version"], 3);
+}
+
+#[test]
+fn rotations_ignore_one_false_ledger() {
+    let cluster = ProxiedCluster::start("--standby-validators 1");
+    let report = cluster.set_forgery(forge_ledger).call("admin rotate-matchers --force");
+    assert_eq!([&report["matcher_epoch"], &report["book_generation"]], [1, 1]);
+    let report = cluster.set_forgery(forge_ledger).call("admin rotate-validators");
+    assert_eq!(report["validator_epoch"], 1);
+}
+
+#[test]
+fn reads_and_proposes_without_validators() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 2);
+    test.buy_and_prove();
+    for index in 0..4 {
+        test.call(&format!("cluster stop --node validator-{index}"));
+    }
+    assert_eq!(test.call("market book --market 0")["next_fill_sequence"], 2);
+    test.run_text("market fills --market 0 --count 0 --directory net");
+    assert_eq!(test.call("order cancel-all --account 0")["order_count"], 1);
+    let command = "governance propose set-market-status --market 0 --status halted --output p";
+    assert_eq!(test.call(command)["proposal"]["nonce"], 0);
+}
