@@ -13,6 +13,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 use tempfile::NamedTempFile;
 
+use crate::unique_fields::UniqueFields;
+
 /// The format of member records, proposals and approvals.
 const FILE_FORMAT_VERSION: u16 = 1;
 const VERSION_FIELD: &str = "protocol_version";
@@ -26,8 +28,11 @@ pub fn read_text(path: &Path) -> Result<String> {
     text.with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Refuses a duplicate field at any depth.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_text(path)?)
+    let text = read_text(path)?;
+    serde_json::from_str(&text)
+        .and_then(|UniqueFields| serde_json::from_str(&text))
         .with_context(|| format!("{} is malformed", path.display()))
 }
 

@@ -3,6 +3,7 @@
 pub mod files;
 pub mod output;
 pub mod progress;
+mod unique_fields;
 
 use anyhow::{Context, Result};
 use tokio::runtime::Builder;

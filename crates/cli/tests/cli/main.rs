@@ -6,6 +6,7 @@ mod bad_requests;
 mod benchmark;
 mod demo;
 mod documentation;
+mod duplicate_fields;
 mod examples;
 mod exports;
 mod faulty_node;
