@@ -24,7 +24,7 @@ impl Output {
 
     /// Prints results on stderr if `path`, to which the command writes its data, is stdout.
     pub fn redirect_if_stdout(self, path: &Path) -> Self {
-        Self { uses_stderr: is_stdout(path).unwrap_or(false), ..self }
+        Self { uses_stderr: open_if_stdout(path).is_some(), ..self }
     }
 
     /// Prints `value` as one line of JSON with `--json`, and `text` otherwise.
@@ -55,10 +55,17 @@ impl Output {
     }
 }
 
-fn is_stdout(path: &Path) -> io::Result<bool> {
-    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
-    let target = path.metadata()?;
-    Ok((stdout.dev(), stdout.ino()) == (target.dev(), target.ino()))
+/// Returns a duplicate of stdout if `path` is the same file. Opening `path` would lose the offset
+/// and the append mode that the shell has set.
+pub fn open_if_stdout(path: &Path) -> Option<File> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned().ok()?);
+    let (actual, expected) = (stdout.metadata().ok()?, path.metadata().ok()?);
+    ((actual.dev(), actual.ino()) == (expected.dev(), expected.ino())).then_some(stdout)
+}
+
+/// Like `File::create`, but does not truncate stdout.
+pub fn create_output_file(path: &Path) -> io::Result<File> {
+    open_if_stdout(path).map_or_else(|| File::create(path), Ok)
 }
 
 /// Left-aligns each column under its heading.

@@ -1,13 +1,13 @@
 //! Writes the fills of the receipts that settled.
 
 use std::{
-    fs::File,
     io::{self, BufWriter, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result};
 use bexley_cluster::Cluster;
+use bexley_terminal::output::create_output_file;
 use bexley_types::{ReceiptOutcome, SettlementBlock};
 use bexley_workload::trace::format_side;
 
@@ -21,7 +21,7 @@ pub fn export_fills(cluster: &Cluster, path: &Path) -> Result<u64> {
     let mut chain =
         VerifiedChain::open(cluster, &list_settlement_archives(cluster)?, "Exporting fills")?;
     let describe_failure = || format!("cannot write {}", path.display());
-    let mut output = BufWriter::new(File::create(path).with_context(describe_failure)?);
+    let mut output = BufWriter::new(create_output_file(path).with_context(describe_failure)?);
     writeln!(output, "{HEADER}").with_context(describe_failure)?;
     let mut row_count = 0;
     while let Some(block) = chain.read_block()? {

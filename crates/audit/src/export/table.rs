@@ -10,13 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bexley_terminal::output::open_if_stdout;
 use bexley_types::Timestamp;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
 pub struct TableWriter {
     path: PathBuf,
-    /// False for a pipe, a device or a dangling link, which receives a copy of the complete file.
+    /// False for stdout, a pipe, a device or a dangling link, which receives a copy of the complete file.
     is_replaceable: bool,
     writer: csv::Writer<NamedTempFile>,
     row_count: u64,
@@ -26,7 +27,8 @@ impl TableWriter {
     /// `header` holds the column names, separated by commas.
     pub fn create(path: &Path, header: &str) -> Result<Self> {
         let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-        let is_replaceable = path.symlink_metadata().map_or(true, |metadata| metadata.is_file());
+        let is_replaceable = open_if_stdout(&path).is_none()
+            && path.symlink_metadata().map_or(true, |metadata| metadata.is_file());
         let directory =
             path.parent().filter(|_| is_replaceable).map_or_else(env::temp_dir, Path::to_owned);
         let file = NamedTempFile::new_in(directory)
@@ -49,7 +51,10 @@ impl TableWriter {
             file.persist(&self.path).with_context(describe_failure)?;
         } else {
             file.rewind()?;
-            (File::options().write(true).create(true).truncate(true).mode(0o600).open(&self.path))
+            let mut options = File::options();
+            options.write(true).create(true).truncate(true).mode(0o600);
+            open_if_stdout(&self.path)
+                .map_or_else(|| options.open(&self.path), Ok)
                 .and_then(|mut output| io::copy(&mut file, &mut output))
                 .with_context(describe_failure)?;
         }

@@ -108,6 +108,24 @@ fn an_export_to_stdout_contains_only_the_table() {
     }
 }
 
+#[test]
+fn an_export_to_stdout_appends_to_a_file() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 5);
+    test.buy_and_prove();
+    test.call("cluster stop");
+    std::os::unix::fs::symlink("/proc/self/fd/1", test.get_path("link")).unwrap();
+    let (path, mut expected) = (test.get_path("all.csv"), String::from("earlier\n"));
+    fs::write(&path, &expected).unwrap();
+    for kind in ["withdrawals", "statement --account 1", "fills", "actions"] {
+        let arguments = format!("export {kind} --output link --directory net");
+        expected += &test.run_text(&arguments);
+        let file = fs::File::options().append(true).open(&path).unwrap();
+        assert!(test.create_command(&arguments).stdout(file).output().unwrap().status.success());
+        assert_eq!(fs::read_to_string(&path).unwrap(), expected, "{kind}");
+    }
+}
+
 fn check_proofs(test: &TestCluster) {
     let rows = export_rows(test, "withdrawals --after 1 --asset 0 --proof-directory proofs");
     assert_eq!(join_columns(&rows, 0..1), ["2"]);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use bexley_terminal::output::create_output_file;
 use bexley_types::{Action, SelfTradeMode, Side, TimeInForce};
 
 use super::{COLUMN_NAMES, TraceRow};
@@ -20,7 +21,7 @@ pub struct TraceWriter {
 
 impl TraceWriter {
     pub fn create(path: &Path) -> Result<Self> {
-        let file = File::create(path)
+        let file = create_output_file(path)
             .with_context(|| format!("cannot create trace {}", path.display()))?;
         let mut output = BufWriter::with_capacity(1 << 20, file);
         writeln!(output, "{}", COLUMN_NAMES.join(","))?;
