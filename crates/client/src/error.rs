@@ -67,6 +67,8 @@ pub enum ClientError {
     /// The matchers have no such order, but it may have executed. Read the fill stream.
     #[error("the order's outcome is unknown: {reason}")]
     OrderOutcomeUnknown { reason: &'static str },
+    #[error("no node or archive serves the final block {height}; last error: {last_error}")]
+    BlockUnavailable { height: BlockHeight, last_error: Box<ClientError> },
     #[error("timed out after {timeout:?} waiting for {condition}")]
     WaitTimeout { timeout: Duration, condition: String },
     #[error(transparent)]

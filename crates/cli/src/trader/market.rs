@@ -18,6 +18,8 @@ use crate::chain::ChainOptions;
 
 /// It exceeds the time that a silent matcher adds to two rounds of reads.
 const BOOK_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Old fills need no matcher, so the read that can save their search is optional.
+const NEXT_FILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct LedgerCommand {
@@ -93,16 +95,22 @@ impl FillOptions {
         let ledger = client.get_agreed_ledger().await?;
         let mut next_fill = create_fill_id(&ledger, self.book_generation, self.market, sequence)?;
         // After a forced closure, the new generation has no books until its first matchers are active.
-        if self.from_sequence.is_none()
-            && ledger.find_generation_start(next_fill.book_generation).is_some()
-        {
+        let is_future_fill = if ledger.find_generation_start(next_fill.book_generation).is_none() {
+            next_fill.book_generation >= ledger.book_generation
+        } else if self.from_sequence.is_none() {
             next_fill = (client.get_next_fill_id(self.market).await?)
                 .with_context(|| describe_missing_book(self.market))?;
-        }
-        let mut events = client.stream_fills(FillCursor { next_fill, height_hint: None });
+            true
+        } else {
+            let result = timeout(NEXT_FILL_TIMEOUT, client.get_next_fill_id(self.market)).await;
+            matches!(result, Ok(Ok(Some(unmatched))) if unmatched <= next_fill)
+        };
+        // Without a hint, the stream reads back to the market's previous fill.
+        let height_hint = is_future_fill.then_some(ledger.height);
+        let mut events = client.stream_fills(FillCursor { next_fill, height_hint });
         let mut final_count = 0;
         while self.count.is_none_or(|count| final_count < count) {
-            let event = events.recv().await;
+            let event = events.recv_available().await?;
             final_count += u64::from(event.status != FillStatus::Certified);
             let text = format!(
                 "{:9}  {}",

@@ -8,7 +8,7 @@ use bexley_types::{
 };
 use tokio::sync::watch;
 
-use super::{EventStream, subscriber::Subscriber};
+use super::{EventStream, outage::OutageSender, subscriber::Subscriber};
 use crate::{Client, ClientError, VerificationError, Verifier, error::match_response};
 
 const BLOCK_QUEUE_CAPACITY: usize = 16;
@@ -87,6 +87,10 @@ impl ChainReader {
     /// Readers with different indexes start at different nodes.
     pub fn set_first_node(&mut self, index: usize) {
         self.subscriber.set_node_index(index);
+    }
+
+    pub fn set_outage_sender(&mut self, sender: OutageSender) {
+        self.subscriber.outage.sender = sender;
     }
 
     pub fn seek_height(&mut self, height: BlockHeight) {

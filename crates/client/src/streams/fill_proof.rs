@@ -11,7 +11,13 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{FillCursor, blocks::FIRST_HEIGHT, fill_tracker::FillTracker, fills::MarketReader};
+use super::{
+    FillCursor,
+    blocks::{ChainReader, FIRST_HEIGHT},
+    fill_tracker::FillTracker,
+    fills::MarketReader,
+    outage::OutageSender,
+};
 use crate::{Client, ClientError, verification::iter_final_receipts};
 
 /// With honest nodes, a search reads no block more often: backward, twice forward, and whole.
@@ -54,21 +60,29 @@ impl Client {
         height_hint: Option<BlockHeight>,
     ) -> Result<FillProof, ClientError> {
         let (progress, mut heights) = watch::channel(BlockHeight(0));
-        let search_from = |height_hint| {
-            self.search_fill_proof(FillCursor { next_fill: fill_id, height_hint }, progress.clone())
+        let outages = OutageSender::default();
+        let search_from = |height_hint, outages| {
+            self.search_fill_proof(
+                FillCursor { next_fill: fill_id, height_hint },
+                progress.clone(),
+                outages,
+            )
         };
         // The forward search is fast for a new fill, but may start too late. The backward search
         // is complete, but reads back to the market's previous fill.
-        let forward = search_from(height_hint.or(Some(self.directory.settlement_height.get())));
+        let forward = search_from(
+            height_hint.or(Some(self.directory.settlement_height.get())),
+            OutageSender::default(),
+        );
         let backward = async {
             if height_hint.is_some() {
                 tokio::time::sleep(self.directory.options.attempt_timeout).await;
             }
-            match search_from(None).await {
+            match search_from(None, outages.clone()).await {
                 Ok(proof) => Some(proof),
                 Err(Absence::Proven) => None,
                 Err(Absence::Claimed { from_height }) => {
-                    self.search_whole_blocks(fill_id, from_height, &progress).await
+                    self.search_whole_blocks(fill_id, from_height, &progress, outages.clone()).await
                 }
             }
         };
@@ -85,7 +99,10 @@ impl Client {
         let proof = tokio::select! {
             Ok(proof) = forward => Some(proof),
             proof = backward => proof,
-            result = detect_stall => result?,
+            Err::<(), _>(error) = detect_stall => {
+                let outage = outages.borrow().clone();
+                return Err(outage.unwrap_or(error));
+            }
         };
         proof.ok_or_else(|| ClientError::NotFound(format!("{fill_id:?}")))
     }
@@ -94,9 +111,10 @@ impl Client {
         &self,
         cursor: FillCursor,
         progress: watch::Sender<BlockHeight>,
+        outages: OutageSender,
     ) -> Result<FillProof, Absence> {
         let fill_id = cursor.next_fill;
-        let mut reader = MarketReader::open(self, cursor, Some(progress)).await;
+        let mut reader = MarketReader::open(self, cursor, Some(progress), outages).await;
         let mut tracker = FillTracker::new(fill_id);
         let (end, interval) = (self.get_next_height(), self.directory.options.attempt_timeout);
         let mut check_at = Instant::now() + interval;
@@ -132,10 +150,12 @@ impl Client {
         fill_id: FillId,
         from_height: BlockHeight,
         progress: &watch::Sender<BlockHeight>,
+        outages: OutageSender,
     ) -> Option<FillProof> {
-        let mut blocks = self.stream_blocks(from_height);
+        let mut reader = ChainReader::new(self.clone(), None, from_height);
+        reader.set_outage_sender(outages);
         loop {
-            let block = extract_market(&*blocks.recv().await, fill_id.market);
+            let block = extract_market(&*reader.read_verified().await, fill_id.market);
             progress.send_replace(block.header.height);
             let proof = self.create_fill_proof(fill_id, &block);
             if proof.is_some() || has_closed_generation(&block, fill_id) {

@@ -17,6 +17,7 @@ use super::{
     blocks::{ChainReader, FIRST_HEIGHT},
     fill_proof::extract_market,
     fill_tracker::{FillTracker, MissingReceipt},
+    outage::OutageSender,
     subscriber::Subscriber,
 };
 use crate::{Client, ClientError, error::match_response, verification::iter_final_receipts};
@@ -55,12 +56,14 @@ impl MarketReader {
         client: &Client,
         cursor: FillCursor,
         progress: Option<watch::Sender<BlockHeight>>,
+        outages: OutageSender,
     ) -> Self {
         let newest_height = client.directory.settlement_height.get();
         let start_height = cursor.height_hint.unwrap_or(newest_height);
         let mut reader =
             ChainReader::new(client.clone(), Some(cursor.next_fill.market), start_height);
         reader.progress = progress;
+        reader.set_outage_sender(outages);
         let read_timeout = client.directory.options.attempt_timeout;
         let mut market_reader = Self { reader, start_height, read_timeout };
         if cursor.height_hint.is_none() {
@@ -139,8 +142,8 @@ impl FillFeed {
         result
     }
 
-    async fn follow_blocks(&self) {
-        let mut reader = MarketReader::open(&self.client, self.cursor, None).await;
+    async fn follow_blocks(&self, outages: OutageSender) {
+        let mut reader = MarketReader::open(&self.client, self.cursor, None, outages).await;
         loop {
             let block = reader.read_block().await;
             let apply = |tracker: &mut FillTracker| {
@@ -266,15 +269,17 @@ impl Client {
         let mut tracker = FillTracker::new(cursor.next_fill);
         tracker.unchecked_height = cursor.height_hint.unwrap_or(FIRST_HEIGHT);
         let (client, tracker) = (self.clone(), Mutex::new(tracker));
-        EventStream::spawn(EVENT_QUEUE_CAPACITY, |sender| async move {
+        let (outage_sender, outages) = watch::channel(None);
+        let stream = EventStream::spawn(EVENT_QUEUE_CAPACITY, |sender| async move {
             let feed =
                 FillFeed { client, cursor, tracker, sender, progress: watch::Sender::new(()) };
             tokio::join!(
-                feed.follow_blocks(),
+                feed.follow_blocks(outage_sender),
                 feed.follow_certified_batches(),
                 feed.check_silent_market(),
                 feed.check_closed_generations()
             );
-        })
+        });
+        EventStream { outages, ..stream }
     }
 }

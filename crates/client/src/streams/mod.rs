@@ -5,16 +5,20 @@ mod blocks;
 mod fill_proof;
 mod fill_tracker;
 mod fills;
+mod outage;
 mod subscriber;
 
 pub use fill_tracker::{FillEvent, FillStatus};
 pub use fills::FillCursor;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::ClientError;
 
 /// An endless stream. It retries until it is dropped, and a slow reader only pauses it.
 pub struct EventStream<T> {
     events: mpsc::Receiver<T>,
+    outages: watch::Receiver<Option<ClientError>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -24,11 +28,26 @@ impl<T> EventStream<T> {
         F: Future<Output = ()> + Send + 'static,
     {
         let (sender, events) = mpsc::channel(capacity);
-        Self { events, _task: AbortOnDropHandle::new(tokio::spawn(produce(sender))) }
+        let outages = watch::channel(None).1;
+        Self { events, outages, _task: AbortOnDropHandle::new(tokio::spawn(produce(sender))) }
     }
 
     /// Cancel-safe. It waits for as long as no node serves the next item.
     pub async fn recv(&mut self) -> T {
         self.events.recv().await.expect("the producer runs until the stream or its runtime ends")
+    }
+}
+
+impl EventStream<FillEvent> {
+    /// Like [`Self::recv`], but fails with `BlockUnavailable` once running nodes have served no final
+    /// block that the stream needs for half of `operation_timeout`. The stream keeps retrying.
+    pub async fn recv_available(&mut self) -> Result<FillEvent, ClientError> {
+        let mut outages = self.outages.clone();
+        let wait_for_outage = async { outages.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            event = self.recv() => Ok(event),
+            Some(error) = wait_for_outage => Err(error),
+        }
     }
 }

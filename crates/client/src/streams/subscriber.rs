@@ -8,6 +8,7 @@ use bexley_types::{
 };
 use tokio::time::sleep;
 
+use super::outage::OutageDetector;
 use crate::{
     ClientError, NodeConnection, NodeEndpoint, ResponseStream,
     directory::{Directory, NodeGroup},
@@ -27,6 +28,7 @@ pub struct Subscriber {
     source: Option<Source>,
     /// Whether the node in use, or being dialed, was selected as an archive.
     uses_archive: bool,
+    pub outage: OutageDetector,
 }
 
 struct Source {
@@ -53,6 +55,7 @@ impl Subscriber {
             failure_count: 0,
             source: None,
             uses_archive: false,
+            outage: OutageDetector::default(),
         }
     }
 
@@ -60,7 +63,16 @@ impl Subscriber {
     /// then calls `record_progress` or `fail_over`.
     pub async fn receive_response(&mut self, subscription: &Subscription) -> Response {
         loop {
-            match self.try_receive(subscription).await {
+            let result = self.try_receive(subscription).await;
+            if let (Err(error), Some(height)) = (&result, get_from_height(subscription))
+                && self.source.is_some()
+                && *error != CallError::Syncing.into()
+                && height < self.directory.settlement_height.get()
+            {
+                let timeout = self.directory.options.operation_timeout / 2;
+                self.outage.record_failure(height, error, timeout);
+            }
+            match result {
                 Ok(response) => return response,
                 Err(ClientError::Call(CallError::Pruned { first_height }))
                     if !self.uses_archive =>
@@ -88,6 +100,7 @@ impl Subscriber {
 
     pub fn record_progress(&mut self) {
         self.failure_count = 0;
+        self.outage.record_progress();
     }
 
     /// Ends the subscription, so that the next one may start at another height.

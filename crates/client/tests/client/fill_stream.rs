@@ -297,3 +297,24 @@ async fn proves_a_markets_newest_fill_although_the_first_node_omits_it() {
         () = commit_blocks(&cluster) => {}
     }
 }
+
+#[tokio::test]
+async fn reports_an_unavailable_block_and_continues_once_it_is_served() {
+    let cluster = MockCluster::start().await;
+    commit_fill_pairs(&cluster, 0..1, 10);
+    cluster.update(|state| state.unavailable_end = BlockHeight(9));
+    let operation_timeout = std::time::Duration::from_secs(6);
+    let options = bexley_client::ClientOptions { operation_timeout, ..Default::default() };
+    let client = cluster.connect_with(options).await;
+    let mut stream = open_stream(&client, 1, None);
+    let (proof, event) = tokio::join!(
+        client.get_fill_proof(create_fill_id(0, 1), None),
+        limit_time(stream.recv_available())
+    );
+    for error in [proof.unwrap_err(), event.unwrap_err()] {
+        let text = error.to_string();
+        assert!(text.contains("block 8") && text.contains("the store is down"), "{text}");
+    }
+    cluster.update(|state| state.unavailable_end = BlockHeight(0));
+    expect_settled(&mut stream, 0, 1..3).await;
+}
