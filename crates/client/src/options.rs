@@ -15,7 +15,7 @@ pub struct ClientOptions {
     /// Lets a cancel run ahead of earlier requests for other orders. An earlier order may then rest
     /// although it would have crossed the cancelled one, or lacked its funds.
     pub permits_cancel_overtaking: bool,
-    /// Further requests are refused with `QueueFull`.
+    /// Further requests are refused with `QueueFull`. For one that only cancels, the limit is twice this.
     pub max_pending_request_count: usize,
     /// Orders queue in the client while their matcher is at its limit. If that lasts longer than
     /// this, the overload is sustained, and orders that have waited 100 ms are refused.

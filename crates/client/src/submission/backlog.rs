@@ -26,6 +26,9 @@ const PROMOTION_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1);
 pub struct OverloadDetector {
     nonempty_since: Option<Instant>,
     overloaded_until: Option<Instant>,
+    /// The part of the burst that preceded its last pause.
+    earlier_duration: Duration,
+    is_paused: bool,
 }
 
 impl OverloadDetector {
@@ -34,7 +37,24 @@ impl OverloadDetector {
     }
 
     pub fn end_burst(&mut self) {
-        self.nonempty_since = None;
+        // During a pause, a backlog drains into the started requests, not into the matchers.
+        if !self.is_paused {
+            (self.nonempty_since, self.earlier_duration) = (None, Duration::ZERO);
+        }
+    }
+
+    fn set_paused(&mut self, is_paused: bool, now: Instant) {
+        if is_paused && !self.is_paused {
+            let is_overloaded = self.is_overloaded(now);
+            self.earlier_duration =
+                if is_overloaded { Duration::MAX } else { self.get_burst_duration(now) };
+            self.nonempty_since = None;
+        }
+        self.is_paused = is_paused;
+    }
+
+    fn get_burst_duration(&self, now: Instant) -> Duration {
+        self.earlier_duration.saturating_add(now - self.nonempty_since.unwrap_or(now))
     }
 
     /// Returns whether the queue's oldest `request` must be refused.
@@ -45,8 +65,12 @@ impl OverloadDetector {
         max_burst: Duration,
         now: Instant,
     ) -> bool {
-        let is_sustained =
-            now - *self.nonempty_since.get_or_insert(now) >= max_burst || self.is_overloaded(now);
+        let mut duration = Duration::ZERO;
+        if !self.is_paused {
+            self.nonempty_since.get_or_insert(now);
+            duration = self.get_burst_duration(now);
+        }
+        let is_sustained = duration >= max_burst || self.is_overloaded(now);
         let is_shed =
             is_sustained && now - queued_at >= OVERLOAD_QUEUE_DELAY && !request.is_cancel_only();
         if is_shed {
@@ -165,9 +189,10 @@ impl Backlogs {
         self.queues.iter().filter(|queue| queue.overload.is_overloaded(now)).count()
     }
 
-    /// An outage is no overload, so it does not count toward `max_burst`.
-    pub fn restart_bursts(&mut self) {
-        self.queues.iter_mut().for_each(|queue| queue.overload.end_burst());
+    /// An outage is no overload, so its time does not count toward `max_burst`. It ends no burst,
+    /// because an overload can time out every link too.
+    pub fn set_outage(&mut self, is_outage: bool, now: Instant) {
+        self.queues.iter_mut().for_each(|queue| queue.overload.set_paused(is_outage, now));
     }
 
     /// Empties every queue, and returns the requests in submission order. They can return to any
@@ -175,7 +200,11 @@ impl Backlogs {
     pub fn take_requests(&mut self) -> VecDeque<Box<PendingRequest>> {
         (self.accounts, self.conflicts) = Default::default();
         let since = self.queues.iter().filter_map(|queue| queue.overload.nonempty_since).min();
-        self.queues.iter_mut().for_each(|queue| queue.overload.nonempty_since = since);
+        let earlier = self.queues.iter().map(|queue| queue.overload.earlier_duration).max();
+        for Queue { overload, .. } in &mut self.queues {
+            (overload.nonempty_since, overload.earlier_duration) =
+                (since, earlier.unwrap_or_default());
+        }
         let queues = self.queues.iter_mut();
         let mut unsent: Vec<_> = queues.flat_map(|queue| queue.requests.drain(..)).collect();
         unsent.sort_by_key(|pending| pending.submitted_at);
@@ -246,14 +275,25 @@ mod tests {
         });
     }
 
-    /// A known issue: see `journal/missed-cancels.md`.
     #[test]
-    #[should_panic(expected = "the order is still queued after max_burst")]
     fn a_burst_continues_after_every_link_times_out() {
-        check_burst_continues(|backlogs| {
-            backlogs.restart_bursts();
-            0
-        });
+        let (mut backlogs, start) = (Backlogs::default(), Instant::now());
+        backlogs.set_link_count(1);
+        (0..2).for_each(|_| backlogs.push_request(0, create_order(start)));
+        for (time_s, is_outage, is_refused) in [
+            (0, false, false),
+            (2, true, false),
+            (9, true, false),
+            (10, false, false),
+            (12, false, true),
+            (14, true, false),
+            (20, false, true),
+        ] {
+            let now = start + Duration::from_secs(time_s);
+            backlogs.set_outage(is_outage, now);
+            let refused = backlogs.pop_overdue(0, Duration::from_secs(4), now);
+            assert_eq!(refused.is_some(), is_refused, "at {time_s} s");
+        }
     }
 
     #[test]

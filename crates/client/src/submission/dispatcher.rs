@@ -220,9 +220,7 @@ impl<'a> Dispatcher<'a> {
     /// Refuses the overdue orders, and starts the requests for which a window has capacity.
     fn drain_backlogs(&mut self, now: Instant) {
         let max_burst = self.get_max_burst(now);
-        if !self.router.links.iter().any(|link| link.is_usable) {
-            self.backlogs.restart_bursts();
-        }
+        self.backlogs.set_outage(!self.router.links.iter().any(|link| link.is_usable), now);
         for index in 0..self.router.links.len() {
             loop {
                 if let Some(pending) = self.backlogs.pop_overdue(index, max_burst, now) {

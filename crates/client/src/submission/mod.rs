@@ -45,13 +45,17 @@ pub(crate) struct SubmissionQueue {
     /// Bounded by `free_slot_count`.
     sender: mpsc::UnboundedSender<(Submission, Instant)>,
     free_slot_count: Arc<AtomicUsize>,
+    /// Only cancels can take the last slots, this many.
+    cancel_slot_count: usize,
 }
 
 impl SubmissionQueue {
     /// Only the task of a queue without a `parent` follows the ledger. A child keeps it running.
     pub fn start(directory: Arc<Directory>, parent: Option<Self>) -> Self {
         let (sender, submissions) = mpsc::unbounded_channel();
-        let free_slot_count = Arc::new(directory.options.max_pending_request_count.into());
+        let order_slot_count = directory.options.max_pending_request_count;
+        let slot_count = order_slot_count.saturating_mul(2);
+        let free_slot_count = Arc::new(slot_count.into());
         let slots = Arc::clone(&free_slot_count);
         tokio::spawn(async move {
             tokio::select! {
@@ -59,7 +63,7 @@ impl SubmissionQueue {
                 () = directory.follow_ledger(), if parent.is_none() => {}
             }
         });
-        Self { sender, free_slot_count }
+        Self { sender, free_slot_count, cancel_slot_count: slot_count - order_slot_count }
     }
 
     pub fn enqueue(
@@ -74,7 +78,10 @@ impl SubmissionQueue {
             let error = RequestError::InvalidActionCount { action_count };
             return on_outcome(Err(SubmitError::Rejected(error)));
         }
-        if self.free_slot_count.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_err() {
+        let reserved_count =
+            if request.request.is_cancel_only() { 0 } else { self.cancel_slot_count };
+        let take_slot = |free_count: usize| (free_count > reserved_count).then(|| free_count - 1);
+        if self.free_slot_count.fetch_update(Relaxed, Relaxed, take_slot).is_err() {
             return on_outcome(Err(SubmitError::Refused(RefusalReason::QueueFull)));
         }
         if let Err(mpsc::error::SendError(((.., on_outcome), _))) =

@@ -10,7 +10,7 @@ use bexley_types::{
 };
 use tokio::time::Instant;
 
-use super::{OutcomeCallback, RequestOutcome, Submission};
+use super::{OutcomeCallback, RequestOutcome, Submission, link::LinkTag};
 use crate::{RefusalReason, SubmitError, options::compute_backoff};
 
 /// The time after `expires_at` in which a last ack may arrive.
@@ -66,8 +66,8 @@ pub struct PendingRequest {
     pub results: Vec<(usize, RequestResult)>,
     /// Attempts sent minus answers received.
     pub unanswered_count: u32,
-    /// Bit `i` is set while link `i` has an unanswered attempt, even an abandoned one.
-    pub awaited_links: u64,
+    /// The connection of each abandoned attempt that has no answer yet.
+    abandoned_links: Vec<LinkTag>,
     pub delay_count: u32,
     has_waited_for_window: bool,
     pub last_refusal: Option<RefusalReason>,
@@ -109,7 +109,7 @@ impl PendingRequest {
             attempts: Vec::new(),
             results: Vec::new(),
             unanswered_count: 0,
-            awaited_links: 0,
+            abandoned_links: Vec::new(),
             delay_count: 0,
             has_waited_for_window: false,
             last_refusal: None,
@@ -161,13 +161,31 @@ impl PendingRequest {
     }
 
     pub fn awaits_link(&self, link_index: usize) -> bool {
-        self.awaited_links >> link_index & 1 == 1
+        self.attempts.iter().any(|attempt| attempt.link_index == link_index)
+            || self.abandoned_links.iter().any(|tag| tag.link_index == link_index)
+    }
+
+    pub fn record_attempt(&mut self, tag: LinkTag, timeout_at: Instant) {
+        // A replaced connection delivers no answer.
+        self.abandoned_links.retain(|other| other.link_index != tag.link_index || *other == tag);
+        self.attempts.push(Attempt { link_index: tag.link_index, timeout_at });
+        self.unanswered_count += 1;
+    }
+
+    pub fn abandon_attempt(&mut self, tag: LinkTag) {
+        self.attempts.retain(|attempt| attempt.link_index != tag.link_index);
+        self.abandoned_links.push(tag);
     }
 
     /// An answer with `may_execute` ends the attempt, but leaves its outcome open.
     pub fn record_answer(&mut self, link_index: usize, may_execute: bool) {
-        self.attempts.retain(|attempt| attempt.link_index != link_index);
-        self.awaited_links &= !(1 << link_index);
+        if let Some(index) = self.attempts.iter().position(|it| it.link_index == link_index) {
+            self.attempts.swap_remove(index);
+        } else if let Some(index) =
+            self.abandoned_links.iter().position(|tag| tag.link_index == link_index)
+        {
+            self.abandoned_links.swap_remove(index);
+        }
         self.unanswered_count -= u32::from(!may_execute);
     }
 
@@ -175,7 +193,7 @@ impl PendingRequest {
     pub fn forget_results(&mut self) {
         let ack_count = self.results.drain(..).filter(|(_, result)| result.is_ok()).count();
         self.unanswered_count += ack_count as u32;
-        self.awaited_links = 0;
+        self.abandoned_links.clear();
     }
 
     pub fn wait_for_window(&mut self) {
@@ -202,14 +220,19 @@ impl PendingRequest {
         thresholds: Thresholds,
         now: Instant,
     ) -> Option<RequestOutcome> {
+        if self.results.iter().any(|(index, other)| *index == link_index && other.is_ok()) {
+            // The answer to a link's second attempt neither confirms nor revokes its ack.
+            return None;
+        }
         self.results.retain(|(index, _)| *index != link_index);
         let is_agreed = self.count_missing_results(&result, thresholds) <= 1;
         let is_temporary_rejection = is_agreed && result.as_ref().is_err_and(can_become_valid);
         self.has_temporary_rejection |= is_temporary_rejection;
         // The client's own request blocks its successors for as long as an attempt can execute.
         let is_relayed = self.source_id.is_some();
-        let awaits_attempt = is_temporary_rejection
-            && (self.awaited_links != 0 || (!is_relayed && self.unanswered_count > 0));
+        let awaits_answer = !(self.attempts.is_empty() && self.abandoned_links.is_empty());
+        let awaits_attempt =
+            is_temporary_rejection && (awaits_answer || (!is_relayed && self.unanswered_count > 0));
         if awaits_attempt && is_relayed {
             self.deadline = self.deadline.min(now + MAX_OPEN_ATTEMPT_WAIT);
         }

@@ -219,9 +219,7 @@ impl<'a> Router<'a> {
                 _ => Query::SubmitRequestAfter { signed, predecessor_ids: predecessor_ids.into() },
             };
             link.send_request(call_id, query, now);
-            pending.attempts.push(Attempt { link_index, timeout_at: now + timeout });
-            pending.unanswered_count += 1;
-            pending.awaited_links |= 1 << link_index;
+            pending.record_attempt(link.tag, now + timeout);
             missing_count -= 1;
             self.report_attempt(pending, link_index, AttemptKind::Sent);
         }
@@ -229,9 +227,9 @@ impl<'a> Router<'a> {
 
     /// Stops waiting for the attempts on unusable links.
     pub fn abandon_attempts(&self, pending: &mut PendingRequest) {
-        let is_lost = |attempt: &Attempt| !self.links[attempt.link_index].is_usable;
-        while let Some(position) = pending.attempts.iter().position(is_lost) {
-            let link_index = pending.attempts.swap_remove(position).link_index;
+        let is_lost = |attempt: &&Attempt| !self.links[attempt.link_index].is_usable;
+        while let Some(&Attempt { link_index, .. }) = pending.attempts.iter().find(is_lost) {
+            pending.abandon_attempt(self.links[link_index].tag);
             self.report_attempt(pending, link_index, AttemptKind::Abandoned);
         }
     }

@@ -283,7 +283,7 @@ async fn bounds_pending_requests_and_finishes_them_after_drop() {
     let client = cluster.connect_with(options).await;
     submit_requests(&client, 1, 0..2).await;
     let accepted = submit_requests(&client, 1, 2..4);
-    let refused = client.submit_request(create_request(0, 4));
+    let refused = client.submit_request(create_order_request(4));
     drop(client);
     assert_eq!(refused.await, Err(SubmitError::Refused(RefusalReason::QueueFull)));
     accepted.await;
@@ -325,4 +325,35 @@ async fn rejection_waits_for_the_late_answer_of_a_slow_matcher() {
     }
     cluster.set_fault([0], Fault::RefusesRequests(error));
     assert_eq!(limit_time(outcome).await, Err(SubmitError::Rejected(error)));
+}
+
+#[tokio::test]
+async fn a_full_queue_accepts_as_many_further_cancels() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions { max_pending_request_count: 2, ..ClientOptions::default() };
+    let client = cluster.connect_with(options).await;
+    let [.., refused_order] = [0, 1, 2].map(|id| client.submit_request(create_order_request(id)));
+    let accepted_cancels = submit_requests(&client, 1, 3..5);
+    for refused in [refused_order, client.submit_request(create_request(0, 5))] {
+        assert_eq!(refused.await, Err(SubmitError::Refused(RefusalReason::QueueFull)));
+    }
+    accepted_cancels.await;
+}
+
+#[tokio::test]
+async fn counts_both_answers_to_two_attempts_on_one_link() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions {
+        attempt_timeout: Duration::from_secs(1),
+        max_burst_duration: Duration::from_millis(100),
+        ..create_long_timeout_options()
+    };
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Syncing));
+    cluster.set_fault([0], Fault::DefersRequests);
+    let client = cluster.connect_with(options).await;
+    let outcome = client.submit_request(create_order_request(0));
+    cluster.wait_until(|state| state.deferred_request_count >= 2).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::Overloaded));
+    let outcome = limit_time(outcome).await;
+    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
 }

@@ -44,7 +44,13 @@ pub fn forge_response(state: &ClusterState, fault: Fault, response: &mut Respons
                 *settlement_height = BlockHeight(1);
             }
         }
-        (Fault::UnderstatesHeight, Response::Ledger(view)) => view.height = BlockHeight(1),
+        (Fault::ReplaysFirstHeader, Response::FinalHeader(tip)) => {
+            let first = &state.blocks[0];
+            (tip.header, tip.proof) = (first.block.get_header().clone(), first.proof.clone());
+        }
+        (Fault::UnderstatesHeight | Fault::ReplaysFirstHeader, Response::Ledger(view)) => {
+            view.height = BlockHeight(1)
+        }
         (Fault::HidesAccounts, Response::Account { account, .. }) => *account = None,
         (Fault::ForgesViews, response) => forge_view(response),
         _ => {}

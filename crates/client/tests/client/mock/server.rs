@@ -42,11 +42,18 @@ async fn serve_client(
     let mut changes = cluster.changes.subscribe();
     // Each subscription, with the number of items that it has passed.
     let mut subscriptions = BTreeMap::<u64, (Subscription, usize)>::new();
+    let mut deferred_queries = Vec::new();
     loop {
         changes.mark_unchanged();
         let fault = cluster.read(|state| state.faults[node]);
         if fault == Fault::Down {
             return Ok(());
+        }
+        if fault != Fault::DefersRequests {
+            for (call_id, query) in deferred_queries.drain(..) {
+                let response = cluster.state.lock().answer_query(node, query);
+                response.into_iter().for_each(|item| queue_response(&mut writer, call_id, item));
+            }
         }
         if fault != Fault::Paused && !reader.has_buffered_frame() {
             for (call_id, (subscription, item_count)) in &mut subscriptions {
@@ -65,6 +72,10 @@ async fn serve_client(
         };
         let ClientFrame { call_id, call } = decode_value(&frame.ok_or(NetworkError::Closed)?)?;
         match call {
+            Call::Query(query @ Query::SubmitRequest(_)) if fault == Fault::DefersRequests => {
+                deferred_queries.push((call_id, query));
+                cluster.state.lock().deferred_request_count += 1;
+            }
             Call::Query(query) => {
                 let changes_chain = matches!(query, Query::SubmitTransaction(_));
                 let response = cluster.state.lock().answer_query(node, query);

@@ -32,6 +32,8 @@ pub enum Fault {
     Slow,
     /// Answers only `GetStatus`.
     IgnoresCalls,
+    /// Handles the requests that it receives only once this fault has ended.
+    DefersRequests,
     RefusesRequests(RequestError),
     /// Rejects each request with the key of `create_request`.
     RejectsZeroKey,
@@ -80,6 +82,8 @@ pub enum Fault {
     /// Its ledger view has the lowest generation start, governance nonce and rules version.
     UnderstatesLedger,
     UnderstatesHeight,
+    /// Its ledger view and its final header are of height 1.
+    ReplaysFirstHeader,
     /// Also sends the certified batches that have settled, and omits every receipt from blocks.
     ReplaysSettledBatches,
     /// Its order log is one block behind, and it answers only the first `GetOrder`.
@@ -103,6 +107,7 @@ pub struct ClusterState {
     /// The node that last sent a block.
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
+    pub deferred_request_count: usize,
     pub book_read_count: usize,
     pub status_read_count: usize,
     /// No node can read the blocks below this height, as during an outage of the history store.
@@ -155,6 +160,7 @@ impl ClusterState {
             refused_request_ids: BTreeSet::new(),
             block_source: None,
             unsubscribe_count: 0,
+            deferred_request_count: 0,
             book_read_count: 0,
             status_read_count: 0,
             unavailable_end: BlockHeight(0),
