@@ -10,6 +10,7 @@
   `market book` needs f + 1 equal books. `market fills` starts at a sequence that f + 1 answers bound on each side.
   `admin upgrade` waits at most 10 s for the last f matchers.
 - **Cost:** Each read asks a whole committee. The commands fail if at most f members of each committee answer.
+  On a market with 5,000 actions a second and 12 local matchers, 30 runs of `market book` took 62 to 433 ms.
 - **Limit:** Matchers serve only their newest book, so honest ones need not agree on one that changes in every block. After 5 s,
   `market book` prints one matcher's with a warning. `bexley ledger` still prints one node's view.
 - **Test:** Cli `market_commands_ignore_one_false_ledger`, `market_commands_ignore_one_false_book`, `upgrade_ignores_one_false_ledger_or_status`,

@@ -163,13 +163,17 @@ impl Directory {
         }
     }
 
-    fn is_ledger_recent(&self) -> bool {
+    pub fn is_ledger_recent(&self) -> bool {
         // A local clock that is behind cannot tell either.
         get_wall_time().0.abs_diff(self.ledger_timestamp.load(Relaxed)) <= MAX_HEADER_AGE_US
     }
 
     /// While the newest header is old, reads the ledger of a random sample of nodes at once.
     async fn sample_ledgers(&self) {
+        self.sample_ledgers_until(|| self.is_ledger_recent()).await;
+    }
+
+    pub async fn sample_ledgers_until(&self, is_sufficient: impl Fn() -> bool) {
         let matchers = &self.get_matcher_set().members;
         let validators = self.get_validators();
         let validators = validators.get_members().choose_multiple(&mut rand::rng(), SAMPLE_SIZE);
@@ -181,7 +185,7 @@ impl Directory {
                 self.read_node_ledger(node, BlockHeight(0)).await
             })
             .collect();
-        let read_all = async { while !self.is_ledger_recent() && reads.next().await.is_some() {} };
+        let read_all = async { while !is_sufficient() && reads.next().await.is_some() {} };
         timeout(self.options.attempt_timeout, read_all).await.ok();
     }
 

@@ -1,7 +1,7 @@
 //! Finds transactions in verified blocks. Nodes have no index of them, so a search takes time in
 //! proportion to the blocks that it reads.
 
-use std::{ops::Range, pin::pin};
+use std::{ops::Range, pin::pin, sync::atomic::Ordering::Relaxed};
 
 use bexley_types::{
     Block, BlockHeight, Digest, ErrorCode, LedgerTime, Transaction, TransactionError,
@@ -48,20 +48,13 @@ impl Client {
         from_height: Option<BlockHeight>,
     ) -> Result<Option<TransactionRecord>, ClientError> {
         self.directory.read_initial_ledger().await?;
-        let end = self.get_search_end().0;
         let find = |block: &Block| {
             find_record(block, |transaction| {
                 transaction.compute_digest() == digest
                     || transaction.compute_intent_digest() == Some(digest)
             })
         };
-        let record = match from_height {
-            // The node that reported `end` may not have reached `start`.
-            Some(start) => {
-                self.search_forward(start.0..end.max(start.0.saturating_add(1)), &find).await?
-            }
-            None => self.search_backward(end, &find).await?,
-        };
+        let record = self.search_to_newest(from_height, &find).await?;
         if let Some(record) = &record {
             if self.get_verifier().is_retired_height(record.height)
                 && self.search_retired_block(record.height, find).await.as_ref() != Some(record)
@@ -76,6 +69,44 @@ impl Client {
             self.pending_digests.lock().remove(&record.transaction.compute_digest());
         }
         Ok(record)
+    }
+
+    /// Searches from `from_height`, or backward. `None` covers each block that was final before the call.
+    async fn search_to_newest<T>(
+        &self,
+        from_height: Option<BlockHeight>,
+        find: &impl Fn(&Block) -> Option<T>,
+    ) -> Result<Option<T>, ClientError> {
+        let mut end = self.get_search_end().0;
+        let found = match from_height {
+            Some(start) => {
+                // The node that reported `end` may not have reached `start`.
+                end = end.max(start.0.saturating_add(1));
+                self.search_forward(start.0..end, find).await?
+            }
+            None => self.search_backward(end, find).await?,
+        };
+        if found.is_some() {
+            return Ok(found);
+        }
+        self.confirm_search_end().await?;
+        self.search_forward(end..self.get_search_end().0, find).await
+    }
+
+    /// Raises `get_search_end` past the blocks that a node can hide behind an older header.
+    async fn confirm_search_end(&self) -> Result<(), ClientError> {
+        let (directory, called_at) = (&self.directory, get_wall_time());
+        // This needs no clock, but fails unless f + 1 members of one committee answer.
+        self.get_agreed_ledger().await?;
+        directory.sample_ledgers_until(|| false).await;
+        if directory.is_ledger_recent() && directory.ledger_timestamp.load(Relaxed) < called_at.0 {
+            // A faulty leader can withhold a finalization from the other nodes until the next one.
+            let mut blocks = self.stream_blocks(self.get_search_end());
+            let wait =
+                async { while blocks.recv().await.block.get_header().timestamp < called_at {} };
+            timeout(directory.options.attempt_timeout.saturating_mul(2), wait).await.ok();
+        }
+        Ok(())
     }
 
     /// Returns the height after the newest verified header.
@@ -177,7 +208,7 @@ impl Client {
             let effect = matches.find_map(|executed| executed.outcome.clone().ok())?;
             Some(FinalTransaction { height: block.get_header().height, effect })
         };
-        self.search_backward(self.get_search_end().0, &find).await
+        self.search_to_newest(None, &find).await
     }
 
     /// Searches from `height` to the newest block, and waits for no later one.

@@ -238,3 +238,22 @@ async fn takes_no_generation_start_or_governance_value_from_one_validator() {
         assert_eq!(ledger.rules_version, expected.rules_version);
     }
 }
+
+#[tokio::test]
+async fn finds_a_transaction_above_a_recent_header_that_a_validator_replays() {
+    for honest_node in VALIDATORS {
+        let cluster = MockCluster::start().await;
+        let transaction = create_transfer(&cluster, 5);
+        cluster.update(|state| {
+            let elapsed_us = get_wall_time().get_us_since(state.chain.header.timestamp);
+            state.blocks.push(state.chain.commit_block(elapsed_us, &[], &[]).unwrap().into());
+            state.commit_transaction(transaction.clone()).unwrap();
+        });
+        // A client starts at one random validator.
+        cluster.set_fault(ALL_NODES, Fault::ReplaysFirstHeader);
+        let client = cluster.connect().await;
+        cluster.set_fault([honest_node], Fault::None);
+        let record = client.find_transaction(transaction.compute_digest(), None).await;
+        assert_eq!(record.unwrap().map(|it| it.height), Some(BlockHeight(2)));
+    }
+}
