@@ -1,11 +1,11 @@
 //! Reads that no proof covers, but that money depends on. Each needs equal answers from f + 1
 //! members of a committee, of which at least one is honest.
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use bexley_types::{
     AccountId, AssetId, BlockHeight, Ed25519PublicKey, LedgerTime, MAX_MATCHER_COUNT, Member,
-    RulesVersion, Tier,
+    RequestError, RulesVersion, SignedRequest, Tier,
     client_protocol::{AccountSelector, AccountView, CallError, LedgerView, Query, Response},
     compute_fault_limit,
 };
@@ -106,6 +106,24 @@ impl Client {
             Ok((ledger.height, credentials))
         })
         .await
+    }
+
+    /// Waits until `signed` expires. Returns `true` if f + 1 matchers then report that it never
+    /// executed, and `false` if it did, or if that can no longer be known.
+    pub async fn confirm_request_expiry(&self, signed: &SignedRequest) -> bool {
+        let expires_at = signed.request.expires_at;
+        let retention_end = expires_at.add_us(self.get_genesis().parameters.result_retention_us);
+        sleep(Duration::from_micros(expires_at.get_us_since(self.get_log_time()))).await;
+        let parse = |response| match response {
+            Response::Request(Err(RequestError::Expired { log_time })) if log_time > expires_at => {
+                Ok(log_time < retention_end)
+            }
+            Response::Request(Ok(_) | Err(RequestError::OutcomeUnknown { .. })) => Ok(false),
+            _ => Err(ClientError::UnexpectedResponse { expected: "an ack or Expired" }),
+        };
+        let query = Query::SubmitRequest(signed.clone());
+        let answers = self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b);
+        answers.await.is_ok_and(|answers| answers[0])
     }
 
     /// A node that understates the version would obtain transactions without an expiry, so `false`

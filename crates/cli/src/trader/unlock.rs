@@ -62,8 +62,15 @@ pub async fn unlock_once(
         )?;
     }
     let body = ReceiptBody::Unlock { account: trader.get_account_id(), asset, atoms: amount.0 };
-    match tokio::time::timeout(UNLOCK_TIMEOUT, pending.find_outcome(client, &journal, &body)).await
-    {
+    let (signed, lacks_ack) = (pending.signed.clone(), pending.receipt_sequence.is_none());
+    let find_outcome = async {
+        tokio::select! {
+            outcome = pending.find_outcome(client, &journal, &body) => outcome,
+            // The blocks show this only after `CLOCK_MARGIN_US` and the receipt TTL.
+            true = client.confirm_request_expiry(&signed), if lacks_ack => ReceiptOutcome::Expired,
+        }
+    };
+    match tokio::time::timeout(UNLOCK_TIMEOUT, find_outcome).await {
         Ok(ReceiptOutcome::Settled) if pending.receipt_sequence.is_none() => bail!(
             "the outcome is unknown: the request got no ack, so the equal unlock that settled at \
              height {} may be another client's; check `bexley account show`, and set a new \

@@ -2,6 +2,9 @@
 
 use std::{fs, process::Stdio};
 
+use bexley_client::{get_wall_time, sign_request};
+use bexley_cluster::keys::load_signer;
+use bexley_types::{Request, SECOND_US, Timestamp};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, wait_until};
@@ -181,6 +184,29 @@ fn reports_no_success_for_an_unlock_without_an_ack() {
     fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
     fs::write(&path, record.to_string()).unwrap();
     test.assert_call_failure(unlock, "may be another client's");
+}
+
+#[test]
+fn a_refused_unlock_ends_once_its_request_expires() {
+    let test = start_with_account();
+    let unlock = "account unlock --asset 0 --amount 20 --key alice.key";
+    let old_paths = list_journals(&test);
+    assert!(!test.is_call_successful(unlock), "nothing is locked");
+    let path = list_journals(&test).into_iter().find(|path| !old_paths.contains(path)).unwrap();
+    test.call("account lock --asset 0 --amount 50 --key alice.key");
+    // The journal becomes that of a request which no matcher took before its expiry.
+    let text = fs::read_to_string(&path).unwrap();
+    let mut record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();
+    let signed = &mut record["stage"]["pending"]["signed"];
+    let mut request: Request = serde_json::from_value(signed["request"].take()).unwrap();
+    request.request_id ^= 1;
+    request.expires_at = Timestamp(get_wall_time().0 - 6 * SECOND_US);
+    let signer = load_signer(&test.get_path("alice.key")).unwrap();
+    *signed = json!(sign_request(&*signer, &test.cluster.genesis.compute_chain_id(), request));
+    fs::write(&path, record.to_string()).unwrap();
+    test.assert_call_failure(unlock, "the unlock did not settle");
+    test.call(unlock);
+    wait_for_balance(&test, 970, 30);
 }
 
 /// Applies `edit` to the records of each journal file.

@@ -257,3 +257,17 @@ async fn finds_a_transaction_above_a_recent_header_that_a_validator_replays() {
         assert_eq!(record.unwrap().map(|it| it.height), Some(BlockHeight(2)));
     }
 }
+
+#[tokio::test]
+async fn confirms_an_expiry_only_by_more_than_f_matchers_within_the_retention() {
+    let cluster = MockCluster::start().await;
+    let (client, mut signed) = (cluster.connect().await, create_request(0, 0));
+    signed.request.expires_at = get_wall_time();
+    // The retention is 30 s. The other matchers ack.
+    for (matcher_count, age_s, expected) in [(1, 1, false), (4, 1, true), (4, 30, false)] {
+        let log_time = signed.request.expires_at.add_us(age_s * SECOND_US);
+        let fault = Fault::RefusesRequests(RequestError::Expired { log_time });
+        cluster.set_fault(MATCHERS.take(matcher_count), fault);
+        assert_eq!(client.confirm_request_expiry(&signed).await, expected);
+    }
+}
