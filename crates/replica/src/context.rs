@@ -162,6 +162,8 @@ pub(crate) struct Context<'a> {
     pub wall_time: Timestamp,
     /// The later of `wall_time` and the system clock, by which data counts as old.
     pub latest_wall_time: Timestamp,
+    /// The earlier of `wall_time` and the system clock.
+    pub earliest_wall_time: Timestamp,
     pub environment: &'a mut Environment,
     pub outputs: &'a mut Vec<Output>,
 }
@@ -169,9 +171,16 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn new(now: Now, environment: &'a mut Environment, outputs: &'a mut Vec<Output>) -> Self {
         let wall_time = environment.wall_clock.read_time(now);
-        let latest_wall_time = wall_time.max(now.wall);
-        let mut context =
-            Self { now: now.monotonic, wall_time, latest_wall_time, environment, outputs };
+        let (earliest_wall_time, latest_wall_time) =
+            (wall_time.min(now.wall), wall_time.max(now.wall));
+        let mut context = Self {
+            now: now.monotonic,
+            wall_time,
+            latest_wall_time,
+            earliest_wall_time,
+            environment,
+            outputs,
+        };
         if let Some(step_us) = context.environment.wall_clock.take_step_change_us() {
             tracing::warn!(step_us, "the ignored step of the system clock has changed");
             context.set_gauge("ignored_clock_step_seconds", step_us.div_ceil(SECOND_US));

@@ -137,6 +137,20 @@ fn get_parent_view(parent: &BlockHeader, epoch: Epoch) -> View {
     if parent.epoch == epoch { parent.view } else { View(0) }
 }
 
+/// Returns `None` unless a proposal arrived after its `deadline`. It stays pending if an unconfirmed
+/// step of the system clock would make it timely: the final block that confirmed the step to the leader
+/// is about to arrive, and a split vote costs a whole view timeout.
+fn check_timestamp_lag(
+    deadline: Timestamp,
+    received_at: Timestamp,
+    earliest_wall_time: Timestamp,
+) -> Option<Verdict> {
+    (received_at > deadline).then(|| match earliest_wall_time <= deadline {
+        true => Verdict::Pending,
+        false => Verdict::Invalid("timestamp lags this node's clock".into()),
+    })
+}
+
 impl<A: Application> ProposalInputs<'_, A> {
     /// Returns `None` until the block is due and its ancestors are here.
     fn build_block(
@@ -197,9 +211,13 @@ impl<A: Application> ProposalInputs<'_, A> {
         let header = request.block.get_header();
         let tolerance_us = context.environment.config.clock_tolerance_us;
         if A::REFUSES_LAGGING_TIMESTAMP
-            && header.timestamp.add_us(tolerance_us) < request.received_at
+            && let Some(verdict) = check_timestamp_lag(
+                header.timestamp.add_us(tolerance_us),
+                request.received_at.min(context.wall_time),
+                context.earliest_wall_time,
+            )
         {
-            return Verdict::Invalid("timestamp lags this node's clock".into());
+            return verdict;
         }
         // Ancestors are trusted, because consensus accepts only a notarized parent. It has no
         // certificate for the parent of an epoch's first block.
@@ -259,5 +277,25 @@ impl<A: Application> ProposalInputs<'_, A> {
             }
             _ => Verdict::Valid,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lagging_proposal_is_pending_while_the_system_clock_agrees_with_it() {
+        let check_lag = |received_at, earliest_wall_time| {
+            check_timestamp_lag(
+                Timestamp(10),
+                Timestamp(received_at),
+                Timestamp(earliest_wall_time),
+            )
+        };
+        assert!(check_lag(10, 10).is_none());
+        assert!(check_lag(10, 40).is_none());
+        assert!(matches!(check_lag(40, 10), Some(Verdict::Pending)));
+        assert!(matches!(check_lag(40, 11), Some(Verdict::Invalid(_))));
     }
 }
