@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
-from cluster_support import ACCOUNT_SEED, wait_until
+from cluster_support import ACCOUNT_SEED, run_cluster, wait_until
 
 import bexley
 from bexley import Client, GatewayError, SigningKey, Trader, TransactionOutcomeUnknownError
@@ -262,6 +262,53 @@ def test_lagging_gateway_does_not_lower_the_deposit_sequence(client, trader, mon
     assert client.list_assets()[0].next_deposit_sequence == expected > 0
 
 
+@pytest.mark.parametrize("reference", ["", None])
+def test_lookup_records_the_deposit_sequence(cluster, client, trader, monkeypatch, reference):
+    issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+    stale_assets = client.get_json("/assets")
+    sequence = client.list_assets()[0].next_deposit_sequence
+    deposit = bexley.Deposit(0, sequence, trader._key.public_key, 5)
+    verified = client.submit_transaction(client.sign_deposit(issuer_key, deposit, reference))
+    restarted = Client(cluster.gateway_url, cluster.genesis)
+    assert restarted.find_transaction(verified.digest) == verified
+    monkeypatch.setattr(restarted, "get_json", lambda _: stale_assets)
+    assert restarted.list_assets()[0].next_deposit_sequence == sequence + 1
+
+
+def test_lookup_records_the_nonce(cluster, client, trader, monkeypatch):
+    stale_account = client.get_account(trader.account)
+    restarted = Client(cluster.gateway_url, cluster.genesis)
+    assert restarted.find_transaction(trader.execute_operation(WITHDRAWAL).digest)
+    monkeypatch.setattr(restarted, "get_ledger_account", lambda _: stale_account)
+    signed = Trader(restarted, trader.account, trader._key).sign_operation(WITHDRAWAL)
+    assert signed.command.nonce == 1
+
+
+def test_false_rules_version_removes_no_expiry_or_reference(cluster, trader, monkeypatch):
+    deceived = Client(cluster.gateway_url, cluster.genesis)
+    monkeypatch.setattr(deceived, "get_rules_version", lambda: 1)
+    with pytest.raises(GatewayError, match="nothing was signed"):
+        Trader(deceived, trader.account, trader._key).sign_operation(WITHDRAWAL)
+    deposit = bexley.Deposit(0, 0, trader._key.public_key, 5)
+    with pytest.raises(GatewayError, match="nothing was signed"):
+        deceived.sign_deposit(SigningKey.generate(), deposit)
+
+
+def test_rules_version_1_needs_min_rules_version(tmp_path):
+    with run_cluster(tmp_path, "--rules-version 1") as cluster:
+        operation = bexley.TradingKey(SigningKey.generate().public_key)
+        with pytest.raises(GatewayError, match="min_rules_version=1"):
+            cluster.create_trader(0).execute_operation(operation)
+        client = Client(cluster.gateway_url, cluster.genesis, min_rules_version=1)
+        key = SigningKey.generate()
+        issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
+        sequence = client.list_assets()[0].next_deposit_sequence
+        deposit = client.sign_deposit(issuer_key, bexley.Deposit(0, sequence, key.public_key, 1000))
+        trader = Trader(client, client.submit_transaction(deposit).account, key)
+        trader.execute_operation(WITHDRAWAL)
+        assert get_available(client, trader) == 900
+
+
 def test_lock_that_is_repeated_by_nonce_ignores_its_deadline(cluster, client, trader):
     deadline = client.get_ledger_time() + bexley.DAY_US
     first = trader.execute_operation(bexley.Lock(0, 100, deadline))
@@ -272,7 +319,7 @@ def test_lock_that_is_repeated_by_nonce_ignores_its_deadline(cluster, client, tr
 def test_new_client_takes_no_earlier_proof_for_a_new_payment(cluster, client, trader, monkeypatch):
     account = client.get_account(trader.account)
     trader.execute_operation(WITHDRAWAL)
-    deceived = Client(cluster.gateway_url, cluster.genesis)
+    deceived = Client(cluster.gateway_url, cluster.genesis, min_rules_version=1)
     monkeypatch.setattr(deceived, "get_ledger_account", lambda _: account)
     monkeypatch.setattr(deceived, "get_rules_version", lambda: 1)
     with pytest.raises(GatewayError, match="used nonce 0"):
@@ -427,7 +474,7 @@ def test_equal_payments_do_not_merge_under_rules_version_1(cluster, client, trad
     account, digests = client.get_account(trader.account), set()
     for _ in range(2):
         # Both clients read the nonce before either payment is final.
-        payer_client = Client(cluster.gateway_url, cluster.genesis)
+        payer_client = Client(cluster.gateway_url, cluster.genesis, min_rules_version=1)
         monkeypatch.setattr(payer_client, "get_ledger_account", lambda _: account)
         monkeypatch.setattr(payer_client, "get_rules_version", lambda: 1)
         signed = Trader(payer_client, trader.account, trader._key).sign_operation(WITHDRAWAL)

@@ -32,6 +32,7 @@ from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
 from .times import LedgerTime, UnixTime
 from .transactions import (
+    FIRST_RULES_VERSION_WITH_EXPIRY,
     FIRST_RULES_VERSION_WITH_REFERENCE,
     Deposit,
     DepositOperation,
@@ -69,16 +70,20 @@ class Client:
         genesis: GenesisHeader,
         timeout_s: float = 30,
         anchor_directory: str | Path | None = None,
+        *,
+        min_rules_version: int = FIRST_RULES_VERSION_WITH_EXPIRY,
     ) -> None:
         """With a list of URLs, calls and subscriptions move to the next when one fails.
 
         `anchor_directory` defaults to that of the file from which `genesis` was read.
+        `min_rules_version` is one that the chain is known to have. No proof shows the version, and
+        a gateway that understates it would obtain transactions without an expiry or a reference.
         """
         self._timeout_s = timeout_s
         self._min_height = self._min_log_height = 0
         self._next_sequences: dict[int, int] = {}
         self._next_nonces: dict[int, int] = {}
-        self._rules_version = 1
+        self._rules_version, self._min_rules_version = 1, min_rules_version
         # The validator epoch at each transaction's first submission. Older keys are not trusted.
         self._first_epochs: dict[bytes, int] = {}
         self._counter_lock = threading.Lock()
@@ -152,6 +157,17 @@ class Client:
         with self._counter_lock:
             self._rules_version = max(self._rules_version, version)
             return self._rules_version
+
+    def has_rules_version(self, version: int) -> bool:
+        """Raises `transaction_failed` unless a gateway has reported `min_rules_version`."""
+        reported_version = self.get_rules_version()
+        if reported_version < self._min_rules_version:
+            message = (
+                f"nothing was signed, because the gateway reports rules version {reported_version};"
+                f" if the operators confirm that, pass min_rules_version={reported_version}"
+            )
+            raise GatewayError("transaction_failed", message, "rejected")
+        return reported_version >= version
 
     def get_min_nonce(self, account: int) -> int:
         """Returns the nonce after those that this client's verified commands have used."""
@@ -344,7 +360,8 @@ class Client:
             raise
         if verified.validator_epoch < known_epoch:
             self._confirm_retired_block(digest, verified, known_epoch)
-        self.pending_digests.discard(verified.digest)
+        if verified.transaction:
+            self.record_final_transaction(verified.transaction)
         return verified
 
     def submit_deposit(self, issuer_key: SigningKey, deposit: Deposit) -> VerifiedTransaction:
@@ -356,7 +373,7 @@ class Client:
     ) -> Transaction:
         """`reference` is the payment's public ID, and defaults to a random one. So an equal deposit
         of another process that has read the same `deposit_sequence` is another transaction."""
-        if reference is None and self.get_rules_version() >= FIRST_RULES_VERSION_WITH_REFERENCE:
+        if reference is None and self.has_rules_version(FIRST_RULES_VERSION_WITH_REFERENCE):
             reference = f"auto-{secrets.token_hex(16)}"
         if not reference:
             signature = issuer_key.sign_value(SigningDomain.DEPOSIT, self.chain_id, deposit)

@@ -314,7 +314,7 @@ class Trader:
         return self._sign_command(nonce, self._add_expiry(operation))
 
     def _add_expiry(self, operation: OwnerOperation) -> OwnerOperation | ExpiringOperation:
-        if self._client.get_rules_version() < FIRST_RULES_VERSION_WITH_EXPIRY:
+        if not self._client.has_rules_version(FIRST_RULES_VERSION_WITH_EXPIRY):
             return operation
         self._client.refresh_log_clock(self._client.get_status())
         lifetime_us = _COMMAND_LIFETIME_US + secrets.randbelow(_EXPIRY_JITTER_US)

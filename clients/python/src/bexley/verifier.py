@@ -39,6 +39,7 @@ from .transactions import (
     SignedDeposit,
     SignedIssuerCommand,
     SignedOwnerCommand,
+    Transaction,
     compute_issuer_digest,
     list_intent_digests,
 )
@@ -70,7 +71,8 @@ class VerifiedFill:
 class VerifiedTransaction:
     """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed.
 
-    `ledger_clock` is that of its block, and `lock_deadline` is set for a lock.
+    `ledger_clock` is that of its block, and `lock_deadline` is set for a lock. `transaction` is
+    set if an owner or an issuer signed it.
     """
 
     height: int
@@ -81,6 +83,7 @@ class VerifiedTransaction:
     block_digest: bytes
     ledger_clock: int
     lock_deadline: int | None
+    transaction: Transaction | None = None
 
 
 def _require(condition: bool, message: str) -> None:
@@ -248,6 +251,7 @@ class Verifier:
                     hash_value(HashDomain.BLOCK, block.header),
                     content.ledger_clock,
                     lock_deadline,
+                    executed.transaction if isinstance(executed.transaction, Transaction) else None,
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 
