@@ -8,6 +8,7 @@ import os
 import shutil
 import ssl
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -331,6 +332,33 @@ def test_recovered_quotes_keep_their_switch(adapter):
     adapter.extra_arguments = "--cancel-after-s 600"
     adapter.restart()
     wait_until(lambda: (get_cancel_time(adapter) or 0) > first_time + 60_000_000)
+
+
+def test_interrupted_recovery_keeps_the_switch(cluster, tmp_path):
+    adapter = Adapter(cluster, tmp_path, next(cluster.unused_markets))
+    adapter.extra_arguments = "--cancel-after-s 600"
+    is_reading_fills, is_killed = threading.Event(), threading.Event()
+
+    def block_fill_page(data):
+        if b"/fills?limit=1000" in data:
+            is_reading_fills.set()
+            is_killed.wait(TIMEOUT_S)
+        return data
+
+    with adapter, run_proxy(cluster.gateway_url, block_fill_page) as proxy_url:
+        adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)
+        adapter.kill()
+        first_time = wait_until(lambda: get_cancel_time(adapter))
+        shutil.rmtree(adapter.state_directory)
+        adapter.gateway_url = proxy_url
+        with subprocess.Popen(adapter.get_command()) as process:
+            is_reading_fills.wait(TIMEOUT_S)
+            process.kill()
+        is_killed.set()
+        assert is_reading_fills.is_set()
+        adapter.gateway_url, adapter.extra_arguments = cluster.gateway_url, "--cancel-after-s 1200"
+        adapter.restart()
+        wait_until(lambda: (get_cancel_time(adapter) or 0) > first_time + 300_000_000)
 
 
 def test_switch_counts_from_the_last_answer_of_the_gateway(cluster, tmp_path):

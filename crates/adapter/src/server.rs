@@ -108,7 +108,6 @@ impl Adapter {
             reason: error.to_string(),
         };
         let orders = OrderStore::open(&path, &chain_id, account).map_err(convert_error)?;
-        let is_new_database = orders.get_order_cursor().map_err(convert_error)?.is_none();
         let address = options.listen_address;
         let (local_address, listener) = bind_listener(address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
@@ -149,9 +148,7 @@ impl Adapter {
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;
         // An adapter that had a switch has left a schedule.
-        if view.cancel_all_time_us.is_some() && is_new_database {
-            state.orders.adopt_recovered_orders().map_err(convert_error)?;
-        }
+        state.orders.finish_recovery(view.cancel_all_time_us.is_some()).map_err(convert_error)?;
         tokio::spawn(sync_repeatedly(state.clone()));
         tokio::spawn(maintain_lock(state.clone(), owner));
         tokio::spawn(maintain_switch(state.clone()));

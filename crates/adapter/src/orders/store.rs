@@ -28,6 +28,8 @@ use crate::{
 
 const FILL_CURSOR_KEY: &str = "fill_cursor";
 const ORDER_CURSOR_KEY: &str = "order_cursor";
+/// True from the creation of the database until a start has adopted the recovered orders.
+const RECOVERY_PENDING_KEY: &str = "is_recovery_pending";
 /// A subscriber that is further behind is disconnected.
 const EVENT_CAPACITY: usize = 1 << 14;
 
@@ -88,6 +90,11 @@ pub struct OrderStore {
 impl OrderStore {
     pub fn open(path: &Path, chain_id: &str, account: u32) -> ApiResult<Self> {
         let database = Database::open(path, chain_id, account)?;
+        if database.find_metadata::<u64>(ORDER_CURSOR_KEY)?.is_none() {
+            let mut batch = database.start_batch();
+            batch.set_metadata(RECOVERY_PENDING_KEY, &true);
+            batch.commit();
+        }
         let fill_cursor = database.find_metadata(FILL_CURSOR_KEY)?;
         let mut summary = Summary { fill_cursor, ..Summary::default() };
         for key in database.list_open_keys()? {
@@ -230,8 +237,19 @@ impl OrderStore {
         self.commit_change(&mut summary, None, &record, None).map(|()| record)
     }
 
+    /// Adopts the recovered orders if the account `has_schedule`, unless an earlier start got this far.
+    pub fn finish_recovery(&self, has_schedule: bool) -> ApiResult<()> {
+        if self.find_metadata(RECOVERY_PENDING_KEY)? == Some(true) {
+            if has_schedule {
+                self.adopt_recovered_orders()?;
+            }
+            self.set_metadata(RECOVERY_PENDING_KEY, &false);
+        }
+        Ok(())
+    }
+
     /// Puts the open orders that have an adapter's ID behind the dead-man's switch.
-    pub fn adopt_recovered_orders(&self) -> ApiResult<()> {
+    fn adopt_recovered_orders(&self) -> ApiResult<()> {
         let mut records = self.list_open_records()?;
         records.retain(|record| !record.is_own && record.native_id == record.key.1);
         records.iter().try_for_each(|it| self.update_record(it.key, |it| it.is_recovered = true))
