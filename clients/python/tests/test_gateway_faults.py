@@ -6,12 +6,13 @@ import json
 from dataclasses import replace
 
 import pytest
-from cluster_support import TIMEOUT_S
+from cluster_support import TIMEOUT_S, wait_until
 from mock_gateway import ACK, create_error, run_mock_gateway, run_mock_stream
 from websockets.exceptions import ConnectionClosed
 
 import bexley
 from bexley import Client, GatewayError, RequestOutcomeUnknownError, SigningKey, Trader
+from bexley.codec import decode_borsh
 
 KEY = SigningKey(bytes(32))
 PLACE = bexley.Place(9, 0, bexley.Side.BUY, bexley.Gtc(), bexley.SelfTradeMode.CANCEL_MAKER, 1, 1)
@@ -175,6 +176,63 @@ def test_order_stream_failure_refreshes_the_generation(gateway, client, trader, 
         error = stream.submit_request(trader.sign_actions([PLACE])).exception(TIMEOUT_S)
     assert trader.sign_actions([PLACE]).request.book_generation == 1
     assert error.client_order_ids == [9]
+
+
+def test_order_stream_ends_on_a_stale_gateway(gateway, second_gateway, genesis, monkeypatch):
+    client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
+    trader = Trader(client, 0, KEY)
+    with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+        gateway.status = second_gateway.status = STALE_STATUS
+        future = stream.submit_request(trader.sign_actions([PLACE]))
+        wait_until(lambda: len(second_gateway.list_calls("/status")) >= 2)
+        assert not future.done()
+        second_gateway.status = {}
+        assert future.exception(TIMEOUT_S).client_order_ids == [9]
+        with pytest.raises(GatewayError, match="the order stream is closed"):
+            stream.submit_request(trader.sign_actions([PLACE]))
+
+
+@pytest.mark.parametrize(
+    ("later_actions", "cancel_height", "is_cancelled"),
+    [
+        ([bexley.CancelAll()], 3, True),
+        ([bexley.CancelAll(0)], 5, True),
+        ([bexley.Cancel(9, 0)], 3, True),
+        ([bexley.CancelAll()], 6, False),
+        ([bexley.CancelAll(1)], 3, False),
+        ([bexley.Cancel(8, 0)], 3, False),
+        ([bexley.CancelAll(), PLACE], 5, False),
+    ],
+)
+@pytest.mark.parametrize("uses_stream", [False, True])
+def test_resent_order_is_cancelled_if_its_cancel_executed_first(
+    gateway, client, trader, monkeypatch, later_actions, cancel_height, is_cancelled, uses_stream
+):
+    requests = [trader.sign_actions(actions) for actions in ([PLACE], later_actions)]
+    acks = [
+        {"log_height": "5", "results": [{"type": "placed", "resting_lots": "1"}]},
+        {"log_height": str(cancel_height), "results": [{"type": "error"}] * len(later_actions)},
+    ]
+
+    def send_acks(connection):
+        for text, ack in zip(connection, acks, strict=False):
+            connection.send(json.dumps({"type": "ack", "id": json.loads(text)["id"], "data": ack}))
+
+    with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+        futures = [stream.submit_request(signed) for signed in requests]
+    assert all(future.exception(TIMEOUT_S) for future in futures)
+    if uses_stream:
+        with run_mock_stream(monkeypatch, send_acks), client.open_order_stream() as stream:
+            for future in [stream.submit_request(signed) for signed in requests]:
+                future.result(TIMEOUT_S)
+    else:
+        gateway.set_answers("/requests", *acks, ACK)
+        for signed in requests:
+            client.submit_request(signed)
+    bodies = [bytes.fromhex(call["borsh"]) for call in gateway.list_calls("/requests")]
+    sent = [decode_borsh(bexley.actions.SignedRequest, body) for body in bodies]
+    new_actions = [signed.request.actions for signed in sent if signed not in requests]
+    assert new_actions == [[bexley.Cancel(9, 0)]] * is_cancelled
 
 
 def create_stream_handler(get_messages):

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from . import views
-from .actions import Request, SignedRequest
+from .actions import Action, Request, SignedRequest
 from .anchor import AnchorFile
 from .chain_clock import ChainClock, is_ahead
 from .codec import decode_json, encode_borsh
@@ -28,6 +28,7 @@ from .gateways import FAILOVER_TIMEOUT_S, Gateways
 from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import FillId
+from .resent_orders import ResentOrders
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
 from .times import LedgerTime, UnixTime
@@ -57,6 +58,7 @@ _REFRESH_ERROR_CODES = frozenset({"outcome_unknown", "request_refused", "request
 _LAST_ATTEMPT_TIMEOUT_S = 10
 # An index that is further behind its gateway has an old ledger clock.
 _MAX_INDEX_LAG_BLOCKS = 100
+_MAX_ACTION_COUNT = 256
 
 _Result = TypeVar("_Result")
 
@@ -98,6 +100,9 @@ class Client:
         # By account and book generation, the greatest `expires_at` of the acked requests.
         self._acked_expiries: dict[int, dict[int, int]] = {}
         self._unresolved_requests = UnresolvedRequests()
+        self._resent_orders = ResentOrders()
+        # By account and public key, each trader's `sign_actions`.
+        self.request_signers: dict[tuple[int, bytes], Callable[[list[Action]], SignedRequest]] = {}
         self.chain_id = self._verifier.chain_id
         directory = anchor_directory or genesis.directory
         self._anchor = AnchorFile(Path(directory), self.chain_id) if directory else None
@@ -252,7 +257,14 @@ class Client:
                 self._gateways.report_error(url, error)
                 return self._record_request_error(request, error)
 
-            return OrderStream(url, timeout_s, self._record_ack, record_error)
+            return OrderStream(
+                url,
+                timeout_s,
+                self._record_ack,
+                record_error,
+                self._resent_orders.add_requests,
+                lambda: self._gateways.leave_stale_gateway(url),
+            )
 
         return self._retry_call(lambda: self._gateways.run_attempt(open_stream))
 
@@ -434,6 +446,23 @@ class Client:
             generation = request.book_generation
             expiries[generation] = max(expiries.get(generation, 0), request.expires_at)
         self._unresolved_requests.remove_request(request)
+        self._cancel_reordered_orders(request, ack)
+
+    def _cancel_reordered_orders(self, request: Request, ack: views.RequestAck) -> None:
+        """Signs new cancels for the resent orders that executed after theirs."""
+        cancels = self._resent_orders.record_ack(request, ack)
+        sign_actions = self.request_signers.get((request.account, request.public_key))
+        try:
+            for start in range(0, len(cancels), _MAX_ACTION_COUNT):
+                if not sign_actions:
+                    raise GatewayError("request_refused", "no Trader of this Client has the key")
+                self.submit_request(sign_actions([*cancels[start : start + _MAX_ACTION_COUNT]]))
+        except GatewayError as error:
+            message = f"these orders may rest after their cancel, and a new cancel failed: {error}"
+            order_ids = [cancel.client_order_id for cancel in cancels]
+            raise RequestOutcomeUnknownError(
+                order_ids, GatewayError(error.code, message)
+            ) from error
 
     def _record_request_error(self, request: Request, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""

@@ -117,6 +117,14 @@ class Gateways:
             self._urls = self._urls[index:] + self._urls[:index]
         return statuses[url]
 
+    def leave_stale_gateway(self, url: str) -> bool:
+        """If the order log of `url` is stale, moves to a gateway with a current one, if any."""
+        try:
+            is_stale = len(self._urls) > 1 and self._read_status(url, None).is_log_stale
+            return is_stale and not self.select_gateway().is_log_stale and self._urls[0] != url
+        except (CodecError, GatewayError):
+            return False
+
     def _read_status(self, url: str, timeout_s: float | None) -> views.Status:
         try:
             status = decode_json(views.Status, self._call_url(url + "/status", None, timeout_s))

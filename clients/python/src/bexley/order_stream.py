@@ -3,6 +3,7 @@
 import itertools
 import json
 import threading
+from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, Self
@@ -13,10 +14,12 @@ from .actions import Request, SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import CodecError, GatewayError
 from .gateways import decode_error
+from .resent_orders import SentRequest
 from .stream import connect_stream
 from .views import RequestAck
 
 _ID_COUNT = 1 << 32
+_STATUS_INTERVAL_S = 1
 
 
 class OrderStream:
@@ -28,28 +31,37 @@ class OrderStream:
         timeout_s: float,
         on_ack: Callable[[Request, RequestAck], None],
         on_error: Callable[[Request, GatewayError], GatewayError],
+        on_end: Callable[[list[SentRequest]], None],
+        should_fail_over: Callable[[], bool],
     ) -> None:
-        """`on_error` returns the exception for the request's future."""
+        """`on_error` returns the exception for the request's future, and `on_ack` may raise one.
+
+        `on_end` gets the requests from the first unanswered one, before their futures fail.
+        """
         try:
             self._connection = connect_stream(url, timeout_s)
         except (OSError, WebSocketException) as error:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
-        self._on_ack, self._on_error = on_ack, on_error
+        self._on_ack, self._on_error, self._on_end = on_ack, on_error, on_end
         self._ids = itertools.count()
         self._pending: dict[int, tuple[Request, Future[RequestAck]]] = {}
-        self._is_open = True
+        # The requests from the oldest pending one.
+        self._sent: OrderedDict[int, SentRequest] = OrderedDict()
+        self._has_ended = threading.Event()
         self._lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
+        threading.Thread(target=self._monitor_gateway, args=[should_fail_over], daemon=True).start()
 
     def submit_request(self, signed: SignedRequest) -> Future[RequestAck]:
         """The future raises `GatewayError`, with `outcome_unknown` if the connection ends first."""
         borsh, future = encode_borsh(signed).hex(), Future[RequestAck]()
         future.set_running_or_notify_cancel()  # A request that is sent cannot be withdrawn.
         with self._lock:
-            if not self._is_open:
+            if self._has_ended.is_set():
                 raise GatewayError("connection_failed", "the order stream is closed")
             message_id = next(self._ids) % _ID_COUNT
             self._pending[message_id] = (signed.request, future)
+            self._sent[message_id] = SentRequest(signed.request)
         try:
             self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
@@ -58,6 +70,12 @@ class OrderStream:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _monitor_gateway(self, should_fail_over: Callable[[], bool]) -> None:
+        """A stale gateway answers pings, and holds each request until it expires."""
+        while not self._has_ended.wait(_STATUS_INTERVAL_S):
+            if should_fail_over():
+                self.close()
 
     def _receive_answers(self) -> None:
         cause = "it was closed"
@@ -68,7 +86,8 @@ class OrderStream:
             cause = repr(error)
         finally:
             with self._lock:
-                self._is_open = False
+                self._on_end(list(self._sent.values()))
+                self._has_ended.set()
             self.close()
             while self._pending:
                 message = f"the order stream ended before the answer: {cause}"
@@ -79,13 +98,25 @@ class OrderStream:
     def _resolve_future(self, message: dict[str, Any]) -> None:
         if message["type"] == "ack":
             ack = decode_json(RequestAck, message["data"])
-            request, future = self._pending.pop(message["id"])
-            self._on_ack(request, ack)
-            future.set_result(ack)
+            self._sent[message["id"]].ack = ack
+            request, future = self._remove_pending(message["id"])
+            try:
+                self._on_ack(request, ack)
+            except Exception as failure:
+                future.set_exception(failure)
+            else:
+                future.set_result(ack)
         else:
             error = decode_error(message["data"])
-            request, future = self._pending.pop(message["id"])
+            request, future = self._remove_pending(message["id"])
             future.set_exception(self._on_error(request, error))
+
+    def _remove_pending(self, message_id: int) -> tuple[Request, Future[RequestAck]]:
+        with self._lock:
+            entry = self._pending.pop(message_id)
+            while self._sent and next(iter(self._sent)) not in self._pending:
+                self._sent.popitem(last=False)
+            return entry
 
     def __enter__(self) -> Self:
         return self
