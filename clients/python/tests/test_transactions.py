@@ -463,6 +463,29 @@ def test_repeated_revocation_executes_after_its_nonce_was_lost(client, trader):
     assert get_account_state(client, trader)[1] == []
 
 
+def test_key_that_is_repeated_by_nonce_needs_its_lifetime(cluster, client, trader, monkeypatch):
+    public_key = SigningKey.generate().public_key
+    first = trader.execute_operation(bexley.TradingKey(public_key), nonce=0)
+    restarted = Trader(Client(cluster.gateway_url, cluster.genesis), trader.account, trader._key)
+    get_time = bexley.UnixTime.now
+    monkeypatch.setattr(bexley.UnixTime, "now", lambda: get_time() + 2 * bexley.DAY_US)
+    assert restarted.execute_operation(bexley.TradingKey(public_key), nonce=0) == first
+    for day_count in (1, 100):
+        key = bexley.TradingKey(public_key, bexley.UnixTime.now() + day_count * bexley.DAY_US)
+        with pytest.raises(GatewayError, match="transaction_failed: nonce 0 added this key"):
+            restarted.execute_operation(key, nonce=0)
+
+
+@pytest.mark.parametrize("day_count", [1, 90])
+def test_repeated_key_resends_the_pending_command(client, trader, day_count):
+    key = bexley.TradingKey(SigningKey.generate().public_key)
+    digest = execute_without_answer(client, trader, is_relayed=False, operation=key)
+    later_key = replace(key, expires_at=bexley.UnixTime.now() + day_count * bexley.DAY_US)
+    assert (trader.execute_operation(later_key).digest == digest) == (day_count == 90)
+    [stored_key] = get_account_state(client, trader)[1]
+    assert int(stored_key["expires_at_us"]) == min(key.expires_at, later_key.expires_at)
+
+
 def test_equal_payments_differ_at_an_equal_clock_reading(client, trader, monkeypatch):
     now = client.get_settlement_time()
     monkeypatch.setattr(client, "get_settlement_time", lambda: now)

@@ -152,6 +152,16 @@ impl Transaction {
         lock.compute_intent_digest()
     }
 
+    /// Identifies the addition of an expiring key whatever that key's `expires_at`, which a repetition
+    /// computes anew.
+    pub fn compute_key_digest(&self) -> Option<Digest> {
+        let mut addition = self.clone();
+        let Self::Owner { command, .. } = &mut addition else { return None };
+        let OwnerOperation::AddTradingKey(key) = &mut command.operation else { return None };
+        *key.expires_at.as_mut()? = Timestamp(0);
+        addition.compute_intent_digest()
+    }
+
     /// A command without an expiry has also executed if one has that differs only in its expiry, so
     /// a payment can be repeated by its nonce. Returns the digest by which to find either.
     pub fn compute_lookup_digest(&self) -> Digest {

@@ -329,7 +329,8 @@ class Client:
     ) -> VerifiedTransaction:
         """Returns once a verified block holds the transaction, which executes at most once.
 
-        With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline.
+        With `ignore_lock_deadline`, it may be a repetition of a lock with another deadline, or of
+        a `TradingKey` with another `expires_at`.
         """
         if isinstance(transaction, SignedOwnerCommand):
             check_operation(transaction.command.operation, self._genesis, self.get_log_time())

@@ -45,6 +45,8 @@ _REQUEST_LIFETIME_US = 10_000_000
 _COMMAND_LIFETIME_US = 3_600_000_000
 # It bounds the time from reading the ledger clock to a lock's execution.
 _LOCK_DEADLINE_TOLERANCE_US = 60_000_000
+# A repeated key may expire earlier by this fraction of its lifetime, which an outage consumed.
+_KEY_LIFETIME_TOLERANCE = 0.01
 # A random part of the expiry keeps two payments apart that have an equal operation and nonce.
 _EXPIRY_JITTER_US = 1_000_000
 # How a block reports the revocation of an absent key, under rules version 1 and later ones.
@@ -162,7 +164,25 @@ class Trader:
                     self._extend_resent_lock(operation, verified, attempts)
                 elif not self._has_lock_duration(operation, verified):
                     raise LockDeadlineError(verified.height, verified.lock_deadline)
+            if not self._has_key_lifetime(operation, verified):
+                message = (
+                    f"nonce {nonce} added this key in block {verified.height} with another"
+                    " expires_at; execute it without a nonce to change that"
+                )
+                raise GatewayError("transaction_failed", message, "sequence_used")
             return verified
+
+    def _has_key_lifetime(self, requested: OwnerOperation, verified: VerifiedTransaction) -> bool:
+        """Returns `False` if the key of `verified` has a later expiry or a shorter lifetime."""
+        if not isinstance(verified.transaction, SignedOwnerCommand):
+            return True
+        match requested, verified.transaction.command.get_operation():
+            case TradingKey(_, int(requested_expiry)), TradingKey(_, int(executed_expiry)):
+                now = max(self._client.get_settlement_time(), verified.timestamp)
+                min_lifetime_us = (requested_expiry - now) * (1 - _KEY_LIFETIME_TOLERANCE)
+                min_expiry = min(verified.timestamp + min_lifetime_us, requested_expiry)
+                return min_expiry <= executed_expiry <= requested_expiry
+        return True
 
     def _is_pending(self, attempts: list[SignedOwnerCommand]) -> bool:
         return self._client.pending_digests.issuperset(map(compute_transaction_digest, attempts))
@@ -176,7 +196,7 @@ class Trader:
                 raise
             self._remove_attempts(operation)
             return self._execute_locked_operation(operation, None)
-        if self._is_last_nonce(nonce):
+        if self._has_key_lifetime(operation, first) and self._is_last_nonce(nonce):
             return first
         try:
             return self._execute_locked_operation(operation, None)

@@ -193,14 +193,16 @@ def compute_transaction_digest(transaction: Transaction) -> bytes:
 
 
 def remove_deadline(operation: OwnerOperation) -> OwnerOperation:
-    """A caller computes a new `lock_deadline` for each attempt."""
+    """A caller computes a new `lock_deadline`, or a key's `expires_at`, for each attempt."""
     if isinstance(operation, Lock):
         return replace(operation, lock_deadline=LedgerTime(0))
+    if isinstance(operation, TradingKey) and operation.expires_at is not None:
+        return replace(operation, expires_at=UnixTime(0))
     return operation
 
 
 def list_intent_digests(command: OwnerCommand) -> list[bytes]:
-    """Returns the digests that identify a command whatever its expiry and `lock_deadline`."""
+    """Returns the digests that identify a command whatever its expiry and deadline."""
     operation = command.get_operation()
     return [
         hash_bytes(HashDomain.TRANSACTION, b"\xff" + encode_borsh(replace(command, operation=key)))

@@ -71,8 +71,8 @@ class VerifiedFill:
 class VerifiedTransaction:
     """A final transaction. `account` is set for a deposit, and `failure_reason` if it failed.
 
-    `ledger_clock` is that of its block, and `lock_deadline` is set for a lock. `transaction` is
-    set if an owner or an issuer signed it.
+    `ledger_clock` and `timestamp` are those of its block, and `lock_deadline` is set for a lock.
+    `transaction` is set if an owner or an issuer signed it.
     """
 
     height: int
@@ -84,6 +84,7 @@ class VerifiedTransaction:
     ledger_clock: int
     lock_deadline: int | None
     transaction: Transaction | None = None
+    timestamp: int = 0
 
 
 def _require(condition: bool, message: str) -> None:
@@ -252,6 +253,7 @@ class Verifier:
                     content.ledger_clock,
                     lock_deadline,
                     executed.transaction if isinstance(executed.transaction, Transaction) else None,
+                    block.header.timestamp,
                 )
         raise ProofError(f"block {block.header.height} did not execute transaction {digest.hex()}")
 

@@ -3,11 +3,12 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use bexley_client::{Client, Trader};
+use bexley_client::{Client, ClientError, Trader};
 use bexley_cluster::keys::{load_signer, parse_public_key};
 use bexley_terminal::output::Output;
 use bexley_types::{
     AccountId, Amount, AssetId, Ed25519PublicKey, KeyLimit, OwnerOperation, SECOND_US, TradingKey,
+    TransactionError,
 };
 use clap::{Args, Subcommand};
 use serde::Serialize;
@@ -22,6 +23,8 @@ use super::{
 };
 use crate::chain::AccountOptions;
 
+/// Bounds the delay of the error for a key that the account never had.
+const REVOCATION_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Balances are shown even when no matcher answers.
 const TRADING_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -209,9 +212,7 @@ impl OwnerAction {
             }
             // A repetition of these moves no funds.
             Self::SetLockDeadline { .. } | Self::AddKey { .. } | Self::RevokeKey { .. } => {
-                let signed = trader.sign_operation(operation, None).await?;
-                let digest = signed.compute_digest();
-                TransactionReport { transaction: client.submit_transaction(signed).await?, digest }
+                submit_state_change(client, &trader, &operation).await?
             }
         };
         // The transaction is final, so a failure here must not suggest that it be repeated.
@@ -253,6 +254,35 @@ impl OwnerAction {
             Self::RevokeKey { public_key } => OwnerOperation::RevokeTradingKey { public_key },
         }
     }
+}
+
+/// Signs once more if another transaction takes the nonce, as that of an earlier run can.
+async fn submit_state_change(
+    client: &Client,
+    trader: &Trader,
+    operation: &OwnerOperation,
+) -> Result<TransactionReport> {
+    let submit_operation = async || {
+        let signed = trader.sign_operation(operation.clone(), None).await?;
+        let digest = signed.compute_digest();
+        Ok((digest, client.submit_transaction(signed).await?))
+    };
+    let result = match submit_operation().await {
+        Err(ClientError::TransactionFailed {
+            error: TransactionError::SequenceUsed { .. },
+            ..
+        }) => submit_operation().await,
+        result => result,
+    };
+    let (digest, transaction) = match result {
+        Ok(success) => success,
+        Err(error) => {
+            let search = trader.find_earlier_revocation(operation, &error);
+            let revocation = tokio::time::timeout(REVOCATION_SEARCH_TIMEOUT, search).await;
+            revocation.ok().flatten().ok_or(error)?
+        }
+    };
+    Ok(TransactionReport { transaction, digest })
 }
 
 async fn show_account(options: &AccountOptions, client: &Client, output: Output) -> Result<()> {

@@ -118,8 +118,13 @@ fn manages_orders_keys_and_funds() {
 
     let withdraw = "account withdraw --asset 0 --amount 9007199254735000 --destination bank";
     test.assert_call_failure(&format!("{withdraw} --key bot.key --account 5"), "not authorized");
+    let revoke = "account revoke-key --key alice.key --public-key";
+    test.call(&format!("{revoke} {bot_key}"));
+    test.call(&format!("account add-key --key alice.key --public-key {bot_key}"));
+    let revocation = test.call(&format!("{revoke} {bot_key}"));
+    assert_eq!(test.call(&format!("{revoke} {bot_key}")), revocation);
+    test.assert_call_failure(&format!("{revoke} {}", "11".repeat(32)), "not a trading key");
     for command in [
-        &format!("account revoke-key --public-key {bot_key}"),
         withdraw,
         "account transfer --asset 0 --amount 900 --recipient 0",
         "account unlock --asset 0 --amount 2000",

@@ -1,13 +1,14 @@
 //! A trader's ledger operations. A payment that is repeated after an unknown outcome executes once.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
-    Amount, AssetId, BlockHeight, Ed25519PublicKey, ErrorCode, KeyLimit, LedgerTime, OwnerCommand,
-    OwnerOperation, RulesVersion, SECOND_US, Timestamp, TradingKey, Transaction, TransactionError,
-    client_protocol::AccountSelector, create_owner_key_message,
+    Amount, AssetId, BlockHeight, Digest, Ed25519PublicKey, ErrorCode, KeyLimit, LedgerTime,
+    OwnerCommand, OwnerOperation, RulesVersion, SECOND_US, Timestamp, TradingKey, Transaction,
+    TransactionError, client_protocol::AccountSelector, create_owner_key_message,
 };
+use futures_util::StreamExt;
 
 use crate::{
     AccountCredentials, ClientError, FinalTransaction, Trader, get_wall_time, sign_owner_command,
@@ -19,13 +20,31 @@ const COMMAND_LIFETIME_US: u64 = 3_600 * SECOND_US;
 #[derive(Default)]
 pub struct PendingCommands(Vec<(OwnerOperation, Transaction, BlockHeight)>);
 
-/// A caller computes a new lock deadline for each attempt.
+/// A caller computes a new lock deadline, or a key's `expires_at`, for each attempt.
 fn remove_times(operation: &OwnerOperation) -> OwnerOperation {
     let mut operation = operation.clone();
-    if let OwnerOperation::Lock { lock_deadline, .. } = &mut operation {
-        *lock_deadline = LedgerTime(0);
+    match &mut operation {
+        OwnerOperation::Lock { lock_deadline, .. } => *lock_deadline = LedgerTime(0),
+        OwnerOperation::AddTradingKey(TradingKey { expires_at: Some(time), .. }) => {
+            *time = Timestamp(0);
+        }
+        _ => {}
     }
     operation
+}
+
+/// Returns `false` if `executed` added a key that expires after that of `requested`, or earlier by
+/// over 1% of its lifetime.
+fn has_key_lifetime(executed: &Transaction, requested: &OwnerOperation) -> bool {
+    let get_expiry = |operation: &OwnerOperation| match operation {
+        OwnerOperation::AddTradingKey(key) => key.expires_at,
+        _ => None,
+    };
+    let Transaction::Owner { command, .. } = executed else { return true };
+    get_expiry(&command.operation).zip(get_expiry(requested)).is_none_or(|(actual, expected)| {
+        let tolerance_us = expected.get_us_since(get_wall_time()) / 100;
+        (actual..=actual.add_us(tolerance_us)).contains(&expected)
+    })
 }
 
 /// Returns whether a later command can overwrite the effect, and a second execution moves no funds.
@@ -131,6 +150,41 @@ impl Trader {
         self.client.find_success(is_change).await
     }
 
+    /// If the revocation `operation` failed with `error` because its key was absent, returns the
+    /// newest earlier one that succeeded. For a key that was never added, it reads every block.
+    pub async fn find_earlier_revocation(
+        &self,
+        operation: &OwnerOperation,
+        error: &ClientError,
+    ) -> Option<(Digest, FinalTransaction)> {
+        let ClientError::TransactionFailed { height: Some(failure_height), .. } = error else {
+            return None;
+        };
+        if !is_redundant_revocation(operation, error) {
+            return None;
+        }
+        let is_revocation = |transaction: &Transaction| {
+            matches!(transaction, Transaction::Owner { command, .. }
+                if command.account == self.account && command.operation == *operation)
+        };
+        let start_height = self.client.find_success(is_revocation).await.ok()??.height;
+        // That search returns the oldest match in its window of blocks.
+        let mut blocks = pin!(self.client.stream_block_range(start_height..failure_height.next()));
+        let mut newest = None;
+        while let Some(finalized) = blocks.next().await {
+            let height = finalized.block.get_header().height;
+            for executed in finalized.block.get_transactions() {
+                if is_revocation(&executed.transaction)
+                    && let Ok(effect) = executed.outcome.clone()
+                {
+                    let digest = executed.transaction.compute_digest();
+                    newest = Some((digest, FinalTransaction { height, effect }));
+                }
+            }
+        }
+        newest
+    }
+
     async fn submit_owner_key(
         &self,
         new_owner: &dyn Ed25519Signer,
@@ -186,7 +240,10 @@ impl Trader {
             let digest = transaction.compute_digest();
             *self.expected_credentials.lock() = None;
             match self.client.resolve_transaction(transaction.clone(), *from_height).await {
-                Ok(success) if self.is_last_command(transaction).await => {
+                Ok(success)
+                    if has_key_lifetime(transaction, &operation)
+                        && self.is_last_command(transaction).await =>
+                {
                     if awaits_matchers {
                         self.client.wait_for_settlement_height(success.height).await?;
                     }

@@ -305,6 +305,27 @@ async fn lock_that_is_repeated_with_a_later_deadline_raises_it_and_locks_once() 
 }
 
 #[tokio::test]
+async fn repeated_key_addition_executes_again_only_for_another_lifetime() {
+    let cluster = MockCluster::start().await;
+    let trader = create_trader(&cluster, cluster.connect().await);
+    let public_key =
+        cluster.read(|state| state.chain.genesis.create_owner(AccountId(2))).get_public_key();
+    let now = bexley_client::get_wall_time();
+    let create_operation = |lifetime_s: u64| {
+        let expires_at = now.add_us(lifetime_s * bexley_types::SECOND_US);
+        OwnerOperation::AddTradingKey(TradingKey::new(public_key, Some(expires_at)))
+    };
+    for (lifetime_s, execution_count) in [(86_430, 1), (3_600, 2), (172_800, 2)] {
+        let expected_nonce = get_next_nonce(&cluster) + execution_count;
+        cluster.set_fault(VALIDATORS, Fault::InventsRefusal);
+        trader.execute_operation(create_operation(86_400)).await.unwrap_err();
+        cluster.set_fault(VALIDATORS, Fault::None);
+        trader.execute_operation(create_operation(lifetime_s)).await.unwrap();
+        assert_eq!(get_next_nonce(&cluster), expected_nonce, "lifetime_s {lifetime_s}");
+    }
+}
+
+#[tokio::test]
 async fn repeated_operation_restores_its_overwritten_state() {
     use OwnerOperation::{AddTradingKey, RevokeTradingKey, SetLockDeadline};
     let cluster = MockCluster::start().await;

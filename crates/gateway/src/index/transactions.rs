@@ -32,14 +32,22 @@ pub struct TransactionRecord {
     pub(super) funds: FundsEntries,
     intent_digest: Option<Digest>,
     lock_digest: Option<Digest>,
+    /// Absent for the blocks that 0.3.0 indexed. A miss moves no funds, so it causes no backfill.
+    key_digest: Option<Digest>,
     issuer_digest: Option<Digest>,
 }
 
 impl TransactionRecord {
     fn iter_digests(&self) -> impl Iterator<Item = Digest> {
-        [Some(self.digest), self.intent_digest, self.lock_digest, self.issuer_digest]
-            .into_iter()
-            .flatten()
+        [
+            Some(self.digest),
+            self.intent_digest,
+            self.lock_digest,
+            self.key_digest,
+            self.issuer_digest,
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 
@@ -56,6 +64,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 funds: FundsEntries::new(executed, timestamp),
                 intent_digest: executed.transaction.compute_intent_digest(),
                 lock_digest: executed.transaction.compute_lock_digest(),
+                key_digest: executed.transaction.compute_key_digest(),
                 issuer_digest: executed.transaction.compute_issuer_digest(),
             }
         })
