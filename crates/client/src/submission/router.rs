@@ -6,7 +6,7 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use bexley_types::{
-    AccountId, Epoch,
+    AccountId, Action, Epoch,
     client_protocol::{Query, Response},
     compute_fault_limit,
 };
@@ -27,6 +27,9 @@ use crate::{
 /// account may itself be what slows its link.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(32);
+/// An attempt of a scheduled cancel gets this fraction of the time until its trigger.
+const ATTEMPTS_PER_TRIGGER: u32 = 4;
+const MIN_SCHEDULE_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct Route {
     link_index: Option<usize>,
@@ -192,6 +195,25 @@ impl<'a> Router<'a> {
         }
     }
 
+    /// A renewal must fail over before the previous schedule fires. A timeout suspends a link for
+    /// every account, so a relayed request cannot shorten it.
+    fn compute_attempt_timeout(&self, pending: &PendingRequest) -> Duration {
+        let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
+        let trigger_at = pending.request.request.actions.iter().find_map(|action| match action {
+            Action::ScheduleCancelAll { trigger_at } if pending.source_id.is_none() => *trigger_at,
+            _ => None,
+        });
+        trigger_at.map_or(timeout, |trigger_at| {
+            let remaining_us = trigger_at.get_us_since(self.directory.log_clock.get_time());
+            let initial_timeout = Duration::from_micros(remaining_us) / ATTEMPTS_PER_TRIGGER;
+            compute_backoff(
+                initial_timeout.max(MIN_SCHEDULE_TIMEOUT),
+                pending.unanswered_count,
+                timeout,
+            )
+        })
+    }
+
     fn send_attempts(
         &mut self,
         first_index: usize,
@@ -201,7 +223,7 @@ impl<'a> Router<'a> {
         now: Instant,
     ) {
         let mut missing_count = pending.count_missing_attempts(self.thresholds);
-        let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
+        let timeout = self.compute_attempt_timeout(pending);
         let link_count = self.links.len();
         for link_index in (first_index..).take(link_count).map(|i| i % link_count) {
             let link = &mut self.links[link_index];

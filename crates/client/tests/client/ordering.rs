@@ -367,3 +367,15 @@ async fn busy_account_leaves_a_slow_matcher_in_order() {
     }
     check_execution_order(&cluster);
 }
+
+#[tokio::test]
+async fn scheduled_cancel_fails_over_without_the_attempt_timeout() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_with(create_long_timeout_options()).await;
+    cluster.set_fault([0], Fault::IgnoresCalls);
+    let mut signed = create_request(0, 0);
+    let trigger_at = Some(get_wall_time().add_us(2 * SECOND_US));
+    signed.request.actions = vec![Action::ScheduleCancelAll { trigger_at }];
+    limit_time(client.submit_request(signed)).await.unwrap();
+    assert!(!check_execution_order(&cluster).contains(&0));
+}
