@@ -299,6 +299,7 @@ def test_rules_version_1_needs_min_rules_version(tmp_path):
         operation = bexley.TradingKey(SigningKey.generate().public_key)
         with pytest.raises(GatewayError, match="min_rules_version=1"):
             cluster.create_trader(0).execute_operation(operation)
+        cluster.create_trader(0).submit_action(bexley.CancelAll())
         client = Client(cluster.gateway_url, cluster.genesis, min_rules_version=1)
         key = SigningKey.generate()
         issuer_key = SigningKey.read_file(cluster.directory / "keys" / "issuer.key")
