@@ -178,6 +178,26 @@ def test_order_stream_failure_refreshes_the_generation(gateway, client, trader, 
     assert error.client_order_ids == [9]
 
 
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_status_read_does_not_hide_a_discarded_schedule(gateway, client, trader, is_renewed):
+    schedule = bexley.ScheduleCancelAll(bexley.UnixTime.now() + bexley.DAY_US)
+    trader.submit_action(schedule)
+
+    def answer_request(body):
+        signed = decode_borsh(bexley.actions.SignedRequest, bytes.fromhex(body["borsh"]))
+        return ACK if signed.request.book_generation == 1 else create_error("outcome_unknown")
+
+    gateway.status, gateway.routes["/requests"] = {"book_generation": 1}, answer_request
+    Trader(client, 1, KEY).submit_action(PLACE)
+    trader.submit_action(bexley.CancelAll())
+    if is_renewed:
+        trader.submit_action(schedule)
+    else:
+        with pytest.raises(RequestOutcomeUnknownError):
+            trader.submit_action(PLACE)
+    trader.submit_action(PLACE)
+
+
 def test_order_stream_ends_on_a_stale_gateway(gateway, second_gateway, genesis, monkeypatch):
     client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
     trader = Trader(client, 0, KEY)

@@ -29,6 +29,7 @@ from .genesis import GenesisHeader
 from .order_stream import OrderStream
 from .receipts import FillId
 from .resent_orders import ResentOrders
+from .schedules import CancelSchedules
 from .signing import SigningDomain, SigningKey
 from .stream import RETRY_INTERVAL_S, TEMPORARY_ERROR_CODES, Subscription
 from .times import LedgerTime, UnixTime
@@ -101,6 +102,7 @@ class Client:
         self._acked_expiries: dict[int, dict[int, int]] = {}
         self._unresolved_requests = UnresolvedRequests()
         self._resent_orders = ResentOrders()
+        self._schedules = CancelSchedules()
         # By account and public key, each trader's `sign_actions`.
         self.request_signers: dict[tuple[int, bytes], Callable[[list[Action]], SignedRequest]] = {}
         self.chain_id = self._verifier.chain_id
@@ -124,6 +126,12 @@ class Client:
         """Returns the generation to sign for. It is read again after a request has failed."""
         self._refresh_if_due()
         return self._book_generation
+
+    def select_book_generation(self, account: int, actions: Sequence[Action]) -> int:
+        """Like `get_book_generation`, but no order passes a forced closure that has discarded the
+        account's scheduled cancel, until one of the account's requests has failed."""
+        generation, log_time = self.get_book_generation(), self.get_log_time()
+        return self._schedules.select_generation(account, actions, generation, log_time)
 
     def get_log_time(self) -> UnixTime:
         """Returns the time from which to compute an expiry: the local one, unless the order log
@@ -314,6 +322,7 @@ class Client:
                 # Both a gateway with a stale order log and a forced closure cause this code.
                 if error.code == "outcome_unknown":
                     is_temporary = self.get_book_generation() <= request.book_generation
+                    self._schedules.record_failure(request, self._book_generation)
                 retry_at = self._clock.get_log_time() + round(error.retry_after_s * 1e6)
                 if retry_at > request.expires_at or not is_temporary:
                     if failure is error:
@@ -469,6 +478,7 @@ class Client:
         """Returns the exception for the caller. A refusal describes only one attempt."""
         if error.code in _REFRESH_ERROR_CODES:
             self._is_refresh_due = True
+            self._schedules.record_failure(request, self._book_generation)
         if error.code in _AMBIGUOUS_ERROR_CODES:
             self._unresolved_requests.add_request(request)
         if request in self._unresolved_requests:

@@ -77,7 +77,7 @@ class Trader:
     def sign_actions(self, actions: list[Action]) -> SignedRequest:
         """Signs 1 to 256 actions, with a random `request_id` and an expiry in 10 s."""
         request = Request(
-            book_generation=self._client.get_book_generation(),
+            book_generation=self._client.select_book_generation(self.account, actions),
             account=self.account,
             public_key=self._key.public_key,
             request_id=secrets.randbits(64),
