@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, hash_map::Entry},
+    hash::Hash,
     sync::Arc,
 };
 
@@ -21,19 +22,24 @@ const MIN_SHARE_COST: usize = 16;
 /// one key never takes another's share, and orders never take the share of cancels.
 type ShareKey = (AccountId, Ed25519PublicKey, bool);
 
-#[derive(Clone, Default)]
-pub struct AccountShares(Arc<Mutex<PendingCosts>>);
+#[derive(Clone)]
+pub struct AccountShares<K = ShareKey>(Arc<Mutex<PendingCosts<K>>>);
 
-#[derive(Default)]
-struct PendingCosts {
+impl<K> Default for AccountShares<K> {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(PendingCosts { total: 0, by_key: HashMap::new() })))
+    }
+}
+
+struct PendingCosts<K> {
     total: usize,
-    by_key: HashMap<ShareKey, usize>,
+    by_key: HashMap<K, usize>,
 }
 
 /// Counts against its account's share until it is dropped.
-pub struct SharePermit {
-    shares: AccountShares,
-    key: ShareKey,
+pub struct SharePermit<K: Copy + Eq + Hash = ShareKey> {
+    shares: AccountShares<K>,
+    key: K,
     cost: usize,
 }
 
@@ -45,8 +51,10 @@ impl AccountShares {
             request.estimate_refusal_cost(),
         )
     }
+}
 
-    fn acquire_cost(&self, key: ShareKey, cost: usize) -> Option<SharePermit> {
+impl<K: Copy + Eq + Hash> AccountShares<K> {
+    pub fn acquire_cost(&self, key: K, cost: usize) -> Option<SharePermit<K>> {
         let mut pending = self.0.lock();
         let share = MIN_SHARE_COST.max(2 * TOTAL_COST.saturating_sub(pending.total));
         let held_cost = pending.by_key.entry(key).or_default();
@@ -59,7 +67,7 @@ impl AccountShares {
     }
 }
 
-impl Drop for SharePermit {
+impl<K: Copy + Eq + Hash> Drop for SharePermit<K> {
     fn drop(&mut self) {
         let mut pending = self.shares.0.lock();
         pending.total -= self.cost;

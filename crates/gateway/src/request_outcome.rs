@@ -16,7 +16,7 @@ use bexley_types::{
 use futures_util::{FutureExt, future::BoxFuture};
 use tokio::time::{sleep, timeout};
 
-use crate::{Backend, state::CATCH_UP_TIMEOUT};
+use crate::{Backend, limits::RelayPermit, state::CATCH_UP_TIMEOUT};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(256);
@@ -110,11 +110,14 @@ pub fn relay_request(
     backend: &dyn Backend,
     signed: SignedRequest,
     source_id: u64,
+    permit: RelayPermit,
 ) -> BoxFuture<'_, ApiResult<RequestAck>> {
     let request = signed.request.clone();
     let outcome = backend.submit_request(signed, source_id);
     let resolve_outcome = async move {
-        match outcome.await {
+        let outcome = outcome.await;
+        permit.release_share();
+        match outcome {
             Ok(ack) => Ok(ack.into()),
             // No copy of these bytes can execute.
             Err(

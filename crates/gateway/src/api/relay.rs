@@ -1,5 +1,7 @@
 //! Relays signed requests to the matchers.
 
+use std::sync::Arc;
+
 use axum::{Extension, Json, extract::State};
 use bexley_api::{ApiError, ApiResult, RequestAck};
 use bexley_types::{SignedRequest, decode_value};
@@ -9,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::{JsonResult, guard::LimitRefusal};
 use crate::{
+    listener::ClientConnection,
     request_outcome::{create_source_id, relay_request, resolve_failure},
     state::SharedState,
 };
@@ -36,16 +39,20 @@ impl SignedBytes {
 )]
 pub async fn submit_request(
     State(state): State<SharedState>,
+    Extension(client): Extension<Arc<ClientConnection>>,
     refusal: Option<Extension<LimitRefusal>>,
     Json(body): Json<SignedBytes>,
 ) -> JsonResult<RequestAck> {
     let (backend, signed) = (&*state.backend, body.decode_value::<SignedRequest>()?);
-    let admission = match refusal {
-        Some(Extension(LimitRefusal(error))) => Err(error),
-        None => backend.wait_for_connection().await.map_err(ApiError::from),
+    let admission = async {
+        if let Some(Extension(LimitRefusal(error))) = refusal {
+            return Err(error);
+        }
+        backend.wait_for_connection().await?;
+        client.limits.acquire_relay_permit(backend, &signed.request).await
     };
-    match admission {
-        Ok(()) => relay_request(backend, signed, create_source_id()).await.map(Json),
+    match admission.await {
+        Ok(permit) => relay_request(backend, signed, create_source_id(), permit).await.map(Json),
         Err(error) => resolve_failure(backend, signed.request, error).await.map(Json),
     }
 }

@@ -33,8 +33,12 @@ impl<'a> Submissions<'a> {
             Ok(signed) => signed,
             Err(error) => return Some(encode_answer(id, Err(error))),
         };
+        let admission = match admission {
+            Ok(()) => self.limits.acquire_relay_permit(self.backend, &signed.request).await,
+            Err(error) => Err(error),
+        };
         let outcome = match admission {
-            Ok(()) => relay_request(self.backend, signed, self.source_id),
+            Ok(permit) => relay_request(self.backend, signed, self.source_id, permit),
             Err(error) => resolve_failure(self.backend, signed.request, error).boxed(),
         };
         self.answers.push(outcome.map(move |result| encode_answer(id, result)).boxed());

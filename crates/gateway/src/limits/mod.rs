@@ -2,14 +2,20 @@
 
 mod bytes;
 mod rate;
+mod unlisted_keys;
 
 use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc};
 
 use bexley_api::{ApiError, ApiResult, ErrorCode};
+use bexley_types::Request;
 pub use bytes::{ByteReservation, MAX_UNCOUNTED_BYTES};
 use parking_lot::Mutex;
 pub use rate::RateLimit;
 use tokio::{runtime::Handle, sync::Semaphore};
+pub use unlisted_keys::RelayPermit;
+use unlisted_keys::UnlistedKeyLimit;
+
+use crate::Backend;
 
 /// An address may run one read at a time for each this much of `max_weight_per_second`.
 const WEIGHT_PER_CONCURRENT_READ: u32 = 125;
@@ -20,6 +26,7 @@ const MIN_LOOKUP_WEIGHT_PER_SECOND: NonZeroU32 = NonZeroU32::new(10_000).unwrap(
 
 /// The limits of one IPv4 address or IPv6 /64.
 pub struct AddressLimits {
+    address: IpAddr,
     pub reads: RateLimit,
     /// Apart from `reads`, so that no read causes the refusal of an order.
     pub submissions: RateLimit,
@@ -36,6 +43,7 @@ struct SharedLimits {
     read_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
     read_runtime: Handle,
+    unlisted_keys: UnlistedKeyLimit,
 }
 
 pub struct Limits {
@@ -50,6 +58,7 @@ impl Limits {
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             byte_permits: Arc::new(Semaphore::new(bytes::MAX_TOTAL_BYTES)),
             read_runtime,
+            unlisted_keys: UnlistedKeyLimit::default(),
         });
         Self { addresses: Mutex::default(), max_weight_per_second, shared }
     }
@@ -58,6 +67,7 @@ impl Limits {
         let max_weight = self.max_weight_per_second;
         let read_count = max_weight.get().div_ceil(WEIGHT_PER_CONCURRENT_READ);
         let create_limits = || AddressLimits {
+            address: source,
             reads: RateLimit::new(max_weight),
             submissions: RateLimit::new(max_weight),
             pings: RateLimit::new(max_weight),
@@ -95,6 +105,14 @@ impl AddressLimits {
             read.await
         });
         task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+    }
+
+    pub async fn acquire_relay_permit(
+        &self,
+        backend: &dyn Backend,
+        request: &Request,
+    ) -> ApiResult<RelayPermit> {
+        self.shared.unlisted_keys.acquire_permit(backend, self.address, request).await
     }
 
     /// A refused request needs a lookup for its answer, so a flood is delayed instead of refused.

@@ -35,6 +35,8 @@ pub struct ClusterState {
     pub remote_execution_height: Option<BlockHeight>,
     /// If set, the matchers execute no relayed request.
     pub submit_error: Option<SubmitError>,
+    /// If set, it counts the relayed requests of unknown accounts, which get no answer.
+    pub unanswered_count: Option<usize>,
     /// While it is false, the follower answers reads of the order log with `Syncing`.
     pub is_log_readable: bool,
     /// Executed by the matchers. The follower executes its block once the test takes it from here.
@@ -66,6 +68,7 @@ impl MockCluster {
             is_ready: true,
             remote_execution_height: None,
             submit_error: None,
+            unanswered_count: None,
             is_log_readable: true,
             delayed_request: None,
             clock_read_count: 0,
@@ -283,6 +286,12 @@ impl Backend for MockCluster {
     ) -> BoxFuture<'_, Result<RequestAck, ClientError>> {
         if let Some(error) = self.lock().submit_error.clone() {
             return ready(Err(error.into())).boxed();
+        }
+        let selector = bexley_types::client_protocol::AccountSelector::Id(request.request.account);
+        let is_unknown = self.lock().chain.ledger.get_account_view(selector).is_none();
+        if is_unknown && let Some(count) = &mut self.lock().unanswered_count {
+            *count += 1;
+            return std::future::pending().boxed();
         }
         let result = self.lock().execute_request(request);
         ready(result.map_err(|error| SubmitError::Rejected(error).into())).boxed()

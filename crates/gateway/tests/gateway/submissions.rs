@@ -32,6 +32,25 @@ fn pipelined_requests_execute_in_order_and_each_gets_its_ack() {
 }
 
 #[test]
+fn unlisted_keys_of_an_address_have_one_share_and_do_not_block_an_owner() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().unanswered_count = Some(0);
+    let mut socket = gateway.try_connect().unwrap();
+    let actions = vec![Action::CancelAll { market: None }; MAX_ACTIONS_PER_REQUEST];
+    let mut signed = gateway.cluster.lock().create_request(SELLER, actions.clone());
+    for id in 1_000..1_300 {
+        signed.request.account = AccountId(id);
+        let borsh = hex::encode(encode_value(&signed));
+        socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+    }
+    socket.send_message(&create_submission(&gateway, 0, actions));
+    let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 0);
+    assert_eq!(answer.unwrap()["type"], "ack");
+    let expected_count = 5_462_usize.div_ceil(signed.request.estimate_refusal_cost());
+    assert_eq!(gateway.cluster.lock().unanswered_count, Some(expected_count));
+}
+
+#[test]
 fn the_largest_request_fits_and_a_bad_one_gets_an_error_with_its_id() {
     let gateway = TestGateway::start();
     let mut socket = gateway.try_connect().unwrap();

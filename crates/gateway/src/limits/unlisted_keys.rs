@@ -1,0 +1,112 @@
+//! Bounds the unanswered requests of the keys that the follower's ledger does not list.
+//!
+//! Anyone can generate keys, and each has its own share of the matchers' connections. So all keys of
+//! an address also count against one share, and only a listed key may exceed that.
+
+use std::{collections::HashSet, net::IpAddr, time::Duration};
+
+use bexley_api::{ApiError, ApiResult, ErrorCode};
+use bexley_client::get_wall_time;
+use bexley_types::{
+    AccountId, Ed25519PublicKey, Request,
+    client_protocol::{AccountSelector, CallError, Query, Response},
+};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Backend,
+    account_shares::{AccountShares, SharePermit},
+};
+
+/// Bounds the time for which a revoked key still counts as listed.
+const CACHE_LIFETIME: Duration = Duration::from_secs(10);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request is still relayed after its connection closes. Each matcher delays a refusal by up to 1 s.
+const ABANDONED_PERMIT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// An address, and whether the request only cancels.
+type AddressKey = (IpAddr, bool);
+type ListedKeys = HashSet<(AccountId, Ed25519PublicKey)>;
+
+#[derive(Default)]
+pub struct UnlistedKeyLimit {
+    shares: AccountShares<AddressKey>,
+    /// The cache's creation time, and its keys.
+    listed_keys: Mutex<Option<(Instant, ListedKeys)>>,
+}
+
+/// If it is dropped without `release_share`, it counts for another `ABANDONED_PERMIT_LIFETIME`.
+pub struct RelayPermit(Option<SharePermit<AddressKey>>);
+
+impl UnlistedKeyLimit {
+    /// Queries the follower only if the share of `address` is full.
+    pub async fn acquire_permit(
+        &self,
+        backend: &dyn Backend,
+        address: IpAddr,
+        request: &Request,
+    ) -> ApiResult<RelayPermit> {
+        let key = (request.account, request.public_key);
+        if self.access_cache(|keys| keys.contains(&key)) {
+            return Ok(RelayPermit(None));
+        }
+        let cost = request.estimate_refusal_cost();
+        let permit = self.shares.acquire_cost((address, request.is_cancel_only()), cost);
+        if permit.is_none() {
+            if !may_be_listed(backend, request).await {
+                let message = "the gateway's ledger does not list public_key for the account, \
+                    and this address has too many unanswered requests";
+                return Err(ApiError::new(ErrorCode::RateLimited, message));
+            }
+            self.access_cache(|keys| keys.insert(key));
+        }
+        Ok(RelayPermit(permit))
+    }
+
+    fn access_cache(&self, access: impl FnOnce(&mut ListedKeys) -> bool) -> bool {
+        let mut cache = self.listed_keys.lock();
+        cache.take_if(|(created_at, _)| created_at.elapsed() > CACHE_LIFETIME);
+        access(&mut cache.get_or_insert_with(|| (Instant::now(), ListedKeys::new())).1)
+    }
+}
+
+/// A follower that is syncing or blocked cannot tell, and must not stop the relay.
+async fn may_be_listed(backend: &dyn Backend, request: &Request) -> bool {
+    let selector = AccountSelector::Id(request.account);
+    let query = Query::GetAccount { selector, min_height: Default::default() };
+    match timeout(LOOKUP_TIMEOUT, backend.query(query)).await {
+        Ok(Response::Account { account: Some(view), .. }) => {
+            view.owner_key == request.public_key
+                || view.trading_keys.iter().any(|key| {
+                    key.public_key == request.public_key
+                        && key.expires_at.is_none_or(|time| time >= get_wall_time())
+                })
+        }
+        Ok(Response::Error(CallError::Syncing)) | Err(_) => true,
+        Ok(_) => false,
+    }
+}
+
+impl RelayPermit {
+    /// Call it once the request has an outcome.
+    pub fn release_share(mut self) {
+        self.0.take();
+    }
+}
+
+impl Drop for RelayPermit {
+    fn drop(&mut self) {
+        if let Some(permit) = self.0.take()
+            && let Ok(runtime) = Handle::try_current()
+        {
+            runtime.spawn(async move {
+                sleep(ABANDONED_PERMIT_LIFETIME).await;
+                drop(permit);
+            });
+        }
+    }
+}
