@@ -249,7 +249,6 @@ def test_start_waits_for_a_syncing_gateway(cluster, adapter):
         assert adapter.exchange.create_order(adapter.symbol, "limit", "buy", 1, 10)["id"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only validators serve settlement blocks")
 def test_gateway_reaches_the_matchers_ledger_without_validators(cluster):
     def has_reached_matchers():
         status = cluster.client.get_status()

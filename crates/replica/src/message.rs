@@ -40,7 +40,9 @@ impl PeerMessage {
     pub fn is_request_frame(frame: &[u8]) -> bool {
         matches!(
             frame,
-            [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13 | 15 | 17 | 19, ..] | [4, 2 | 7, ..] | [5 | 7, ..]
+            [0 | 1, 1 | 3 | 5 | 7 | 9 | 11 | 13 | 15 | 17 | 19 | 21, ..]
+                | [4, 2 | 7, ..]
+                | [5 | 7, ..]
         )
     }
 }
@@ -126,6 +128,12 @@ pub enum ChainMessage<P> {
         epoch: Epoch,
         nonce: Digest,
         view: View,
+    },
+    /// The response to the sender's next `GetHistory`, `GetChunks` or `GetAncestors` ends with the
+    /// item that takes it past `limit_bytes`. It is a message of its own, so that a peer that does
+    /// not know it still answers the request.
+    LimitResponse {
+        limit_bytes: u32,
     },
 }
 

@@ -23,7 +23,8 @@ pub struct PeerLimits {
     /// Inbound only. On overflow the source address with the most handshakes loses its oldest.
     pub max_handshake_count: usize,
     pub handshake_timeout: Duration,
-    /// The time in which a peer must complete a frame that it has started.
+    /// The time in which a peer must complete a frame that it has started. A registered peer renews
+    /// it with every 128 KiB, so that a large block passes a slow link.
     pub frame_timeout: Duration,
     /// A link fails once the remote host has acknowledged nothing for this long.
     pub silence_timeout: Duration,

@@ -65,6 +65,8 @@ pub(super) struct Link {
     pub phase_start: Instant,
     pub last_frame_time: Instant,
     pub partial_frame_start: Option<Instant>,
+    /// The ciphertext since `partial_frame_start`.
+    pub partial_frame_bytes: usize,
     pub is_read_queued: bool,
     pub is_write_blocked: bool,
     /// Epoll has reported a hangup or an error, so a short read is not the last one.
@@ -91,6 +93,7 @@ impl Link {
             phase_start: now,
             last_frame_time: now,
             partial_frame_start: None,
+            partial_frame_bytes: 0,
             is_read_queued: false,
             is_write_blocked: false,
             has_hangup: false,

@@ -22,6 +22,8 @@ pub(super) const READ_BUFFER_BYTES: usize = 128 << 10;
 const WRITE_CHUNK_BYTES: usize = 128 << 10;
 /// A read's fixed cost, as the number of bytes that take as long to decrypt and copy.
 const READ_OVERHEAD_BYTES: usize = 4 << 10;
+/// See `PeerLimits::frame_timeout`.
+const FRAME_RENEWAL_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 enum ReadClass {
@@ -150,20 +152,23 @@ impl PeerTransport {
         mut ciphertext: &[u8],
         now: Instant,
     ) -> Result<bool, NetworkError> {
-        let limit_bytes = match self.get_read_class(&self.links[&link_id]) {
-            ReadClass::Registered => self.limits.max_frame_bytes,
-            ReadClass::Unregistered => self.limits.max_unregistered_frame_bytes,
+        let (limit_bytes, renewal_bytes) = match self.get_read_class(&self.links[&link_id]) {
+            ReadClass::Registered => (self.limits.max_frame_bytes, FRAME_RENEWAL_BYTES),
+            ReadClass::Unregistered => (self.limits.max_unregistered_frame_bytes, usize::MAX),
             ReadClass::Handshake => return Ok(self.links[&link_id].session.is_closed_by_remote()),
         };
         let link = self.links.get_mut(&link_id).expect("the link is open");
         let sender = link.peer_key.expect("the link is past its handshake");
+        link.partial_frame_bytes += ciphertext.len();
         while let Some(frame) = link.session.decrypt_frame(&mut ciphertext, limit_bytes)? {
             (link.last_frame_time, link.partial_frame_start) = (now, None);
             self.statistics.received_bytes += (PREFIX_BYTES + frame.len()) as u64;
             self.events.push(PeerEvent::FrameReceived { sender, frame });
         }
-        if link.session.get_decoder().has_partial_frame() {
-            link.partial_frame_start.get_or_insert(now);
+        if link.session.get_decoder().has_partial_frame()
+            && (link.partial_frame_start.is_none() || link.partial_frame_bytes >= renewal_bytes)
+        {
+            (link.partial_frame_start, link.partial_frame_bytes) = (Some(now), 0);
         }
         Ok(link.session.is_closed_by_remote())
     }

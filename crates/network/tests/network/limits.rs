@@ -49,6 +49,24 @@ fn closes_the_link_of_a_slow_sender() {
 }
 
 #[test]
+fn a_registered_peers_frame_may_outlast_the_timeout_while_it_advances() {
+    let limits =
+        PeerLimits { frame_timeout: Duration::from_secs(4), ..create_limits_without_timeouts() };
+    let (mut dialer, mut listener) = (TestPeer::new(1), TestPeer::with_limits(2, limits));
+    let address = start_proxy(listener.get_address(), |offset, byte| {
+        if offset % (64 << 10) == 0 {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Some(byte)
+    });
+    listener.add_peer(&dialer, false);
+    dialer.transport.add_peer(listener.key, address, false);
+    dialer.send_frame(&listener, create_frame(4 << 20));
+    poll_until([&mut dialer, &mut listener], |[_, it]| it.has_failure() || !it.frames.is_empty());
+    assert_eq!(listener.frames.len(), 1);
+}
+
+#[test]
 fn counts_partial_frames_against_the_buffer_budget() {
     let limits =
         PeerLimits { max_unregistered_buffer_bytes: 10_000, ..create_limits_without_timeouts() };

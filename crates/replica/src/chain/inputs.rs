@@ -172,14 +172,17 @@ impl<A: Application> Chain<A> {
         self.history.poll_repair(context, &self.state, application);
         self.synchronizer.poll_continuation(context, &self.state);
         self.backlog.begin_fetch_round();
+        let is_in_bulk_transfer = self.synchronizer.is_in_bulk_transfer(context.now, &self.state);
         if !self.commit_next_block(context, application) {
             self.poll_proposals(context, application);
-            self.backlog.send_due_fetches(context, &self.state, application, &self.voter);
+            if !is_in_bulk_transfer {
+                self.backlog.send_due_fetches(context, &self.state, application, &self.voter);
+            }
             self.synchronizer.poll_catch_up(context, &self.state, self.backlog.get_final_height());
         } else if !self.is_executor_full() {
             context.schedule_poll(context.now);
         }
-        if self.voter.get_committee().is_none() {
+        if self.voter.get_committee().is_none() && !is_in_bulk_transfer {
             self.synchronizer.poll_subscription(context, &self.state);
         }
         self.checkpoints.poll::<A>(context);

@@ -18,6 +18,7 @@ mod pacer;
 mod proposer;
 mod replay;
 mod request_tracker;
+mod response_limit;
 mod server;
 mod state;
 mod sync;
@@ -141,6 +142,7 @@ impl<A: Application> Chain<A> {
                 lifecycle: Lifecycle::CatchingUp,
                 sync_peers: Vec::new(),
                 successors: Vec::new(),
+                fallback_peers: Vec::new(),
                 listed_archives: Vec::new(),
             },
         };
@@ -317,6 +319,11 @@ impl<A: Application> Chain<A> {
 
     pub fn set_successors(&mut self, node_keys: Vec<NodeKey>) {
         self.state.successors = node_keys;
+    }
+
+    /// See `ChainState::fallback_peers`.
+    pub fn set_fallback_peers(&mut self, node_keys: Vec<NodeKey>) {
+        self.state.fallback_peers = node_keys;
     }
 
     pub fn get_sync_peers(&self) -> &[NodeKey] {

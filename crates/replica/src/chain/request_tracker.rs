@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use bexley_types::{MonotonicTime, SECOND_US};
 
+use super::response_limit::ResponseLimit;
 use crate::context::Context;
 
 const MAX_EXPIRED_COUNT: usize = 16;
 const MAX_TIMEOUT_US: u64 = 8 * SECOND_US;
-/// The latency of a shorter response says nothing about the link's bandwidth.
-const MIN_MEASURED_BYTES: usize = 256 << 10;
+const MAX_BACKOFF_TIMEOUT_US: u64 = 32 * SECOND_US;
+/// The link may have changed since an older measurement.
+const MAX_MEASUREMENT_AGE_US: u64 = 60 * SECOND_US;
 
 pub(super) struct RequestTracker<R> {
     /// Each request has the time at which it was sent.
@@ -17,11 +19,19 @@ pub(super) struct RequestTracker<R> {
     expired: VecDeque<(R, MonotonicTime)>,
     /// Follows the last large response, so that requests do not queue up on a slow link.
     measured_timeout_us: u64,
+    measured_at: MonotonicTime,
+    limit: ResponseLimit,
 }
 
 impl<R> Default for RequestTracker<R> {
     fn default() -> Self {
-        Self { pending: None, expired: VecDeque::new(), measured_timeout_us: 0 }
+        Self {
+            pending: None,
+            expired: VecDeque::new(),
+            measured_timeout_us: 0,
+            measured_at: MonotonicTime(0),
+            limit: ResponseLimit::default(),
+        }
     }
 }
 
@@ -30,8 +40,14 @@ impl<R: Clone> RequestTracker<R> {
         self.pending.is_some()
     }
 
-    pub fn record_request(&mut self, now: MonotonicTime, request: R) {
+    /// Returns the limit for the response to `request`.
+    pub fn record_request(&mut self, now: MonotonicTime, request: R) -> &ResponseLimit {
+        if now.get_us_since(self.measured_at) > MAX_MEASUREMENT_AGE_US {
+            (self.measured_timeout_us, self.measured_at) = (0, now);
+            self.limit = ResponseLimit::default();
+        }
         self.pending = Some((request, now));
+        &self.limit
     }
 
     pub fn cancel_request(&mut self, is_cancelled: impl FnOnce(&R) -> bool) {
@@ -42,7 +58,11 @@ impl<R: Clone> RequestTracker<R> {
     pub fn expire_request(&mut self, context: &mut Context<'_>, min_timeout_us: u64) -> Option<R> {
         let timeout_us = self.measured_timeout_us.max(min_timeout_us);
         let expired = self.pending.take_if(|(_, at)| context.is_due(at.add_us(timeout_us)))?;
-        self.measured_timeout_us = 0;
+        // On a link that is not known to be slow, a silent peer is the likelier cause.
+        if self.measured_timeout_us > min_timeout_us {
+            self.measured_timeout_us = MAX_BACKOFF_TIMEOUT_US.min(2 * timeout_us);
+        }
+        self.limit.record_timeout();
         self.expired.drain(..self.expired.len().saturating_sub(MAX_EXPIRED_COUNT - 1));
         self.expired.push_back(expired.clone());
         Some(expired.0)
@@ -59,9 +79,12 @@ impl<R: Clone> RequestTracker<R> {
             .pending
             .take_if(|it| is_match(&it.0))
             .or_else(|| self.expired.remove(self.expired.iter().position(|it| is_match(&it.0))?))?;
-        if encoded_blocks.iter().map(Vec::len).sum::<usize>() >= MIN_MEASURED_BYTES {
-            self.measured_timeout_us = MAX_TIMEOUT_US.min(2 * now.get_us_since(sent_at));
+        let byte_count = encoded_blocks.iter().map(Vec::len).sum();
+        let latency_us = now.get_us_since(sent_at);
+        if let Some(expected_us) = self.limit.record_response(byte_count, latency_us) {
+            (self.measured_timeout_us, self.measured_at) = (2 * expected_us, now);
         }
+        self.measured_timeout_us = self.measured_timeout_us.min(MAX_TIMEOUT_US);
         Some(request)
     }
 }
@@ -71,10 +94,12 @@ mod tests {
     use super::*;
     use crate::tests::Fixture;
 
+    const RESPONSE_BYTES: usize = 256 << 10;
+
     #[test]
     fn accepts_a_late_response_once_and_then_waits_longer() {
         let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
-        let blocks = [vec![0; MIN_MEASURED_BYTES]];
+        let blocks = [vec![0; RESPONSE_BYTES]];
         tracker.record_request(fixture.now, 1);
         fixture.now = fixture.now.add_us(3 * SECOND_US);
         assert_eq!(tracker.expire_request(&mut fixture.create_context(), SECOND_US), Some(1));
@@ -88,14 +113,12 @@ mod tests {
         }
     }
 
-    /// A known issue: see `journal/state-sync-livelocks-on-busy-chain.md`.
     #[test]
-    #[should_panic(expected = "a request expires before the link can deliver its response")]
     fn a_slow_link_gets_no_more_requests_than_it_can_answer() {
         let (mut fixture, mut tracker) = (Fixture::new(), RequestTracker::default());
         tracker.record_request(fixture.now, 1);
         fixture.now = fixture.now.add_us(3 * SECOND_US);
-        tracker.take_request(fixture.now, &[vec![0; MIN_MEASURED_BYTES]], |_| true);
+        tracker.take_request(fixture.now, &[vec![0; RESPONSE_BYTES]], |_| true);
         let expired = [(2, 7), (3, 2)].map(|(request, duration_s)| {
             tracker.record_request(fixture.now, request);
             fixture.now = fixture.now.add_us(duration_s * SECOND_US);

@@ -1,7 +1,7 @@
 //! Answers peers' requests for blocks, payloads and snapshots, within a budget per requester.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     marker::PhantomData,
     mem::discriminant,
 };
@@ -12,8 +12,8 @@ use bexley_types::{
 };
 
 use super::{
-    Application, ChainCompletion, backlog::BlockPool, history::History, state::ChainState,
-    voter::Voter,
+    Application, ChainCompletion, backlog::BlockPool, history::History,
+    response_limit::MAX_LIMIT_BYTES, state::ChainState, voter::Voter,
 };
 use crate::{
     ChainMessage, JobPriority, ProvenBlock,
@@ -22,13 +22,12 @@ use crate::{
 };
 
 pub(super) const MAX_HISTORY_BLOCK_COUNT: usize = 256;
-/// A response ends with the item that takes it past this size.
-const RESPONSE_BYTE_TARGET: usize = 2 << 20;
-const _: () = assert!(RESPONSE_BYTE_TARGET <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
+const _: () = assert!(MAX_LIMIT_BYTES <= crate::list_limits::MAX_LEADING_PAYLOAD_BYTES);
 const RESPONSE_BYTES_PER_SECOND: u64 = 128 << 20;
 /// Each request also costs this much, which limits a peer to 2,048 requests per second.
 const REQUEST_COST_BYTES: usize = 64 << 10;
 const MAX_READ_JOB_COUNT: usize = 16;
+const MAX_PENDING_LIMIT_COUNT: usize = 256;
 const SUBSCRIPTION_LEASE_US: u64 = 3 * SECOND_US;
 /// Registered peers and others each have this many subscriptions, and half of the read jobs.
 const MAX_SUBSCRIBER_COUNT: usize = 32;
@@ -63,6 +62,8 @@ pub(super) struct Server<A> {
     response_bytes: Budget<Requester>,
     /// The peers with a read job in progress. The requester is charged even if the link closes.
     readers: BTreeMap<NodeKey, Requester>,
+    /// Each `LimitResponse` whose request has yet to arrive, oldest first.
+    pending_limits: VecDeque<(NodeKey, usize)>,
     subscribers: BTreeMap<NodeKey, Subscriber>,
     /// The nodes that get an announcement of each block that this node proposed.
     proposal_subscribers: Vec<NodeKey>,
@@ -74,6 +75,7 @@ impl<A: Application> Server<A> {
         Self {
             response_bytes: Budget::new(RESPONSE_BYTES_PER_SECOND),
             readers: BTreeMap::new(),
+            pending_limits: VecDeque::new(),
             subscribers: BTreeMap::new(),
             proposal_subscribers: Vec::new(),
             application: PhantomData,
@@ -127,6 +129,10 @@ impl<A: Application> Server<A> {
         peer: NodeKey,
         request: ChainMessage<A::Payload>,
     ) {
+        let limit_bytes = self.take_limit_bytes(&peer);
+        if let ChainMessage::LimitResponse { limit_bytes } = request {
+            return self.add_pending_limit(peer, limit_bytes as usize);
+        }
         if !self.admit_requests(context, &peer, 1) {
             return;
         }
@@ -136,7 +142,11 @@ impl<A: Application> Server<A> {
             }
             ChainMessage::GetPayloads { digests } => {
                 let digests = digests.into_iter().take(MAX_PAYLOADS_PER_BLOCK).collect();
-                let payloads = collect_response(data.find_payloads(digests), Payload::count_bytes);
+                let payloads = collect_response(
+                    data.find_payloads(digests),
+                    MAX_LIMIT_BYTES,
+                    Payload::count_bytes,
+                );
                 (!payloads.is_empty()).then_some(ChainMessage::Payloads(payloads))
             }
             ChainMessage::GetDurableHeights { heights } => data
@@ -157,11 +167,24 @@ impl<A: Application> Server<A> {
             ChainMessage::Subscribe { with_payloads } => {
                 return self.add_subscriber(context, peer, with_payloads);
             }
-            request => return self.start_read_job(context, data.state, peer, request),
+            request => return self.start_read_job(context, data.state, peer, request, limit_bytes),
         };
         if let Some(response) = response {
             self.send_response(context, peer, context.environment.get_requester(&peer), response);
         }
+    }
+
+    fn add_pending_limit(&mut self, peer: NodeKey, limit_bytes: usize) {
+        if self.pending_limits.len() == MAX_PENDING_LIMIT_COUNT {
+            self.pending_limits.pop_front();
+        }
+        self.pending_limits.push_back((peer, limit_bytes.min(MAX_LIMIT_BYTES)));
+    }
+
+    fn take_limit_bytes(&mut self, peer: &NodeKey) -> usize {
+        let index = self.pending_limits.iter().position(|(sender, _)| sender == peer);
+        let pending = index.and_then(|index| self.pending_limits.remove(index));
+        pending.map_or(MAX_LIMIT_BYTES, |(_, limit_bytes)| limit_bytes)
     }
 
     fn start_read_job(
@@ -170,6 +193,7 @@ impl<A: Application> Server<A> {
         state: &ChainState,
         peer: NodeKey,
         request: ChainMessage<A::Payload>,
+        limit_bytes: usize,
     ) {
         let job_limit = MAX_READ_JOB_COUNT >> u32::from(!context.environment.is_registered(&peer));
         if self.readers.len() >= job_limit || self.readers.contains_key(&peer) {
@@ -178,7 +202,7 @@ impl<A: Application> Server<A> {
         self.readers.insert(peer, context.environment.get_requester(&peer));
         let (tip, height) = (state.tip.clone(), state.get_height());
         context.run_job(JobPriority::Read, move |store| {
-            let response = Self::read_response(store, request, tip, height);
+            let response = Self::read_response(store, request, limit_bytes, tip, height);
             ChainCompletion::<A>::ResponseRead { peer, response }
         });
     }
@@ -186,6 +210,7 @@ impl<A: Application> Server<A> {
     fn read_response(
         store: &dyn Store,
         request: ChainMessage<A::Payload>,
+        limit_bytes: usize,
         tip: Option<ProvenBlock>,
         committed_height: BlockHeight,
     ) -> ChainMessage<A::Payload> {
@@ -195,14 +220,14 @@ impl<A: Application> Server<A> {
                 let heights = (from_height.0..=committed_height.0).take(MAX_HISTORY_BLOCK_COUNT);
                 let blocks =
                     heights.map_while(|height| store.read_block(tier, BlockHeight(height)));
-                let encoded_blocks = collect_response(blocks, Vec::len);
+                let encoded_blocks = collect_response(blocks, limit_bytes, Vec::len);
                 ChainMessage::History { from_height, encoded_blocks, tip }
             }
             ChainMessage::GetAncestors { heights } => {
                 let descending = (heights.start.0..heights.end.0).rev();
                 let blocks = (descending.take(MAX_HISTORY_BLOCK_COUNT))
                     .map_while(|height| store.read_block(tier, BlockHeight(height)));
-                let encoded_blocks = collect_response(blocks, Vec::len);
+                let encoded_blocks = collect_response(blocks, limit_bytes, Vec::len);
                 ChainMessage::Ancestors { end_height: heights.end, encoded_blocks }
             }
             ChainMessage::GetManifest { height } => {
@@ -217,7 +242,7 @@ impl<A: Application> Server<A> {
                 ChainMessage::Chunks {
                     height,
                     first_index,
-                    chunks: collect_response(chunks, Vec::len),
+                    chunks: collect_response(chunks, limit_bytes, Vec::len),
                 }
             }
             _ => unreachable!("handle_message and serve_request take every other message"),
@@ -294,13 +319,14 @@ impl<A: Application> Server<A> {
     }
 }
 
-/// Collects items until their sizes reach `RESPONSE_BYTE_TARGET`.
+/// Collects items until their sizes reach `limit_bytes`.
 fn collect_response<T>(
     mut items: impl Iterator<Item = T>,
+    limit_bytes: usize,
     count_bytes: impl Fn(&T) -> usize,
 ) -> Vec<T> {
     let (mut response, mut byte_count) = (Vec::new(), 0);
-    while byte_count < RESPONSE_BYTE_TARGET
+    while byte_count < limit_bytes
         && let Some(item) = items.next()
     {
         byte_count += count_bytes(&item);

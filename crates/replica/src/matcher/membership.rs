@@ -169,7 +169,7 @@ impl Membership {
     }
 
     pub fn register_peers(&mut self, context: &mut Context<'_>, chains: &mut Chains) {
-        let Chains { ledger, order_log, .. } = chains;
+        let Chains { settlement, ledger, order_log, .. } = chains;
         let last_set = &ledger.get_last_epoch().matcher_set;
         context.set_gauge("matcher_epoch", last_set.epoch.0);
         let current_sets = [Some(last_set), ledger.get_scheduled_set()];
@@ -204,6 +204,7 @@ impl Membership {
             context.register_peer(validator.node_key, &validator.peer_address, true);
         }
         self.last_set_keys = last_set.members.iter().map(|member| member.node_key).collect();
+        settlement.set_fallback_peers(self.last_set_keys.clone());
         let scheduled_members = current_sets[1].iter().flat_map(|set| &set.members);
         let new_members = scheduled_members.map(|member| member.node_key);
         let new_members = new_members.filter(|key| !self.last_set_keys.contains(key));

@@ -20,7 +20,7 @@ fn frame_tags_identify_exactly_the_requests() {
             continue;
         };
         let text = format!("{message:?}");
-        let is_request = ["Get", "Subscribe", "ValidatorEpoch"]
+        let is_request = ["Get", "LimitResponse", "Subscribe", "ValidatorEpoch"]
             .iter()
             .any(|name| text.starts_with(name) || text.contains(&format!("({name}")));
         assert_eq!(PeerMessage::is_request_frame(&bytes), is_request, "{text}");
@@ -58,6 +58,23 @@ fn create_store_with_snapshot() -> (TestChain, Arc<MemoryStore>) {
     store
         .write_snapshot(SnapshotId { tier: Tier::Settlement, height: BlockHeight(5) }, &mut chunks);
     (chain, store)
+}
+
+#[test]
+fn a_response_limit_applies_to_the_next_request() {
+    let (chain, store) = create_store_with_snapshot();
+    let mut node = TestNode::start(&chain, ReplicaConfig::new(Role::Validator), store);
+    let request = ChainMessage::GetHistory { from_height: BlockHeight(1) };
+    for message in [ChainMessage::LimitResponse { limit_bytes: 1 }, request.clone(), request] {
+        node.receive_message(UNREGISTERED_PEER, &PeerMessage::Settlement(message));
+    }
+    let block_counts = node.messages.iter().filter_map(|(_, message)| match message {
+        PeerMessage::Settlement(ChainMessage::History { encoded_blocks, .. }) => {
+            Some(encoded_blocks.len())
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(block_counts), [1, 5]);
 }
 
 /// Restarts an archive from a snapshot after five blocks, and asks it twice.

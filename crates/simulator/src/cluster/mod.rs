@@ -51,6 +51,7 @@ pub(crate) struct Node {
     pub partition_side: u8,
     /// On a slow link, a snapshot arrives one chunk at a time, each after this delay.
     pub chunk_delay_us: Option<u64>,
+    pub downlink: network::Downlink,
     links: Vec<Link>,
 }
 

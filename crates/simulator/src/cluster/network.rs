@@ -2,7 +2,7 @@
 //! known, and redialed if persistent. A link can stay open for a while after its path breaks.
 
 use bexley_replica::{ChainMessage, Input, PeerMessage, Role};
-use bexley_types::{MILLISECOND_US, NodeKey, decode_value, encode_value};
+use bexley_types::{MILLISECOND_US, NodeKey, SECOND_US, decode_value, encode_value};
 use bytes::Bytes;
 
 use super::{NodeId, ProcessEvent};
@@ -22,6 +22,26 @@ pub(super) struct Link {
     /// The time at which the last input from the peer arrives.
     last_arrival_us: u64,
     next_failure_report_us: u64,
+}
+
+/// The queue that all frames to one node share.
+#[derive(Default)]
+pub struct Downlink {
+    /// `None` is unlimited.
+    pub bytes_per_second: Option<u64>,
+    pub received_bytes: u64,
+    busy_until_us: u64,
+}
+
+impl Downlink {
+    /// Returns the time at which `frame` has passed the queue.
+    fn enqueue_frame(&mut self, now_us: u64, frame: &[u8]) -> u64 {
+        let byte_count = frame.len() as u64;
+        self.received_bytes += byte_count;
+        let duration_us = self.bytes_per_second.map_or(0, |rate| byte_count * SECOND_US / rate);
+        self.busy_until_us = self.busy_until_us.max(now_us) + duration_us;
+        self.busy_until_us
+    }
 }
 
 /// Returns `None` unless `frame` holds chunks of a settlement snapshot.
@@ -156,6 +176,9 @@ impl Simulation {
                     ProcessEvent::Input(input.into()),
                 );
             } else {
+                let dequeued_at_us = self.nodes[recipient].downlink.enqueue_frame(now_us, frame);
+                let link = self.get_link(recipient, sender);
+                link.last_arrival_us = link.last_arrival_us.max(dequeued_at_us);
                 self.deliver_in_order(recipient, sender, input);
             }
         }

@@ -75,6 +75,7 @@ impl Simulation {
             clock_step: (0, 0),
             partition_side: 0,
             chunk_delay_us: None,
+            downlink: Default::default(),
             links: Vec::new(),
         });
         let node = self.nodes.len() - 1;

@@ -73,6 +73,9 @@ fn an_order_log_archive_skips_a_book_start_that_no_peer_has() {
         simulation.close_active_epoch();
         let new_set = simulation.add_matchers();
         simulation.activate_members(&new_set);
+        // Under the first rules, only a receipt batch resumes the checkpoints.
+        simulation.restart_probe();
+        simulation.wait_until(|it| it.run_probe().is_none());
         (1..4).for_each(|node| simulation.wait_for_ledger_pruning(node));
         simulation.retire_node(0);
         simulation.deploy_node(ARCHIVE);
@@ -172,6 +175,37 @@ fn a_download_that_outlasts_its_timeouts_and_several_checkpoints_ends() {
         simulation.wait_for_new_block(6, TIER);
         assert_eq!(simulation.coverage.get_count("replica.state_sync"), download_count + 1);
     });
+}
+
+/// After `outage_us`, `node` has twice the bandwidth that it used before.
+fn check_catch_up_on_slow_link(node: NodeId, outage_us: u64) {
+    run_script(false, |simulation| {
+        simulation.store_every_snapshot();
+        simulation.archives.insert(TIER, vec![0, 1, 2]);
+        simulation.advance_time(10 * SECOND_US);
+        simulation.retire_node(node);
+        simulation.advance_time(outage_us);
+        let downlink = &mut simulation.nodes[node].downlink;
+        downlink.bytes_per_second = Some(2 * downlink.received_bytes / 10);
+        simulation.deploy_node(node);
+        simulation.advance_time(60 * SECOND_US);
+        simulation.wait_until(|it| {
+            let tip_time = it.checkers.chains.get_tip(TIER).timestamp;
+            let status = it.get_process(node).replica.get_status();
+            status.is_ready && tip_time.get_us_since(status.settlement.timestamp) < SECOND_US
+        });
+        simulation.nodes[node].downlink.bytes_per_second = None;
+    });
+}
+
+#[test]
+fn a_validator_replays_blocks_on_a_slow_link() {
+    check_catch_up_on_slow_link(3, 40 * SECOND_US);
+}
+
+#[test]
+fn a_matcher_replays_blocks_on_a_slow_link() {
+    check_catch_up_on_slow_link(ARCHIVE, 20 * SECOND_US);
 }
 
 #[test]

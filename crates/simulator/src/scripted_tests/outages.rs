@@ -35,3 +35,33 @@ fn matchers_that_restart_without_validators_answer_reads() {
         (0..4).for_each(|node| simulation.deploy_node(node));
     });
 }
+
+/// The follower misses the validators' last blocks, during an outage of `outage_us`.
+fn check_follower_reaches_the_matchers_ledger(outage_us: u64) {
+    run_script(false, |simulation| {
+        simulation.scenario.replica.settlement.snapshot_stride = 1;
+        simulation.advance_time(2 * SECOND_US);
+        simulation.retire_node(ARCHIVE);
+        simulation.advance_time(outage_us);
+        (0..4).for_each(|node| simulation.retire_node(node));
+        simulation.advance_time(10 * SECOND_US);
+        let position = simulation.get_process(FIRST_SET[0]).replica.get_status().log_position;
+        simulation.deploy_node(ARCHIVE);
+        simulation.advance_time(SECOND_US);
+        simulation.wait_until(|it| {
+            let status = it.get_process(ARCHIVE).replica.get_status();
+            status.is_ready && status.settlement.height >= position.unwrap().settlement_height
+        });
+        (0..4).for_each(|node| simulation.deploy_node(node));
+    });
+}
+
+#[test]
+fn a_follower_fetches_settlement_blocks_from_matchers_without_validators() {
+    check_follower_reaches_the_matchers_ledger(SECOND_US);
+}
+
+#[test]
+fn a_follower_fetches_a_ledger_snapshot_from_matchers_without_validators() {
+    check_follower_reaches_the_matchers_ledger(100 * SECOND_US);
+}

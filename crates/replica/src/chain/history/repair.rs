@@ -189,7 +189,8 @@ impl Repairer {
             return false;
         };
         context.schedule_poll(context.now.add_us(REQUEST_TIMEOUT_US));
-        self.requests.record_request(context.now, (peer, heights.clone()));
+        let limit = self.requests.record_request(context.now, (peer, heights.clone()));
+        limit.send_limit::<A>(context, peer);
         self.retention.record_request();
         A::send_message(context, [peer], ChainMessage::GetAncestors { heights });
         true

@@ -34,6 +34,7 @@ fn create_state(
         lifecycle: Lifecycle::Ready,
         sync_peers: Vec::new(),
         successors: Vec::new(),
+        fallback_peers: Vec::new(),
         listed_archives: ledger_archives
             .iter()
             .map(|byte| create_archive(*byte).node_key)

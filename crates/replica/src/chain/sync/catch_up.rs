@@ -23,6 +23,10 @@ const MIN_RETRY_DELAY_US: u64 = 20 * MILLISECOND_US;
 pub(super) const TIP_REQUEST_HEIGHT: BlockHeight = BlockHeight(u64::MAX);
 /// If the last commit or its timestamp is older, any number of blocks may be missing.
 const MAX_COMMIT_AGE_US: u64 = 2 * SECOND_US;
+/// A catch-up counts as in progress for this long after a history that ends below its peer's tip.
+const PROGRESS_TIMEOUT_US: u64 = 10 * SECOND_US;
+/// After this many requests without a commit, half of the next ones go to the fallback peers.
+const FALLBACK_REQUEST_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -36,6 +40,8 @@ pub(super) struct CatchUp {
     last_history_start: Option<BlockHeight>,
     /// The heights of the last history, if its peer has more.
     partial_history: Option<RangeInclusive<BlockHeight>>,
+    /// The arrival time of the last history, if its peer has more.
+    partial_history_at: Option<MonotonicTime>,
     is_urgent: bool,
     prefers_archive: bool,
     /// A follower's sync peers may all have left their committee and stopped.
@@ -44,6 +50,8 @@ pub(super) struct CatchUp {
     is_unanswered: bool,
     /// The time of the last response, if it was to `TIP_REQUEST_HEIGHT`.
     tip_received_at: Option<MonotonicTime>,
+    /// The committed height at the last request, and the number of requests at that height.
+    requests_at_height: (BlockHeight, u32),
 }
 
 impl CatchUp {
@@ -98,7 +106,7 @@ impl CatchUp {
         state: &ChainState,
         final_height: BlockHeight,
     ) -> bool {
-        self.tip_received_at.is_none_or(|it| context.now.get_us_since(it) > MAX_COMMIT_AGE_US)
+        !self.has_recent_tip(context.now)
             && match state.lifecycle {
                 Lifecycle::Ready => {
                     let age_us =
@@ -107,6 +115,14 @@ impl CatchUp {
                 }
                 _ => final_height <= state.get_height(),
             }
+    }
+
+    pub fn is_in_progress(&self, now: MonotonicTime) -> bool {
+        self.partial_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US)
+    }
+
+    fn has_recent_tip(&self, now: MonotonicTime) -> bool {
+        self.tip_received_at.is_some_and(|it| now.get_us_since(it) <= MAX_COMMIT_AGE_US)
     }
 
     /// Returns the height after the last history, once that history is the next to be committed. The
@@ -143,6 +159,7 @@ impl CatchUp {
         // A productive peer may be Byzantine and supply one block at a time, so it is not kept for long.
         let keeps_peer = context.environment.rng.random_ratio(3, 4);
         let peer = (self.productive_peer.take().filter(|_| keeps_peer))
+            .or_else(|| self.choose_fallback_peer(context, state))
             .or(archive.filter(|_| self.prefers_archive))
             .or_else(|| context.environment.choose_peer(&state.sync_peers));
         // Alternating reaches the archives even if every sync peer is gone.
@@ -160,8 +177,27 @@ impl CatchUp {
         self.is_urgent = false;
         self.next_request_at = context.now.add_us(interval_us.max(MIN_RETRY_DELAY_US));
         context.schedule_poll(self.next_request_at);
-        peer.inspect(|peer| self.requests.record_request(context.now, (*peer, from_height)));
-        A::send_message(context, peer, ChainMessage::GetHistory { from_height });
+        let Some(peer) = peer else { return };
+        let limit = self.requests.record_request(context.now, (peer, from_height));
+        if from_height != TIP_REQUEST_HEIGHT {
+            limit.send_limit::<A>(context, peer);
+        }
+        A::send_message(context, [peer], ChainMessage::GetHistory { from_height });
+    }
+
+    /// Counts one request.
+    fn choose_fallback_peer(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ChainState,
+    ) -> Option<NodeKey> {
+        let (height, request_count) = self.requests_at_height;
+        let request_count = if height == state.get_height() { request_count } else { 0 };
+        self.requests_at_height = (state.get_height(), request_count.saturating_add(1));
+        let is_due = request_count >= FALLBACK_REQUEST_COUNT
+            && !state.fallback_peers.is_empty()
+            && context.environment.rng.random_ratio(1, 2);
+        is_due.then(|| context.environment.choose_peer(&state.fallback_peers))?
     }
 
     /// Returns whether this history was requested, and if so ends the request.
@@ -175,8 +211,9 @@ impl CatchUp {
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         if request.is_some() {
             self.is_unanswered = false;
+            let had_recent_tip = self.has_recent_tip(now);
             self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);
-            if self.tip_received_at.is_some() {
+            if self.tip_received_at.is_some() && !had_recent_tip {
                 self.next_request_at = MonotonicTime(0);
             }
         }
@@ -191,6 +228,7 @@ impl CatchUp {
     /// `last_height` is that of the last valid block in `peer`'s history.
     pub fn finish_verification(
         &mut self,
+        now: MonotonicTime,
         peer: NodeKey,
         from_height: BlockHeight,
         last_height: Option<BlockHeight>,
@@ -203,6 +241,7 @@ impl CatchUp {
         {
             (self.productive_peer, self.next_request_at) = (Some(peer), MonotonicTime(0));
             self.is_urgent = tip_height > last_height;
+            self.partial_history_at = self.is_urgent.then_some(now);
             self.partial_history =
                 last_height.filter(|_| self.is_urgent).map(|last_height| from_height..=last_height);
         }

@@ -18,7 +18,10 @@ use super::{
 };
 use crate::{
     ChainMessage, JobPriority,
-    chain::{Application, ChainCompletion, checkpoints::restore_snapshot, state::ChainState},
+    chain::{
+        Application, ChainCompletion, checkpoints::restore_snapshot, response_limit::ResponseLimit,
+        state::ChainState,
+    },
     context::Context,
 };
 
@@ -48,6 +51,7 @@ pub(in crate::chain) struct Download {
     requests: BTreeMap<NodeKey, ChunkRequest>,
     /// Follows the latency of the responses, and doubles when a request for chunks times out.
     request_timeout_us: u64,
+    limit: ResponseLimit,
     /// Their responses count however late they arrive.
     asked_peers: BTreeSet<NodeKey>,
     /// The peers whose last response brought a chunk. They are asked first, because most of a large
@@ -55,6 +59,8 @@ pub(in crate::chain) struct Download {
     productive_peers: BTreeSet<NodeKey>,
     progress_at: MonotonicTime,
     is_stalled: bool,
+    /// Set by the first stall.
+    asks_fallback_peers: bool,
     /// Each new chunk adds its share of `MAX_REPLAY_PAUSE_US`, up to `STALL_TIMEOUT_US` from its arrival.
     replay_resumes_at: MonotonicTime,
     is_replay_paused: bool,
@@ -73,10 +79,12 @@ impl Download {
             missing_indexes: RangeSet::new(),
             requests: BTreeMap::new(),
             request_timeout_us: MIN_REQUEST_TIMEOUT_US,
+            limit: ResponseLimit::default(),
             asked_peers: BTreeSet::new(),
             productive_peers: BTreeSet::new(),
             progress_at: now,
             is_stalled: false,
+            asks_fallback_peers: false,
             replay_resumes_at: now,
             is_replay_paused: false,
             is_restoring: false,
@@ -85,7 +93,8 @@ impl Download {
 
     /// Starts again with an earlier `checkpoint`.
     pub fn fall_back<A: Application>(self, now: MonotonicTime, checkpoint: Checkpoint) -> Self {
-        Self { newest_height: self.newest_height, ..Self::new::<A>(now, checkpoint) }
+        let Self { newest_height, asks_fallback_peers, .. } = self;
+        Self { newest_height, asks_fallback_peers, ..Self::new::<A>(now, checkpoint) }
     }
 
     /// Returns whether to abandon this download for the `published` checkpoint of a tip.
@@ -105,7 +114,7 @@ impl Download {
     }
 
     /// Returns whether peers supply the snapshot.
-    fn is_active(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         !self.manifest.is_empty() && !self.is_stalled
     }
 
@@ -143,6 +152,8 @@ impl Download {
         self.is_stalled = context.is_due(self.progress_at.add_us(timeout_us));
         self.is_replay_paused = !context.is_due(self.replay_resumes_at);
         let mut peers = [state.sync_peers.clone(), state.list_history_sources()].concat();
+        self.asks_fallback_peers |= self.is_stalled;
+        peers.extend(state.fallback_peers.iter().filter(|_| self.asks_fallback_peers));
         while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
             && let Some((indexes, message)) = self.create_request()
         {
@@ -156,6 +167,9 @@ impl Download {
             let Some(peer) = context.environment.choose_peer(&candidates) else { break };
             self.productive_peers.remove(&peer);
             self.asked_peers.insert(peer);
+            if !indexes.is_empty() {
+                self.limit.send_limit::<A>(context, peer);
+            }
             let request = ChunkRequest { indexes, sent_at: context.now, is_refused: false };
             self.requests.insert(peer, request);
             A::send_message(context, [peer], message);
@@ -170,6 +184,7 @@ impl Download {
             let has_expired = context.is_due(request.sent_at.add_us(delay_us));
             if has_expired && !request.is_refused && !request.indexes.is_empty() {
                 self.request_timeout_us = MAX_REQUEST_TIMEOUT_US.min(2 * timeout_us);
+                self.limit.record_timeout();
             }
             !has_expired
         });
@@ -208,6 +223,7 @@ impl Download {
         if self.checkpoint.height != height || !self.asked_peers.contains(&peer) {
             return;
         }
+        let byte_count = chunks.iter().map(Vec::len).sum();
         let mut has_valid_chunk = false;
         for (index, chunk) in (first_index..self.manifest.len() as u32).zip(chunks) {
             if !self.spool.is_in_window(index.saturating_sub(MAX_CHUNKS_PER_REQUEST))
@@ -230,7 +246,9 @@ impl Download {
         let Some(request) = request else { return };
         request.is_refused = true;
         if has_valid_chunk {
-            self.request_timeout_us = (2 * now.get_us_since(request.sent_at))
+            let latency_us = now.get_us_since(request.sent_at);
+            let expected_us = self.limit.record_response(byte_count, latency_us);
+            self.request_timeout_us = (2 * expected_us.unwrap_or(latency_us))
                 .clamp(MIN_REQUEST_TIMEOUT_US, MAX_REQUEST_TIMEOUT_US);
             self.requests.remove(&peer);
             self.productive_peers.insert(peer);

@@ -33,7 +33,7 @@ use super::{
     Application, ChainCompletion,
     backlog::{Backlog, has_bounded_overhead},
     server::MAX_HISTORY_BLOCK_COUNT,
-    state::ChainState,
+    state::{ChainState, Lifecycle},
 };
 use crate::{JobPriority, ProvenBlock, Role, budget::Budget, context::Context};
 
@@ -127,6 +127,14 @@ impl<A: Application> Synchronizer<A> {
         self.download.iter_mut().for_each(|download| download.handle_link_loss(peer));
     }
 
+    /// Returns whether histories or a snapshot are bringing a syncing node up to date. Announcements
+    /// and pulls would deliver the same blocks again, and take the link's bandwidth from them.
+    pub fn is_in_bulk_transfer(&self, now: MonotonicTime, state: &ChainState) -> bool {
+        state.lifecycle != Lifecycle::Ready
+            && (self.catch_up.is_in_progress(now)
+                || self.download.as_ref().is_some_and(Download::is_active))
+    }
+
     /// Only a node that is in no committee subscribes.
     pub fn poll_subscription(&mut self, context: &mut Context<'_>, state: &ChainState) {
         if self.subscription.poll::<A>(context, &state.sync_peers, self.subscribes_to_payloads) {
@@ -170,6 +178,10 @@ impl<A: Application> Synchronizer<A> {
         final_height: BlockHeight,
     ) {
         let expects_blocks = final_height >= from_height && !self.is_downloading();
+        // `handle_history` would discard the blocks, after they have delayed the snapshot's chunks.
+        let is_tip_only =
+            self.is_downloading() && self.find_stalled_download_height() != Some(from_height);
+        let from_height = if is_tip_only { TIP_REQUEST_HEIGHT } else { from_height };
         self.catch_up.request_history::<A>(context, state, from_height, expects_blocks);
     }
 
@@ -295,7 +307,13 @@ impl<A: Application> Synchronizer<A> {
                 is_old_history = from_height <= state.get_height();
                 let last_height = blocks.last().map(|(last, _)| get_height(last));
                 let tip_height = tip.as_ref().map(get_height);
-                self.catch_up.finish_verification(sender, from_height, last_height, tip_height);
+                self.catch_up.finish_verification(
+                    context.now,
+                    sender,
+                    from_height,
+                    last_height,
+                    tip_height,
+                );
                 if let Some((first, _)) = blocks.first()
                     && application.is_trusted_tip(&first.block)
                 {
