@@ -6,8 +6,8 @@ use bexley_crypto::{BlsSigner, Ed25519Signer, SharedCrypto};
 use std::net::IpAddr;
 
 use bexley_types::{
-    DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, Epoch, GenesisHeader,
-    MILLISECOND_US, NodeKey, Store,
+    DEFAULT_ARCHIVE_MATCHER_COUNT, DEFAULT_ARCHIVE_VALIDATOR_COUNT, Digest, Epoch, GenesisHeader,
+    MAX_BLOCK_TRANSACTION_BYTES, MILLISECOND_US, NodeKey, Store,
 };
 
 use crate::OwnAddress;
@@ -123,6 +123,8 @@ pub struct ReplicaConfig {
     pub interface_addresses: Vec<IpAddr>,
     /// How far a proposal's timestamp may be from this node's clock.
     pub clock_tolerance_us: u64,
+    /// An epoch's log does not end with more unresolved batches, because its seal lists each one.
+    pub max_seal_batch_count: usize,
     /// Whether `Event::OrderLogExecuted` carries book events. Only a gateway needs them.
     pub publishes_book_events: bool,
     /// The order log's payload bytes since the last snapshot, below which a matcher stores none
@@ -140,6 +142,8 @@ impl ReplicaConfig {
             own_addresses: None,
             interface_addresses: Vec::new(),
             clock_tolerance_us: 2_000 * MILLISECOND_US,
+            // The other half is for the batches of the blocks that have not executed yet.
+            max_seal_batch_count: MAX_BLOCK_TRANSACTION_BYTES / size_of::<Digest>() / 2,
             publishes_book_events: false,
             min_local_snapshot_bytes: 64 << 20,
         }

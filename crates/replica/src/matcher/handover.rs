@@ -127,7 +127,9 @@ impl Handover {
                 MatcherMessage::CaughtUp { schedule_digest },
             );
         }
-        has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest)
+        inputs.chains.books.get_view().unresolved_batch_count
+            <= context.environment.config.max_seal_batch_count
+            && has_quorum(context.now, &self.caught_up, inputs.schedule, &inputs.schedule_digest)
     }
 
     fn broadcast_message(

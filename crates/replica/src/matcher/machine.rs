@@ -66,6 +66,7 @@ pub(crate) struct UnresolvedBatches {
 pub(crate) struct EngineView {
     pub position: LogPosition,
     pub unresolved_receipt_count: u64,
+    pub unresolved_batch_count: usize,
     pub admission_rule: AdmissionRule,
     pub account_count: u32,
     pub allowances: Option<Arc<AllowanceMultipliers>>,
@@ -87,6 +88,7 @@ impl EngineView {
         Self {
             position: engine.get_position(),
             unresolved_receipt_count: engine.get_unresolved_receipt_count(),
+            unresolved_batch_count: engine.get_unresolved_batches().len(),
             admission_rule: engine.get_admission_rule(),
             account_count: engine.get_ledger().get_account_count(),
             allowances: engine.get_ledger().get_allowances().cloned(),

@@ -205,7 +205,7 @@ impl ValidatorTracker {
         &mut self,
         context: &mut Context<'_>,
         chain: &SettlementChain,
-        matchers: &[NodeKey],
+        matchers: impl Iterator<Item = NodeKey>,
     ) {
         let epoch = self.history.get_newest().get_epoch();
         if epoch == Epoch(0) {
@@ -220,7 +220,7 @@ impl ValidatorTracker {
             && context.take_interval(&mut self.next_announcement_at, ANNOUNCEMENT_INTERVAL_US)
         {
             recipients.extend(chain.list_archive_keys());
-            recipients.extend(matchers.iter().copied());
+            recipients.extend(matchers);
             recipients.extend(context.environment.config.followers.iter().map(|it| it.node_key));
         }
         if !recipients.is_empty() {

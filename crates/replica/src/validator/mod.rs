@@ -8,7 +8,7 @@ mod submissions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bexley_types::{
-    CertifiedBatch, Epoch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest, Transaction,
+    CertifiedBatch, Epoch, EpochStatus, NodeKey, ReceiptBatch, SignedRequest, Tier, Transaction,
     client_protocol::{CallError, NodeStatus, Query, Response},
 };
 
@@ -46,6 +46,7 @@ pub(crate) struct Validator {
     last_set_keys: Vec<NodeKey>,
     /// The members of the active and the scheduled set.
     current_matchers: Vec<NodeKey>,
+    order_log_archives: Vec<NodeKey>,
     puller: BatchPuller,
     relayed_bytes: Budget<NodeKey>,
     invalid_submissions: Budget<Submitter>,
@@ -71,6 +72,7 @@ impl Validator {
             chain,
             ledger,
             current_matchers: Vec::new(),
+            order_log_archives: Vec::new(),
             membership,
             key_eraser: KeyEraser::default(),
             matchers: BTreeSet::new(),
@@ -83,6 +85,7 @@ impl Validator {
             unchecked_transactions: SubmissionQueue::default(),
             is_checking_transactions: false,
         };
+        validator.refresh_order_log_archives(context);
         validator.handle_ledger_events(context);
         Ok(validator)
     }
@@ -98,6 +101,7 @@ impl Validator {
                 SettlementEvent::ArchivesChanged => {
                     let lists = self.ledger.get_view().finalized.get_archives();
                     self.chain.set_listed_archives(context, lists);
+                    self.refresh_order_log_archives(context);
                 }
                 SettlementEvent::TransactionsChecked(checked) => {
                     self.finish_transaction_checks(context, checked);
@@ -105,6 +109,18 @@ impl Validator {
                 SettlementEvent::BlockFinalized(_) | SettlementEvent::BooksStarted(_) => {}
             }
         }
+    }
+
+    /// The archives on the ledger replace the configured ones, unless there are none.
+    fn refresh_order_log_archives(&mut self, context: &mut Context<'_>) {
+        let listed = &self.ledger.get_view().finalized.get_archives()[Tier::OrderLog as usize];
+        let configured = &context.environment.config.order_log.archives;
+        let archives: Vec<_> = match listed.is_empty() {
+            true => configured.iter().map(|it| (it.node_key, it.address.clone())).collect(),
+            false => listed.iter().map(|it| (it.node_key, it.peer_address.clone())).collect(),
+        };
+        archives.iter().for_each(|(key, address)| context.register_peer(*key, address, false));
+        self.order_log_archives = archives.into_iter().map(|(key, _)| key).collect();
     }
 
     fn refresh_matchers(&mut self, context: &mut Context<'_>) {
@@ -329,7 +345,7 @@ impl RoleLogic for Validator {
             self.ledger.get_tracker_mut().announce_epoch(
                 context,
                 &self.chain,
-                &self.current_matchers,
+                self.current_matchers.iter().chain(&self.order_log_archives).copied(),
             );
         }
         if self.chain.is_leader() {

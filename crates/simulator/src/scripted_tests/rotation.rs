@@ -241,3 +241,24 @@ fn the_log_does_not_end_for_a_set_whose_members_have_stopped() {
         simulation.wait_until(|it| it.checkers.get_last_epoch().matcher_set.epoch == Epoch(1));
     });
 }
+
+#[test]
+fn a_log_does_not_end_with_more_batches_than_a_seal_holds() {
+    run_script(false, |simulation| {
+        simulation.scenario.replica.max_seal_batch_count = 1;
+        simulation.advance_time(SECOND_US);
+        simulation.conditions.receipts_held_until_us = u64::MAX;
+        simulation.advance_time(SECOND_US);
+        simulation.wait_until(|it| {
+            let next_sequence = it.checkers.ledger.get_replay_position().next_batch_sequence;
+            it.checkers.certificate_holders.contains_key(&(next_sequence + 1))
+        });
+        let members = simulation.add_matchers();
+        let epoch = simulation.schedule_members(&members);
+        simulation.advance_time(5 * SECOND_US);
+        assert!(simulation.checkers.get_last_epoch().matcher_set.epoch < epoch);
+        assert!(!simulation.checkers.chains.get_tip(Tier::OrderLog).ends_epoch());
+        simulation.conditions.receipts_held_until_us = 0;
+        simulation.wait_until(|it| it.checkers.get_last_epoch().matcher_set.epoch == epoch);
+    });
+}

@@ -263,3 +263,21 @@ fn a_restart_applies_only_to_the_epoch_that_it_names() {
         }
     });
 }
+
+#[test]
+fn an_order_log_archive_that_knows_only_stopped_nodes_catches_up() {
+    run_script(false, |simulation| {
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.retire_node(ARCHIVE);
+        simulation.replace_members(&[0, 1, 2, 3]);
+        (0..4).chain(FIRST_SET).for_each(|node| simulation.retire_node(node));
+        let height = simulation.checkers.chains.get_tip(Tier::Settlement).height;
+        simulation.deploy_node(ARCHIVE);
+        simulation.advance_time(2 * SECOND_US);
+        simulation.wait_until(|it| {
+            it.get_process(ARCHIVE).replica.get_status().settlement.height >= height
+        });
+        [0].into_iter().chain(FIRST_SET).for_each(|node| simulation.deploy_node(node));
+    });
+}
