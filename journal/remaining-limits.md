@@ -46,4 +46,3 @@ code; none is a formal proof.
 | Suspicion | Finding |
 |---|---|
 | Large accounts could make a snapshot chunk exceed 5 MiB. | 256 accounts with every asset, key and limit fit: ledger `a_chunk_of_the_largest_accounts_fits_its_limit`. |
-| A record does not prove its node key, so a joiner could make a member erase its BLS key. | A member erases only a key that has left the set, and a record for another's BLS key needs that key's proof of possession. |

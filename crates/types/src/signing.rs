@@ -22,6 +22,7 @@ pub enum SigningDomain {
     OwnerKeyChange = 11,
     IssuerCommand = 12,
     AddressRecord = 13,
+    MemberRecord = 14,
 }
 
 /// `0x00 || "bexley" || version: u16 || domain: u8 || chain_id || borsh(payload)`.

@@ -3,8 +3,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bexley_client::{Client, get_wall_time};
-use bexley_cluster::{keys::load_signer, operator::ProposalFile};
+use bexley_client::{Client, Verifier, get_wall_time};
+use bexley_cluster::{
+    keys::load_signer,
+    operator::{ProposalFile, check_replacements},
+};
 use bexley_terminal::{
     files::{create_versioned_file, read_versioned_files},
     output::Output,
@@ -118,13 +121,26 @@ impl GovernanceCommand {
                 valid_hours,
                 no_expiry,
             } => {
+                let record_paths = operation.list_validator_records();
                 let (path, operation) =
                     (path.context("set --output")?, operation.into_operation()?);
+                let check_records = |verifier: &Verifier| {
+                    check_replacements(
+                        &record_paths,
+                        &genesis.compute_chain_id(),
+                        &verifier.get_validators(),
+                    )
+                };
                 let (nonce, ledger) = match nonce {
-                    Some(nonce) => (nonce, None),
+                    Some(nonce) if record_paths.is_empty() => (nonce, None),
+                    Some(nonce) => {
+                        check_records(&self.chain.open_anchor()?.create_verifier()?)?;
+                        (nonce, None)
+                    }
                     None => {
                         let client = self.chain.connect_client().await?;
                         let ledger = read_ledger(&client).await?;
+                        check_records(client.get_verifier())?;
                         now = read_chain_time(&client, &ledger).await;
                         (ledger.next_governance_nonce, Some(ledger))
                     }

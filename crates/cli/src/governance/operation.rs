@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use bexley_cluster::keys::parse_public_key;
-use bexley_terminal::files::read_versioned_files;
+use bexley_cluster::{keys::parse_public_key, operator::read_members};
 use bexley_types::{
     AccountId, Amount, Asset, AssetId, AssetTerms, BlockHeight, Ed25519PublicKey, Epoch,
     EpochStatus, FeeRates, FeeTier, GovernanceKeys, GovernanceOperation, MAX_ALLOWANCE_MULTIPLIER,
     MAX_DECIMALS_WITHOUT_TERMS, MILLISECOND_US, Market, MarketId, MarketLimits, MarketStatus,
-    MatcherSet, Member, RulesActivation, RulesVersion, Tier, ValidatorChange,
+    MatcherSet, RulesActivation, RulesVersion, Tier, ValidatorChange,
 };
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
@@ -297,6 +296,13 @@ pub enum ChainOption {
 }
 
 impl OperationOptions {
+    pub fn list_validator_records(&self) -> Vec<PathBuf> {
+        match self {
+            Self::ScheduleValidators { add, .. } => add.clone(),
+            _ => Vec::new(),
+        }
+    }
+
     pub fn into_operation(self) -> Result<GovernanceOperation> {
         Ok(match self {
             Self::ListAsset(options) => options.into_operation()?,
@@ -333,7 +339,7 @@ impl OperationOptions {
             Self::ScheduleMatchers { epoch, members } => {
                 GovernanceOperation::ScheduleMatchers(MatcherSet {
                     epoch,
-                    members: read_versioned_files(&members)?,
+                    members: read_members(&members)?,
                 })
             }
             Self::SetAllowance { account, multiplier } => {
@@ -360,15 +366,11 @@ impl OperationOptions {
                     ChainOption::Settlement => Tier::Settlement,
                     ChainOption::OrderLog => Tier::OrderLog,
                 },
-                archives: read_versioned_files::<Member>(&members)?
-                    .into_iter()
-                    .map(Into::into)
-                    .collect(),
+                archives: read_members(&members)?.into_iter().map(Into::into).collect(),
             },
             Self::DelistMarket { market } => GovernanceOperation::DelistMarket { market },
             Self::ScheduleValidators { epoch, add, remove } => {
-                let change =
-                    ValidatorChange { epoch, removed: remove, added: read_versioned_files(&add)? };
+                let change = ValidatorChange { epoch, removed: remove, added: read_members(&add)? };
                 GovernanceOperation::ScheduleValidators(change)
             }
             Self::CloseEpoch { epoch, sealed, drain_period_ms } => {

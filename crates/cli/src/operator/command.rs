@@ -7,6 +7,7 @@ use bexley_cluster::{
     ClusterDirectory, initial_data::install_initial_data, keys::parse_public_key,
     manifest::CONFIG_FILE,
 };
+use bexley_crypto::{CryptoProvider, NativeCrypto};
 use bexley_ledger::{GenesisLedgerBuilder, Ledger};
 use bexley_node::{NodeConfig, NodeRole, check_public_address, read_genesis};
 use bexley_terminal::{
@@ -22,7 +23,7 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use serde_json::json;
 
 use bexley_cluster::operator::{
-    GenesisDraft, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
+    GenesisDraft, MemberRecord, NodeKeys, ParameterOptions, RotationOptions, UpgradeOptions,
     ValidatorRotationOptions, get_tier, rotate_matchers, rotate_validators, upgrade_rules,
     verify_genesis_files,
 };
@@ -193,13 +194,19 @@ impl CreateMember {
             }
         };
         install_initial_data(&self.config, &config)?;
-        let member = NodeKeys::for_config(&config).create_member(
+        let keys = NodeKeys::for_config(&config);
+        let mut record = MemberRecord::from(keys.create_member(
             &registration_id,
             get_tier(config.role),
             Epoch(self.epoch.unwrap_or(0)),
             (self.peer_address, self.client_address),
-        )?;
-        let member = add_version(&member)?;
+        )?);
+        // Only such a record can replace a member.
+        if self.epoch.is_some() && config.role == NodeRole::Validator {
+            let signer = NativeCrypto.create_ed25519_signer(&keys.key_directory.read_node_seed()?);
+            record.add_signature(&registration_id, &*signer);
+        }
+        let member = add_version(&record)?;
         self.output.map_or(Ok(()), |path| create_json_file(&path, &member))?;
         output.print_result(&member, serde_json::to_string_pretty(&member)?)
     }

@@ -6,10 +6,13 @@ use std::{
 };
 
 use bexley_client::{NodeConnection, NodeEndpoint};
-use bexley_cluster::{PortReservation, reserve_ports};
-use bexley_node::read_genesis;
-use bexley_terminal::{block_on, files::read_versioned_file};
-use bexley_types::Member;
+use bexley_cluster::{PortReservation, operator::NodeKeys, reserve_ports};
+use bexley_node::{NodeConfig, read_genesis};
+use bexley_terminal::{
+    block_on,
+    files::{read_json, read_versioned_file},
+};
+use bexley_types::{Epoch, Member, Tier, create_possession_message};
 use serde_json::{Value, json};
 
 use crate::support::{Workspace, wait_until};
@@ -364,4 +367,35 @@ fn every_command_refuses_a_genesis_with_an_unproven_key() {
     ] {
         workspace.assert_failure(command, "member 3 has an invalid bls_key or proof_of_possession");
     }
+}
+
+#[test]
+fn a_record_replaces_a_validator_only_with_its_node_signature() {
+    let network = Network::create_records();
+    let workspace = &network.workspace;
+    workspace.run_json(&network.assemble_command);
+    let [own, mut forged] = [0, 1].map(|index| {
+        let path = workspace.get_path(&format!("v{index}/genesis.json"));
+        fs::copy(workspace.get_path("genesis.json"), path).unwrap();
+        network.create_member(index, &format!("--epoch 1 --output next{index}"));
+        read_json::<Value>(&workspace.get_path(&format!("next{index}"))).unwrap()
+    });
+    let chain_id = read_genesis(workspace.get_path("genesis.json")).unwrap().compute_chain_id();
+    let config = NodeConfig::load(&workspace.get_path("v1/config.toml")).unwrap();
+    let signer = NodeKeys::for_config(&config).ensure_epoch_key(Epoch(1)).unwrap();
+    let node_key = serde_json::from_value(own["node_key"].clone()).unwrap();
+    let bls_key = signer.get_public_key();
+    let message =
+        create_possession_message(&chain_id, Tier::Settlement, Epoch(1), &node_key, &bls_key);
+    forged["node_key"] = json!(node_key);
+    forged["proof_of_possession"] = json!(signer.prove_possession(&message));
+    let mut unsigned = forged.clone();
+    unsigned.as_object_mut().unwrap().remove("node_signature");
+    let command = "governance propose schedule-validators --epoch 1 --nonce 0 --output p --add";
+    for record in [forged, unsigned] {
+        fs::write(workspace.get_path("forged"), record.to_string()).unwrap();
+        let arguments = format!("{command} forged --genesis genesis.json");
+        workspace.assert_failure(&arguments, "no valid node_signature");
+    }
+    network.call(&format!("{command} next0"));
 }

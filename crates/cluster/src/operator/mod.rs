@@ -2,6 +2,7 @@
 //! upgrades.
 
 mod genesis;
+mod member_record;
 mod node_keys;
 mod parameters;
 mod proposal;
@@ -10,6 +11,7 @@ mod upgrade;
 mod validator_rotation;
 
 pub use genesis::{GenesisDraft, verify_genesis_files};
+pub use member_record::{MemberRecord, check_replacements, read_members};
 pub use node_keys::{NodeKeys, get_tier};
 pub use parameters::ParameterOptions;
 pub use proposal::{ProposalFile, check_matcher_set};

@@ -1,0 +1,65 @@
+//! The file in which an operator publishes a member.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use bexley_crypto::{Committee, CryptoProvider, Ed25519Check, Ed25519Signer, NativeCrypto};
+use bexley_terminal::files::{read_versioned_file, read_versioned_files};
+use bexley_types::{ChainId, Ed25519Signature, Member, SigningDomain, SigningMessage};
+use serde::{Deserialize, Serialize};
+
+#[derive(Deserialize, Serialize)]
+pub struct MemberRecord {
+    #[serde(flatten)]
+    member: Member,
+    /// By `node_key`, since the proof of possession shows only who holds `bls_key`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    node_signature: Option<Ed25519Signature>,
+}
+
+impl From<Member> for MemberRecord {
+    fn from(member: Member) -> Self {
+        Self { member, node_signature: None }
+    }
+}
+
+impl MemberRecord {
+    fn create_signing_message(&self, chain_id: &ChainId) -> SigningMessage {
+        SigningMessage::new(SigningDomain::MemberRecord, chain_id, &self.member)
+    }
+
+    pub fn add_signature(&mut self, chain_id: &ChainId, node_signer: &dyn Ed25519Signer) {
+        self.node_signature =
+            Some(node_signer.sign_message(&self.create_signing_message(chain_id)));
+    }
+
+    fn has_valid_signature(&self, chain_id: &ChainId) -> bool {
+        let (public_key, message) = (self.member.node_key, self.create_signing_message(chain_id));
+        self.node_signature.is_some_and(|signature| {
+            NativeCrypto.verify_ed25519(&Ed25519Check { public_key, message, signature })
+        })
+    }
+}
+
+pub fn read_members(paths: &[PathBuf]) -> Result<Vec<Member>> {
+    Ok(read_versioned_files::<MemberRecord>(paths)?.into_iter().map(|it| it.member).collect())
+}
+
+/// Fails if a record would replace one of `validators` without the signature of its node key.
+pub fn check_replacements(
+    paths: &[PathBuf],
+    chain_id: &ChainId,
+    validators: &Committee,
+) -> Result<()> {
+    for path in paths {
+        let record: MemberRecord = read_versioned_file(path)?;
+        let node_key = record.member.node_key;
+        ensure!(
+            validators.find_member(&node_key).is_none() || record.has_valid_signature(chain_id),
+            "{} would replace the validator {node_key}, but has no valid node_signature of that key; \
+             its operator must run `admin create-member` with version 0.3.1 or later",
+            path.display()
+        );
+    }
+    Ok(())
+}
