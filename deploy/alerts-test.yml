@@ -10,6 +10,7 @@ tests:
       - { series: 'bexley_receipts_rejected_total', values: 0x120 }
       - { series: 'bexley_receipts_expired_total', values: 0x120 }
       - { series: 'bexley_missing_votes_total', values: 0x120 }
+      - { series: 'bexley_vote_log_pending_sync_seconds', values: 0x120 }
       - { series: 'bexley_ignored_clock_step_seconds', values: 0x120 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 3000x120 }
@@ -42,6 +43,7 @@ tests:
       - { series: 'bexley_receipts_rejected_total', values: 0x110 1x10 }
       - { series: 'bexley_receipts_expired_total', values: 0x110 1x10 }
       - { series: 'bexley_missing_votes_total', values: 0x110 1x10 }
+      - { series: 'bexley_vote_log_pending_sync_seconds', values: 0+10x120 }
       - { series: 'bexley_ignored_clock_step_seconds', values: 0x110 3600x10 }
       - { series: 'bexley_disk_available_bytes', values: 90000000000-100000000x120 }
       - { series: 'bexley_unresolved_receipts', values: 600000x120 }
@@ -65,4 +67,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ value: 20 }]
+        exp_samples: [{ value: 21 }]

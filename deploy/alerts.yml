@@ -40,6 +40,13 @@ groups:
           summary: "A peer holds a vote of {{ $labels.instance }} that its vote log lacks"
           description: "Its disk was restored from a copy or lost synced writes, or its key runs twice. Find which. Until it votes again, it counts as a faulty member."
 
+      - alert: BexleyVoteLogHung
+        expr: bexley_vote_log_pending_sync_seconds > 10
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has not finished a sync of its vote log for over 10 s"
+          description: "It cannot vote, so it counts as a faulty member. Stop no other member until its disk works."
+
       - alert: BexleyClockStepped
         expr: bexley_ignored_clock_step_seconds > 2
         labels: { severity: critical }

@@ -6,6 +6,7 @@
 - **Cause:** Only the BLS key signed a record.
 - **Fix:** The node key also signs a validator's record for a later epoch. `propose` requires that signature if the record replaces a member.
   A joiner's record from an earlier release still works.
-- **What remains:** The ledger does not check it, since a proposal's format is released. With `--nonce`, the check knows only the members of the anchor.
+- **What remains:** The ledger does not check it, since a proposal's format is released. So governors must still compare the node keys of a
+  proposal that a joiner wrote. With `--nonce`, the check knows only the members of the anchor.
 - **Cost:** The proposer needs this release to read such a record.
 - **Test:** `a_record_replaces_a_validator_only_with_its_node_signature`.

@@ -2,6 +2,7 @@
 //! reads old objects to find damage.
 
 use std::{
+    collections::HashSet,
     ops::Range,
     sync::{
         Arc,
@@ -17,13 +18,12 @@ use futures_util::TryStreamExt;
 use rangemap::RangeSet;
 use tokio::{
     sync::oneshot,
-    task::yield_now,
+    task::{JoinSet, yield_now},
     time::{Instant, sleep},
 };
 
 use crate::{
     HistoryError, TieredStore,
-    bucket::ListedObject,
     catalog::append_names,
     error::Result,
     name::{Content, NameKey, ObjectName, get_block_directory},
@@ -49,6 +49,8 @@ pub struct MoverOptions {
     pub poll_interval: Duration,
     /// The least duration of a pass over a chain's objects.
     pub scrub_interval: Duration,
+    /// A round counts as a failure each time that it stores nothing for this long.
+    pub stall_timeout: Duration,
 }
 
 /// Since the start of the process.
@@ -145,6 +147,8 @@ impl Worker {
     async fn run_rounds(mut self) {
         let mut delay = self.options.poll_interval;
         loop {
+            let mut watchdog = JoinSet::new();
+            watchdog.spawn(count_stalls(self.statistics.clone(), self.options.stall_timeout));
             delay = match self.run_round().await {
                 Ok(()) => self.options.poll_interval,
                 Err(error) => {
@@ -153,8 +157,12 @@ impl Worker {
                     MAX_RETRY_DELAY.min(2 * delay)
                 }
             };
-            let damaged_count = self.shared.catalog.lock().damaged_objects.len();
-            self.statistics.damaged_object_count.store(damaged_count as u64, Relaxed);
+            drop(watchdog);
+            let damaged_count = self.shared.catalog.lock().damaged_objects.len() as u64;
+            // One absent object may mean that the whole store is lost.
+            if self.statistics.damaged_object_count.swap(damaged_count, Relaxed) < damaged_count {
+                self.next_listing_at = Instant::now();
+            }
             sleep(delay).await;
         }
     }
@@ -184,19 +192,24 @@ impl Worker {
     }
 
     /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
-    /// tags prove that it wrote them, so none is downloaded. It marks an empty object as damaged.
+    /// tags prove that it wrote them, so none is downloaded. It marks an empty or absent object as
+    /// damaged.
     async fn adopt_objects(&self, tier: Tier) -> Result<()> {
+        let mut unlisted: HashSet<_> = self
+            .shared
+            .catalog
+            .lock()
+            .get_tier(tier)
+            .objects
+            .iter()
+            .map(|(_, name)| **name)
+            .collect();
         let listing = self.shared.bucket.list_objects(get_block_directory(tier));
         let mut pages = listing.try_chunks(ADOPTED_NAMES_PER_SYNC);
         while let Some(objects) = pages.try_next().await.map_err(|error| error.1)? {
-            let mut names = Vec::new();
-            for ListedObject { name, is_empty } in objects {
-                if is_empty {
-                    self.shared.catalog.lock().mark_damaged(&name, &name.get_keys());
-                } else {
-                    names.push(name);
-                }
-            }
+            let mut names: Vec<_> =
+                objects.into_iter().filter(|it| !it.is_empty).map(|it| it.name).collect();
+            names.iter().for_each(|name| _ = unlisted.remove(name));
             names.retain(|name| {
                 let catalog = self.shared.catalog.lock();
                 catalog.lacks_blocks_of(name)
@@ -207,6 +220,9 @@ impl Worker {
                 tracing::info!(?tier, object_count = names.len(), "found history objects");
                 self.record_objects(&names)?;
             }
+        }
+        for name in unlisted {
+            self.shared.catalog.lock().mark_damaged(&name, &name.get_keys());
         }
         Ok(())
     }
@@ -343,6 +359,23 @@ impl Worker {
             names.map(ObjectName::to_string).collect()
         };
         self.scrub_file.store_state(ScrubState { next_heights, damaged_objects })
+    }
+}
+
+/// A write to a hung file system blocks the mover's thread without an error.
+async fn count_stalls(statistics: Arc<MoverStatistics>, timeout: Duration) {
+    let count_bytes =
+        || statistics.stored_bytes.load(Relaxed) + statistics.checkpoint_bytes.load(Relaxed);
+    loop {
+        let byte_count = count_bytes();
+        sleep(timeout).await;
+        if count_bytes() == byte_count {
+            statistics.failure_count.fetch_add(1, Relaxed);
+            tracing::warn!(
+                ?timeout,
+                "the history store has stalled; blocks stay on the local disk"
+            );
+        }
     }
 }
 

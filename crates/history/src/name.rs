@@ -7,7 +7,7 @@ use bexley_types::{BlockHeight, Digest, Tier};
 const TAG_BYTES: usize = 16;
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Content {
     /// The keys are heights.
     Blocks(Tier),
@@ -15,7 +15,7 @@ pub(crate) enum Content {
     Checkpoint { height: BlockHeight, chunk_count: u32 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ObjectName {
     pub content: Content,
     pub first_key: u64,

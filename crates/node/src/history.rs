@@ -11,6 +11,7 @@ use bexley_types::Tier;
 use crate::{NodeConfig, NodeError, NodeRole};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STALL_TIMEOUT: Duration = Duration::from_secs(150);
 
 pub(crate) struct ArchiveHistory {
     store: Arc<TieredStore>,
@@ -45,7 +46,11 @@ impl ArchiveHistory {
         });
         setup.store = store.clone();
         let scrub_interval = Duration::from_micros(scrub_interval_us);
-        let options = MoverOptions { poll_interval: POLL_INTERVAL, scrub_interval };
+        let options = MoverOptions {
+            poll_interval: POLL_INTERVAL,
+            scrub_interval,
+            stall_timeout: STALL_TIMEOUT,
+        };
         Ok(Some(Self { store, options, statistics: Arc::default() }))
     }
 

@@ -14,6 +14,8 @@ use crate::{ChainSettings, NodeConfig};
 
 /// The replica thread reports at least once a second, unless it is blocked or has stopped.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
+/// Every vote waits for a sync of the vote log, so a node whose sync takes longer does not vote.
+const MAX_SYNC_AGE: Duration = Duration::from_secs(10);
 
 /// The chains of which the node has no recent block: it is cut off or behind, or they are halted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -77,6 +79,8 @@ struct StatusReport {
     /// Only a gateway clears it.
     is_index_synced: bool,
     updated_at: Instant,
+    /// When the oldest unfinished sync of the vote log was requested.
+    sync_requested_at: Option<Instant>,
     settlement: ChainProgress,
     order_log: ChainProgress,
 }
@@ -111,13 +115,24 @@ impl SharedStatus {
             readiness: Readiness::default(),
             is_index_synced: true,
             updated_at: Instant::now(),
+            sync_requested_at: None,
             settlement: ChainProgress::new(&config.settlement),
             order_log: ChainProgress::new(&config.order_log),
         }))
     }
 
-    pub fn set_status(&self, status: NodeStatus, readiness: Readiness) {
+    pub fn set_status(
+        &self,
+        mut status: NodeStatus,
+        readiness: Readiness,
+        sync_requested_at: Option<Instant>,
+    ) {
         let (now, mut report) = (Instant::now(), self.0.lock());
+        if sync_requested_at.is_some_and(|requested_at| now - requested_at > MAX_SYNC_AGE) {
+            let chains = [&mut status.settlement].into_iter().chain(&mut status.order_log);
+            chains.for_each(|chain| chain.is_voting = false);
+        }
+        report.sync_requested_at = sync_requested_at;
         let previous = std::mem::replace(&mut report.status, status.clone());
         (report.readiness, report.updated_at) = (readiness, now);
         if previous.settlement.height != status.settlement.height {
@@ -131,6 +146,13 @@ impl SharedStatus {
             let (height, matcher_epoch) = (status.settlement.height.0, status.matcher_epoch.0);
             tracing::info!(is_ready = status.is_ready, height, matcher_epoch, "status changed");
         }
+    }
+
+    pub fn get_pending_sync_age(&self) -> Duration {
+        self.0
+            .lock()
+            .sync_requested_at
+            .map_or(Duration::ZERO, |requested_at| requested_at.elapsed())
     }
 
     pub fn set_index_synced(&self, is_synced: bool) {
@@ -187,7 +209,28 @@ impl SharedStatus {
 
 #[cfg(test)]
 mod tests {
+    use bexley_crypto::NativeCrypto;
+    use bexley_ledger::fixtures::{TestConfig, TestGenesis};
+
     use super::*;
+    use crate::NodeRole;
+
+    #[test]
+    fn a_node_with_a_hung_sync_does_not_vote() {
+        let genesis = TestGenesis::new(NativeCrypto::new_shared(), TestConfig::default());
+        let address = "127.0.0.1:0".parse().unwrap();
+        let config = NodeConfig::new("v", NodeRole::Validator, address, address);
+        let shared = SharedStatus::new(&genesis.header, &config);
+        let mut status = shared.get_status();
+        status.settlement.is_voting = true;
+        for (requested_at, is_expected) in
+            [(Some(Instant::now() - 2 * MAX_SYNC_AGE), false), (None, true)]
+        {
+            shared.set_status(status.clone(), Readiness::default(), requested_at);
+            assert_eq!(shared.get_status().settlement.is_voting, is_expected);
+            assert_eq!(shared.get_pending_sync_age() < MAX_SYNC_AGE, is_expected);
+        }
+    }
 
     #[test]
     fn a_chain_advances_whatever_the_system_clock_shows() {

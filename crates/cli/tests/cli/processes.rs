@@ -5,7 +5,7 @@ use std::{fs, net::TcpListener, process::Command};
 use bexley_cluster::{NodeProcess, Signal};
 use serde_json::json;
 
-use crate::support::{TestCluster, Workspace, wait_until};
+use crate::support::{TestCluster, Workspace, read_metric, wait_until};
 
 #[test]
 fn keeps_fills_and_books_after_killing_every_node() {
@@ -41,6 +41,7 @@ fn nodes_with_deleted_data_catch_up_and_vote() {
             let status = test.get_node_status(name);
             status["state"] == "running" && status["is_voting"] == true
         });
+        assert_eq!(read_metric(&test, name, "missing_votes_total"), 0.0);
     }
     // Each quorum now needs a recovered node.
     test.call("cluster stop --kill --node validator-2,matcher-2");

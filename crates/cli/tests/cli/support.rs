@@ -207,3 +207,11 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         thread::sleep(Duration::from_millis(50));
     }
 }
+
+pub fn read_metric(test: &TestCluster, name: &str, metric: &str) -> f64 {
+    let url = format!("http://{}/metrics", test.cluster.find_node(name).unwrap().metrics_address);
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let text = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(&format!("bexley_{metric} ")));
+    value.map_or(0.0, |value| value.parse().unwrap())
+}

@@ -13,18 +13,10 @@ use std::fs;
 use history_support::*;
 use rustix::process::Signal;
 use server::Server;
-use support::{TestCluster, Workspace, wait_until};
+use support::{TestCluster, Workspace, read_metric, wait_until};
 
 /// One of each chain.
 const ARCHIVES: [&str; 2] = ["validator-0", "matcher-0"];
-
-fn read_metric(test: &TestCluster, name: &str, metric: &str) -> f64 {
-    let url = format!("http://{}/metrics", test.cluster.find_node(name).unwrap().metrics_address);
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-    let text = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(&format!("bexley_{metric} ")));
-    value.map_or(0.0, |value| value.parse().unwrap())
-}
 
 fn get_prefix(test: &TestCluster, name: &str) -> String {
     let node_key = test.cluster.find_node(name).unwrap().node_key;

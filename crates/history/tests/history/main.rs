@@ -2,8 +2,10 @@
 
 use std::{
     fs,
+    mem::ManuallyDrop,
     ops::Range,
     path::PathBuf,
+    process::Command,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
@@ -75,6 +77,15 @@ impl Fixture {
     }
 
     fn start_scrubbing_archive(&self, seed: [u8; 32], scrub_interval: Duration) -> Archive {
+        self.start_timed_archive(seed, scrub_interval, Duration::from_secs(3_600))
+    }
+
+    fn start_timed_archive(
+        &self,
+        seed: [u8; 32],
+        scrub_interval: Duration,
+        stall_timeout: Duration,
+    ) -> Archive {
         let directory = self.open_directory();
         let settings =
             HistorySettings { directory: Some(self.get_path("data/../a store")), s3: None };
@@ -84,7 +95,7 @@ impl Fixture {
         let store = Arc::new(TieredStore { local, history, tiers: vec![TIER] });
         let (writer, statistics) = (directory.start_writer(Box::new(|_| {})), Arc::default());
         let poll_interval = Duration::from_millis(10);
-        let options = MoverOptions { poll_interval, scrub_interval };
+        let options = MoverOptions { poll_interval, scrub_interval, stall_timeout };
         let mover = Mover::start(
             store.clone(),
             writer.get_sealed_blocks(),
@@ -305,4 +316,33 @@ fn records_the_return_to_an_object_whose_replacement_is_lost() {
         let block = fixture.open_for_command("data").read_block(TIER, BlockHeight(9));
         block.is_ok_and(|block| block == Some(create_block(9)))
     });
+}
+
+#[test]
+fn finds_every_object_of_a_lost_store_without_a_scrub() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fixture.move_second_segment();
+    fs::rename(fixture.get_path("a store"), fixture.get_path("unmounted")).unwrap();
+    let archive = fixture.start_scrubbing_archive(SEED, Duration::from_secs(3_600));
+    archive.wait_for_ranges(&[]);
+    wait_until("both count", || archive.statistics.damaged_object_count.load(Relaxed) == 2);
+    fs::rename(fixture.get_path("unmounted"), fixture.get_path("a store")).unwrap();
+    archive.wait_for_ranges(&[(1, 13)]);
+    archive.assert_blocks(1..13);
+}
+
+#[test]
+fn counts_a_write_that_never_returns_as_a_failure() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    let interval = Duration::from_millis(100);
+    // Dropping it would wait for the blocked thread.
+    let archive = ManuallyDrop::new(fixture.start_timed_archive(SEED, interval, interval));
+    // The damage changes the scrub file, and opening a pipe without a reader blocks.
+    let pipe_path = fixture.get_path("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    fs::rename(pipe_path, fixture.get_path("data/history.scrub")).unwrap();
+    fs::remove_file(fixture.find_object()).unwrap();
+    wait_until("failures are counted", || archive.statistics.failure_count.load(Relaxed) > 10);
 }

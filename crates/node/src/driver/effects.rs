@@ -129,6 +129,10 @@ impl Effects {
         }
     }
 
+    pub(super) fn get_oldest_sync_request_time(&self) -> Option<Instant> {
+        self.sync_requests.front().map(|(_, requested_at)| *requested_at)
+    }
+
     /// Records the duration of each sync request that `completions` answer.
     pub(super) fn observe_syncs(&mut self, completions: &[Input]) {
         for input in completions {

@@ -54,11 +54,20 @@ impl Driver {
         Ok(Self { context, replica, effects, clock, peer_events, inputs, outputs })
     }
 
+    fn publish_status(&self) {
+        let (status, readiness) = (self.replica.get_status(), self.replica.get_readiness());
+        self.context.status.set_status(
+            status,
+            readiness,
+            self.effects.get_oldest_sync_request_time(),
+        );
+    }
+
     /// Runs until a stop is requested or the replica fails.
     pub fn run_loop(mut self) -> Result<(), NodeError> {
         self.effects.apply_outputs(&mut self.outputs)?;
         self.context.router.open();
-        self.context.status.set_status(self.replica.get_status(), self.replica.get_readiness());
+        self.publish_status();
         loop {
             self.wait_for_inputs()?;
             let started_at = Instant::now();
@@ -73,7 +82,7 @@ impl Driver {
             self.handle_inputs()?;
             self.replica.poll(self.clock.get_now(), &mut self.outputs);
             self.effects.apply_outputs(&mut self.outputs)?;
-            self.context.status.set_status(self.replica.get_status(), self.replica.get_readiness());
+            self.publish_status();
             let busy_seconds = started_at.elapsed().as_secs_f64();
             self.context.metrics.loop_busy_time.inc_by(busy_seconds);
             self.context.metrics.loop_iteration_duration.observe(busy_seconds);

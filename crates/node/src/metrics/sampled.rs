@@ -26,6 +26,8 @@ pub(super) fn sample_metrics(context: &NodeContext) -> MetricRegistry {
         && context.status.is_index_synced();
     add_gauge("ready", "Whether the node has caught up, and has recent blocks", is_ready.into());
     add_gauge("accepts_requests", "Whether the node takes orders", status.accepts_requests.into());
+    let sync_age_s = context.status.get_pending_sync_age().as_secs();
+    add_gauge("vote_log_pending_sync_seconds", "The age of the oldest unfinished sync", sync_age_s);
     let pending_cost = context.router.get_pending_cost() as u64;
     add_gauge("pending_queries", "Weighted queries that await the replica", pending_cost);
     if let Some(byte_count) = crate::disk_space::read_available_bytes(config) {

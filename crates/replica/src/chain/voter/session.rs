@@ -33,6 +33,8 @@ pub(super) struct Session {
     unsynced_records: VecDeque<UnsyncedRecord>,
     synced_record_count: u64,
     last_voted_view: View,
+    /// Whether the session began without a vote log, so that it expects peers to hold its old votes.
+    has_lost_log: bool,
     /// The view of the session's first vote, until a block of at least that view is committed.
     first_voted_view: Option<View>,
 }
@@ -44,6 +46,7 @@ impl Session {
         records: Vec<VoteRecord>,
     ) -> Self {
         let (committee, member_index) = (config.committee.clone(), config.member_index);
+        let has_lost_log = records.is_empty() && !config.is_first_start;
         let consensus = Consensus::new(config, records, context.now);
         let neighbors = (consensus.list_neighbors().into_iter())
             .map(|neighbor| &committee.get_members()[usize::from(neighbor.0)])
@@ -59,6 +62,7 @@ impl Session {
             unsynced_records: VecDeque::new(),
             synced_record_count: 0,
             last_voted_view: View(0),
+            has_lost_log,
             first_voted_view: None,
         }
     }
@@ -156,7 +160,8 @@ impl Session {
                 None
             }
             Output::Persist(record) => {
-                if matches!(record, VoteRecord::MissingVote(_) | VoteRecord::Gap) {
+                let is_expected = self.has_lost_log && self.last_voted_view == View(0);
+                if matches!(record, VoteRecord::MissingVote(_) | VoteRecord::Gap) && !is_expected {
                     tracing::warn!(tier = ?A::TIER, "a peer holds a vote that the vote log lacks");
                     context.increment_counter("missing_votes_total", 1);
                 }

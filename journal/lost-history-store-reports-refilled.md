@@ -1,0 +1,9 @@
+# An archive that had lost its history store looked complete
+
+- **Found by:** an independent model tester.
+- **Symptom:** An archive with an empty store and its old catalog counted all blocks as retained, and no object as damaged. An operator who
+  replaced three archives' stores in turn, and waited for both signals, lost the chain's first blocks.
+- **Cause:** A listing added objects to the catalog, but ignored those that it lacked. Only the scrub found them, one at a time.
+- **Fix:** A complete listing marks each absent object as damaged, and new damage starts a listing.
+- **Cost:** An archive that starts before its store is mounted fetches blocks again until the objects return.
+- **Test:** `finds_every_object_of_a_lost_store_without_a_scrub`.
