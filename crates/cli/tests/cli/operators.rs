@@ -381,7 +381,7 @@ fn a_record_replaces_a_validator_only_with_its_node_signature() {
         read_json::<Value>(&workspace.get_path(&format!("next{index}"))).unwrap()
     });
     let chain_id = read_genesis(workspace.get_path("genesis.json")).unwrap().compute_chain_id();
-    let config = NodeConfig::load(&workspace.get_path("v1/config.toml")).unwrap();
+    let config = NodeConfig::load(workspace.get_path("v1/config.toml")).unwrap();
     let signer = NodeKeys::for_config(&config).ensure_epoch_key(Epoch(1)).unwrap();
     let node_key = serde_json::from_value(own["node_key"].clone()).unwrap();
     let bls_key = signer.get_public_key();
