@@ -9,7 +9,13 @@
 - **First attempt:** With a fixed limit, a model tester showed that no change completes with
   blocks 12 s apart (slow-blocks-prevent-validator-change). Sparing the newest block's reports did not help, because reports
   span blocks. The limit now doubles in each round.
-- **Still open:** Real outages double the limit too. After two of 23 s, the halt returned in 4 of 5 runs
-  (earlier-outages-keep-stale-reports). Expected failure: `reports_from_before_a_third_outage_do_not_end_the_epoch`.
-- **Cost:** One more round of reports.
+- **Second find:** Real outages double the limit too. After two of 23 s, the halt returned in 4 of 5 runs
+  (earlier-outages-keep-stale-reports).
+- **Second fix:** A validator that restarts with survivors neither proposes nor votes for an end of the epoch in the round of reports that
+  was open then. Its blocks advance the ledger clock until the ledger discards those reports as old. A survivor does not know of the
+  restart, and stops proposing the end once three such blocks have failed. Detecting outages from gaps between timestamps was rejected,
+  because it cannot tell them from slow blocks.
+- **Limit:** A last block that was notarized before the outage still ends the epoch, because the lost members may have voted in the next.
+- **Cost:** One more round of reports, and about three nullified views after a restart.
 - **Test:** Ledger `reports_from_before_an_outage_do_not_end_the_epoch` and `reports_in_slow_blocks_end_the_epoch_in_a_later_round`.
+  Simulator `reports_from_before_a_third_outage_do_not_end_the_epoch`, which failed on 10 of 10 seeds and now passes on 50 of 50.

@@ -21,6 +21,7 @@ use super::{
         LedgerMachine, LedgerOutcome, SettlementView,
     },
     preexecutor::Preexecutor,
+    stale_reports::StaleReportPolicy,
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -96,8 +97,15 @@ impl SettlementApplication {
         let validators = ValidatorHistory::new(environment.crypto.clone(), &environment.genesis)?;
         let create_verifier =
             || SignatureVerifier::new(environment.crypto.clone(), environment.chain_id);
-        let (machine, installed) =
-            LedgerMachine::new(header.clone(), ledger, create_verifier(), feeds_order_log);
+        let report_policy =
+            StaleReportPolicy::new(environment.config.settlement.restart_survivor_count.is_some());
+        let (machine, installed) = LedgerMachine::new(
+            header.clone(),
+            ledger,
+            create_verifier(),
+            report_policy,
+            feeds_order_log,
+        );
         let priority =
             if feeds_order_log { JobPriority::Following } else { JobPriority::Execution };
         let create_completion =
@@ -456,6 +464,11 @@ impl Application for SettlementApplication {
         if let Execution::Finished { digest, result } = &self.execution
             && *digest == proposal.block.get_digest()
         {
+            if proposal.block.get_header().ends_epoch() && !self.get_view().may_end_epoch {
+                return Verdict::Invalid(
+                    "readiness reports from before the restart end the epoch".into(),
+                );
+            }
             return (result.as_ref()).map_or_else(
                 |error| Verdict::Invalid(error.to_string()),
                 |()| epoch_end::verify_handover(self.tracker.get_history(), &proposal.block),

@@ -9,12 +9,15 @@ use bexley_ledger::{
 };
 use bexley_types::{
     BatchRun, Block, BlockContent, BlockHeader, BlockHeight, Digest, ExecutedTransaction,
-    MonotonicTime, NodeKey, Payload, ReceiptBatch, SettlementBlock, Transaction, TransactionError,
-    View,
+    MonotonicTime, NodeKey, Payload, ReceiptBatch, RulesVersion, SettlementBlock, Transaction,
+    TransactionError, View,
     client_protocol::{EpochStart, Response},
 };
 
-use super::transaction_pool::{Responses, Submission, TransactionPool};
+use super::{
+    stale_reports::StaleReportPolicy,
+    transaction_pool::{Responses, Submission, TransactionPool},
+};
 use crate::{
     chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
     executor::{CapturedState, StateMachine},
@@ -102,6 +105,8 @@ pub(crate) struct SettlementView {
     pub tip_digest: Digest,
     /// Follows the batches that are pre-executed on `tip`.
     pub preexecuted_position: ReplayPosition,
+    /// Whether this node votes for an end of the epoch on the readiness reports of `tip`.
+    pub may_end_epoch: bool,
     pub has_transactions: bool,
     pub has_unforwarded_transaction: bool,
 }
@@ -113,16 +118,18 @@ pub(crate) struct LedgerMachine {
     finalized_block: Block,
     /// The ledger's speculative blocks, oldest first, with their fill counts.
     speculative: VecDeque<(Block, u64)>,
+    report_policy: StaleReportPolicy,
     reported_pairing_count: u64,
     feeds_order_log: bool,
 }
 
 impl LedgerMachine {
     /// `ledger` is the state after `header`. Also returns the outcome of its installation.
-    pub fn new(
+    pub(super) fn new(
         header: BlockHeader,
         ledger: Ledger,
         verifier: SignatureVerifier,
+        report_policy: StaleReportPolicy,
         feeds_order_log: bool,
     ) -> (Self, LedgerOutcome) {
         let machine = Self {
@@ -131,6 +138,7 @@ impl LedgerMachine {
             transactions: TransactionPool::new(),
             finalized_block: Block::from_header(header),
             speculative: VecDeque::new(),
+            report_policy,
             reported_pairing_count: 0,
             feeds_order_log,
         };
@@ -198,9 +206,19 @@ impl LedgerMachine {
         self.speculative.back().map_or(&self.finalized_block, |(block, _)| block).get_digest()
     }
 
+    /// Returns `None` before rules version 3 too, because a round then never expires.
+    fn get_report_round(&self) -> Option<u64> {
+        let has_rounds = self.ledger.get_rules_version() >= RulesVersion::V3;
+        self.ledger.create_head().get_validators().get_report_nonce().filter(|_| has_rounds)
+    }
+
     fn revert_to_depth(&mut self, depth: usize) {
         while self.speculative.len() > depth {
-            self.speculative.pop_back();
+            if self.speculative.pop_back().is_some_and(|(block, _)| block.get_header().ends_epoch())
+                && let Some(round) = self.get_report_round()
+            {
+                self.report_policy.record_reverted_end(round);
+            }
             self.ledger.revert_block();
         }
     }
@@ -210,6 +228,7 @@ impl LedgerMachine {
         &mut self,
         blocks: &[CompleteBlock<ReceiptBatch>],
     ) -> Result<(), BlockError> {
+        self.report_policy.record_proposal(self.get_report_round());
         let shared_depth = (self.speculative.iter().zip(blocks))
             .take_while(|((executed, _), next)| executed.get_digest() == next.block.get_digest())
             .count();
@@ -247,7 +266,15 @@ impl LedgerMachine {
                 batches: &payloads,
             };
             match self.ledger.execute_block(input, &mut self.verifier) {
-                Ok(result) => break result,
+                Ok(result) => {
+                    let ending_round = result.content.epoch_end.and(self.get_report_round());
+                    if ending_round.is_none_or(|round| self.report_policy.may_propose_end(round))
+                        || !remove_reports(&mut transactions)
+                    {
+                        break result;
+                    }
+                    self.ledger.revert_block();
+                }
                 Err(BlockError::InvalidTransaction { index, error }) => {
                     self.transactions.mark_invalid(&transactions.remove(index), error);
                 }
@@ -298,6 +325,16 @@ impl LedgerMachine {
                 .then(|| self.ledger.collect_key_changes(block, parent_account_count)),
         })
     }
+}
+
+/// Removes the only readiness report, or all but the first, from which a round without reports then ages.
+/// Returns `false` if there is none.
+fn remove_reports(transactions: &mut Vec<Transaction>) -> bool {
+    let is_report = |it: &Transaction| matches!(it, Transaction::Readiness { .. });
+    let report_count = transactions.iter().filter(|it| is_report(it)).count();
+    let mut keeps_next_report = report_count > 1;
+    transactions.retain(|it| !is_report(it) || std::mem::take(&mut keeps_next_report));
+    report_count > 0
 }
 
 pub(crate) fn is_invalid_signature(response: &Response) -> bool {
@@ -353,6 +390,9 @@ impl StateMachine for LedgerMachine {
             tip: self.ledger.create_head(),
             tip_digest: self.get_tip_digest(),
             preexecuted_position: self.ledger.get_preexecuted_position(),
+            may_end_epoch: self
+                .get_report_round()
+                .is_none_or(|round| self.report_policy.may_vote_for_end(round)),
             has_transactions: !self.transactions.is_empty(),
             has_unforwarded_transaction: self.transactions.has_unforwarded_entry(),
         }

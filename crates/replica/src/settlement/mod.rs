@@ -8,6 +8,7 @@ mod forwarder;
 mod machine;
 mod preexecutor;
 mod queries;
+mod stale_reports;
 #[cfg(test)]
 mod tests;
 mod transaction_meter;

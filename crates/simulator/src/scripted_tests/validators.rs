@@ -1,5 +1,7 @@
 //! Every running node follows a change of the validators.
 
+use std::collections::BTreeSet;
+
 use bexley_replica::Role;
 use bexley_types::{
     AccountId, Action, BlockHeight, Epoch, GovernanceOperation, NodeKey, RulesVersion, SECOND_US,
@@ -226,6 +228,46 @@ fn a_validator_that_once_lost_its_disk_votes_in_a_later_epoch() {
             simulation.deploy_node(1);
         });
     }
+}
+
+/// Two outages raise the ledger's own limit to 40 s. Nodes 2 and 3 then report, and lose their disks.
+#[test]
+fn reports_from_before_a_third_outage_do_not_end_the_epoch() {
+    run_script(false, |simulation| {
+        let get_height = |it: &Simulation| it.checkers.chains.get_tip(Tier::Settlement).height.0;
+        simulation.archives.insert(Tier::Settlement, vec![0]);
+        simulation.activate_newest_rules();
+        let removed = simulation.nodes[..2].iter().map(|node| node.key).collect::<BTreeSet<_>>();
+        let joining = simulation.schedule_replacements(removed.into_iter().collect());
+        simulation.advance_time(3 * SECOND_US);
+        for _ in 0..2 {
+            simulation.pause_nodes(&[0, 1], simulation.get_now_us() + 23 * SECOND_US);
+            simulation.advance_time(26 * SECOND_US);
+        }
+        for node in [2, 3] {
+            simulation.retire_node(node);
+            simulation.nodes[node].disk.lock_contents().erase_all();
+            simulation.checkers.votes.record_disk_loss(node, false);
+        }
+        simulation.deploy_node(joining[0]);
+        simulation.advance_time(30 * SECOND_US);
+        simulation.scenario.replica.settlement.restart_survivor_count = Some(2);
+        simulation.deploy_node(2);
+        let halted_height = get_height(simulation);
+        simulation.wait_until(|it| get_height(it) > halted_height);
+        simulation.scenario.replica.settlement.restart_survivor_count = None;
+        for _ in 0..8 {
+            let height = get_height(simulation);
+            simulation.advance_time(5 * SECOND_US);
+            let tip = simulation.checkers.chains.get_tip(Tier::Settlement);
+            assert!(!tip.ends_epoch(), "the epoch ends while 2 of the 4 next validators run");
+            assert!(tip.height.0 > height + 5, "{} blocks in 5 s", tip.height.0 - height);
+        }
+        simulation.activate_validators(&joining[1..]);
+        let height = get_height(simulation);
+        simulation.wait_until(|it| get_height(it) > height + 5);
+        simulation.deploy_node(3);
+    });
 }
 
 #[test]
