@@ -29,6 +29,22 @@ fn sweeps_issue_no_more_than_the_blocks_of_half_a_ttl_hold() {
     assert!(exchange.enter_order(BOB, sweep).fill_count > 1_000);
 }
 
+/// A known issue: see `journal/empty-first-batch-delays-orders.md`.
+#[test]
+#[should_panic(expected = "no fill is unsettled")]
+fn the_empty_first_batch_of_a_late_set_causes_no_backlog() {
+    let exchange = &mut Exchange::with_config(|config| {
+        config.parameters.max_clock_step_us = RECEIPT_TTL_US / 2;
+    });
+    exchange.start_second_generation();
+    let block = exchange.commit_settlement(RECEIPT_TTL_US / 2, &[], 0);
+    exchange.execute_block(RECEIPT_TTL_US / 2, vec![LogPayload::Settlement(block)]);
+    let was_backlogged = is_backlogged(exchange);
+    assert_eq!(exchange.settle_batches(1), []);
+    assert!(!is_backlogged(exchange));
+    assert!(!was_backlogged, "no fill is unsettled");
+}
+
 #[test]
 fn an_old_ledger_stops_orders_although_its_time_is_ahead() {
     let exchange =

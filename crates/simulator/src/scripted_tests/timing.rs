@@ -141,6 +141,22 @@ fn forced_closure_resets_a_log_time_that_is_an_hour_ahead() {
     });
 }
 
+/// The generation's empty first batch has expired when the set closes it.
+#[test]
+fn a_set_that_starts_later_than_the_receipt_ttl_trades() {
+    run_script(false, |simulation| {
+        simulation.activate_newest_rules();
+        simulation.close_active_epoch();
+        let new_set = simulation.add_matchers();
+        simulation.propose_members(new_set.clone(), false);
+        simulation.wait_until(Simulation::submit_proposal);
+        simulation.advance_time(2 * simulation.scenario.parameters.receipt_ttl_us);
+        new_set.into_iter().for_each(|node| simulation.deploy_node(node));
+        simulation.measure_trade_us();
+        simulation.assert_trades_settle(5 * SECOND_US);
+    });
+}
+
 #[test]
 fn corrected_clocks_are_adopted() {
     run_script(false, |simulation| {
