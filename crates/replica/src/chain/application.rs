@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bexley_crypto::{Committee, SharedCrypto};
 use bexley_types::{
-    Block, BlockHeader, Digest, Epoch, FinalizedBlock, GenesisHeader, NodeKey, Payload, Tier,
+    Block, BlockHeader, BookGeneration, Digest, Epoch, FinalizedBlock, GenesisHeader, NodeKey,
+    Payload, Tier,
 };
 
 use super::ChainCompletion;
@@ -119,6 +120,16 @@ pub(crate) trait Application: Sized + 'static {
     /// Returns `false` while an epoch may have been sealed without this node's knowledge.
     fn knows_last_epoch(&self) -> bool {
         true
+    }
+
+    /// Returns whether `parent` is known to lie between a forced closure and the next matcher epoch.
+    fn precedes_book_start(&self, _parent: &BlockHeader) -> bool {
+        false
+    }
+
+    /// Returns the newest generation whose books have started in `_state`, the state after `header`.
+    fn get_started_generation(header: &BlockHeader, _state: &State<Self>) -> BookGeneration {
+        super::get_book_generation(header)
     }
 
     /// Looks among the payloads that arrived ahead of their block.

@@ -7,7 +7,10 @@ use bexley_types::{
 use super::{
     Application, Build, CompleteBlock, Verdict,
     backlog::Backlog,
-    checkpoints::{Checkpoints, advance_checkpoints, apply_checkpoint_suspension, is_book_start},
+    checkpoints::{
+        Checkpoints, advance_checkpoints, advance_suspended_checkpoints,
+        apply_checkpoint_suspension, is_book_start,
+    },
     state::ChainState,
 };
 use crate::context::Context;
@@ -185,6 +188,12 @@ impl<A: Application> ProposalInputs<'_, A> {
         let height = parent.height.next();
         let root = self.checkpoints.get_root(parent.checkpoints.started_height);
         let parameters = &context.environment.genesis.parameters;
+        // Voters of release 0.3.0 may have nullified the previous view for the optional step.
+        let is_next_view = request.view == parent_view.next();
+        let checkpoints = match is_next_view && self.application.precedes_book_start(parent) {
+            true => advance_suspended_checkpoints(parameters, parent, timestamp, root),
+            false => advance_checkpoints(parameters, parent, timestamp, root),
+        };
         let header = BlockHeader {
             epoch,
             view: request.view,
@@ -194,7 +203,7 @@ impl<A: Application> ProposalInputs<'_, A> {
             proposer: request.proposer,
             timestamp,
             consensus_data: request.consensus_data.clone(),
-            checkpoints: advance_checkpoints(parameters, parent, timestamp, root),
+            checkpoints,
             payload_digests: Vec::new(),
             transactions_digest: Digest::ZERO,
             content: parent.content.clone(),
@@ -263,7 +272,13 @@ impl<A: Application> ProposalInputs<'_, A> {
         let publishes = header.checkpoints.published != parent.checkpoints.published;
         let claimed_root = header.checkpoints.published.filter(|_| publishes).map(|new| new.root);
         let parameters = &context.environment.genesis.parameters;
-        let advanced = advance_checkpoints(parameters, parent, header.timestamp, claimed_root);
+        let has_changed = header.checkpoints != parent.checkpoints;
+        let advanced = match has_changed && self.application.precedes_book_start(parent) {
+            true => {
+                advance_suspended_checkpoints(parameters, parent, header.timestamp, claimed_root)
+            }
+            false => advance_checkpoints(parameters, parent, header.timestamp, claimed_root),
+        };
         if header.checkpoints != apply_checkpoint_suspension(parent, header, advanced) {
             return Verdict::Invalid("checkpoints do not follow from the parent's".into());
         }

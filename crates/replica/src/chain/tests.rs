@@ -7,7 +7,10 @@ use bexley_types::{
 use super::{
     Chain, Verdict,
     backlog::{BlockPool, BranchError},
-    checkpoints::{ScanSchedule, SnapshotStride, advance_checkpoints, apply_checkpoint_suspension},
+    checkpoints::{
+        ScanSchedule, SnapshotStride, advance_checkpoints, advance_suspended_checkpoints,
+        apply_checkpoint_suspension,
+    },
     proposer::{ProposalInputs, VerificationRequest},
     sync::ChunkSpool,
 };
@@ -116,6 +119,33 @@ fn suspends_checkpoints_from_a_new_generation_to_its_first_batch() {
     let started = create_child(&fixture, &trading, 60, |_| {});
     let published = create_child(&fixture, &started, 20, |_| {}).checkpoints.published;
     assert_eq!(published, Some(Checkpoint { height: started.height, root: ROOT }));
+}
+
+#[test]
+fn checkpoints_before_a_book_start_follow_multiples_of_the_interval() {
+    let fixture = Fixture::new();
+    let genesis = BlockHeader::from_genesis(&fixture.genesis.header);
+    let mut parent = create_child(&fixture, &genesis, 1, |content| content.book_generation.0 += 1);
+    parent.timestamp = Timestamp(parent.timestamp.0.next_multiple_of(60 * SECOND_US));
+    for (elapsed_seconds, started_height, published_height) in
+        [(59, 0, 0), (1, 3, 0), (19, 3, 0), (1, 3, 3), (39, 3, 3), (1, 7, 3)]
+    {
+        let create_optional_child = |epoch_step| {
+            let mut child = create_child(&fixture, &parent, elapsed_seconds, |it| {
+                it.matcher_epoch.0 += epoch_step
+            });
+            let parameters = &fixture.genesis.header.parameters;
+            let advanced =
+                advance_suspended_checkpoints(parameters, &parent, child.timestamp, Some(ROOT));
+            child.checkpoints = apply_checkpoint_suspension(&parent, &child, advanced);
+            child
+        };
+        assert_eq!(create_optional_child(1).checkpoints, parent.checkpoints);
+        parent = create_optional_child(0);
+        assert_eq!(parent.checkpoints.started_at, Timestamp::MAX);
+        assert_eq!(parent.checkpoints.started_height.0, started_height);
+        assert_eq!(parent.checkpoints.published.map(|it| it.height.0), Some(published_height));
+    }
 }
 
 #[test]

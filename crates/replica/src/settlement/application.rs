@@ -6,9 +6,9 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_crypto::{Committee, SharedCrypto, ValidatorHistory};
 use bexley_ledger::{BlockError, KeyDirectory, Ledger, LedgerRestorer, SignatureVerifier};
 use bexley_types::{
-    ArchiveNode, Block, BlockHeader, Digest, Epoch, GenesisHeader, MAX_BLOCK_BATCH_BYTES,
-    MatcherSet, NodeKey, Payload, ReceiptBatch, ReceiptOutcome, SettlementBlock, Tier,
-    client_protocol::EpochView,
+    ArchiveNode, Block, BlockHeader, BookGeneration, Digest, Epoch, EpochStart, GenesisHeader,
+    MAX_BLOCK_BATCH_BYTES, MatcherSet, NodeKey, Payload, ReceiptBatch, ReceiptOutcome,
+    SettlementBlock, Tier, client_protocol::EpochView,
 };
 
 use super::{
@@ -319,6 +319,14 @@ impl SettlementApplication {
     }
 }
 
+fn find_started_generation(epochs: &[EpochView]) -> BookGeneration {
+    let generation = epochs.iter().rev().find_map(|epoch| match epoch.start {
+        EpochStart::EmptyBooks { book_generation, .. } => Some(book_generation),
+        EpochStart::Handover { .. } => None,
+    });
+    generation.expect("epoch 0 starts with empty books")
+}
+
 impl Application for SettlementApplication {
     type Payload = ReceiptBatch;
     type Machine = LedgerMachine;
@@ -402,6 +410,17 @@ impl Application for SettlementApplication {
 
     fn is_trusted_tip(&self, tip: &Block) -> bool {
         self.tracker.is_current(tip.get_header())
+    }
+
+    fn precedes_book_start(&self, parent: &BlockHeader) -> bool {
+        parent.as_settlement().is_some_and(|content| {
+            let epochs = self.get_epochs().get(..=content.matcher_epoch.0 as usize);
+            epochs.is_some_and(|epochs| find_started_generation(epochs) < content.book_generation)
+        })
+    }
+
+    fn get_started_generation(_header: &BlockHeader, ledger: &Ledger) -> BookGeneration {
+        find_started_generation(ledger.get_epochs())
     }
 
     fn find_payload(&self, digest: &Digest) -> Option<ReceiptBatch> {

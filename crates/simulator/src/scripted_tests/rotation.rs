@@ -224,6 +224,34 @@ fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
 }
 
 #[test]
+fn a_new_set_starts_from_a_checkpoint_that_follows_the_forced_closure() {
+    run_script(false, |simulation| {
+        let tier = Tier::Settlement;
+        simulation.scenario.replica.settlement.snapshot_stride = 1;
+        simulation.archives.insert(tier, vec![0]);
+        simulation.activate_newest_rules();
+        simulation.close_active_epoch();
+        simulation.advance_time(SECOND_US);
+        let height = simulation.checkers.chains.get_tip(tier).height;
+        simulation.advance_time(SECOND_US);
+        simulation.wait_until(|it| it.list_block_holders(tier, height) == [0]);
+        let nodes = simulation.list_nodes(|_| true);
+        nodes.iter().for_each(|node| simulation.retire_node(*node));
+        simulation.deploy_node(ARCHIVE);
+        simulation.advance_time(2 * SECOND_US);
+        let restored_height =
+            simulation.get_process(ARCHIVE).replica.get_status().settlement.height;
+        assert!(restored_height > height, "the archive restarts at {restored_height}");
+        (1..4).chain(FIRST_SET).for_each(|node| simulation.deploy_node(node));
+        let new_set = simulation.add_matchers();
+        simulation.activate_members(&new_set);
+        let anchor_height = simulation.checkers.ledger.get_book_generation().get_anchor_height();
+        simulation.wait_until(|it| it.has_block(ARCHIVE, Tier::OrderLog, anchor_height.next()));
+        simulation.deploy_node(0);
+    });
+}
+
+#[test]
 fn the_log_does_not_end_for_a_set_whose_members_have_stopped() {
     run_script(false, |simulation| {
         simulation.advance_time(SECOND_US);

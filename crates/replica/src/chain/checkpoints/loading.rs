@@ -8,7 +8,7 @@ use bexley_types::{
 };
 
 use crate::{
-    chain::{Application, State, get_book_generation},
+    chain::{Application, State},
     context::Environment,
 };
 
@@ -50,7 +50,7 @@ impl<'a> SnapshotLoader<'a> {
 
     /// Loads the newest usable snapshot, and unlists those that fail to load. An archive skips
     /// a snapshot above its last block, because the missing blocks may be only in vote logs.
-    /// It also skips a snapshot of a generation after `max_generation`.
+    /// It also skips a snapshot that follows the start of a generation after `max_generation`.
     pub fn load_newest_snapshot<A: Application>(
         self,
         is_archive: bool,
@@ -70,8 +70,8 @@ impl<'a> SnapshotLoader<'a> {
                 tracing::warn!(?tier, %height, "skipping a snapshot that does not load");
                 store.unlist_snapshot(SnapshotId { tier, height });
             }
-            restored.filter(|(header, _)| {
-                max_generation.is_none_or(|max| get_book_generation(header) <= max)
+            restored.filter(|(header, state)| {
+                max_generation.is_none_or(|max| A::get_started_generation(header, state) <= max)
             })
         })
     }

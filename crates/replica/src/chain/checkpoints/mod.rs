@@ -22,7 +22,7 @@ use self::{leases::SnapshotLeases, local::LocalSchedule, scan::SnapshotScan};
 pub(crate) use self::{loading::SnapshotLoader, rules::apply_checkpoint_suspension};
 pub(super) use self::{
     loading::restore_snapshot,
-    rules::{advance_checkpoints, is_book_start},
+    rules::{advance_checkpoints, advance_suspended_checkpoints, is_book_start},
     scan::{ScanSchedule, SliceResult},
     stride::SnapshotStride,
 };

@@ -2,6 +2,7 @@
 
 use bexley_types::{ChainParameters, MemberIndex, Timestamp};
 
+use super::rules::compute_period_us;
 use crate::ChainConfig;
 
 /// In a large committee, about this many members or more store each checkpoint.
@@ -33,8 +34,6 @@ impl SnapshotStride {
     /// A checkpoint's phase depends only on the chain, so all nodes agree on it, also after a
     /// restart. Consecutive checkpoints usually have consecutive phases.
     pub fn stores_checkpoint(self, parameters: &ChainParameters, started_at: Timestamp) -> bool {
-        let period_us =
-            parameters.checkpoint_interval_us.max(parameters.checkpoint_delay_us).max(1);
-        started_at.0 / period_us % self.stride == self.phase
+        started_at.0 / compute_period_us(parameters) % self.stride == self.phase
     }
 }
