@@ -99,7 +99,6 @@ fn validators_prune_after_a_forced_closure_without_trading() {
 }
 
 #[test]
-#[should_panic(expected = "no checkpoint follows the closure")]
 fn checkpoints_continue_after_a_forced_closure_without_a_new_set() {
     run_script(false, |simulation| {
         simulation.activate_newest_rules();

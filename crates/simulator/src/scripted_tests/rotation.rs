@@ -227,7 +227,6 @@ fn new_orders_are_refused_only_while_more_than_f_validators_are_low_on_disk() {
 fn a_new_set_starts_from_a_checkpoint_that_follows_the_forced_closure() {
     run_script(false, |simulation| {
         let tier = Tier::Settlement;
-        simulation.scenario.replica.settlement.snapshot_stride = 1;
         simulation.archives.insert(tier, vec![0]);
         simulation.activate_newest_rules();
         simulation.close_active_epoch();
