@@ -275,7 +275,12 @@ fn a_log_does_not_end_with_more_batches_than_a_seal_holds() {
         simulation.scenario.replica.max_seal_batch_count = 1;
         simulation.advance_time(SECOND_US);
         simulation.conditions.receipts_held_until_us = u64::MAX;
-        simulation.advance_time(SECOND_US);
+        // The random clients may not close two batches before backpressure starts.
+        let end_us = simulation.get_now_us() + SECOND_US;
+        simulation.wait_until(|it| {
+            it.run_probe();
+            it.get_now_us() >= end_us
+        });
         simulation.wait_until(|it| {
             let next_sequence = it.checkers.ledger.get_replay_position().next_batch_sequence;
             it.checkers.certificate_holders.contains_key(&(next_sequence + 1))
