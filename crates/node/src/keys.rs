@@ -104,8 +104,9 @@ pub fn write_seed_file(path: impl AsRef<Path>, seed: &SecretSeed) -> Result<(), 
     let write_file = || {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{}\n", hex::encode(seed.0)).as_bytes())?;
-        file.sync_all()?;
+        (file.write_all(format!("{}\n", hex::encode(seed.0)).as_bytes()))
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| _ = fs::remove_file(path))?;
         File::open(directory)?.sync_all()
     };
     write_file().map_err(NodeError::for_file("create key file", path))

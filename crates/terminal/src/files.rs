@@ -71,8 +71,8 @@ pub fn create_file(path: &Path, content: &[u8]) -> Result<()> {
 fn create_file_with_mode(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     let write_file = || {
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(content)?;
-        file.sync_all()
+        (file.write_all(content).and_then(|()| file.sync_all()))
+            .inspect_err(|_| _ = fs::remove_file(path))
     };
     write_file().with_context(|| format!("cannot create {}", path.display()))
 }

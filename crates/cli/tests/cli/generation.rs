@@ -1,6 +1,6 @@
 //! `cluster init`, without starting a node.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 
 use bexley_cluster::{Cluster, initial_data::install_initial_data};
 use bexley_crypto::NativeCrypto;
@@ -8,7 +8,7 @@ use bexley_ledger::{Ledger, LedgerRestorer};
 use bexley_storage::{SnapshotFile, has_complete_vote_log};
 use bexley_types::{AccountId, Amount, AssetId, Epoch, client_protocol::AccountSelector};
 
-use crate::support::{TestCluster, Workspace};
+use crate::support::{EXECUTABLE, TestCluster, Workspace};
 
 fn load_genesis_ledger(cluster: &Cluster) -> Ledger {
     let snapshot = SnapshotFile::open(&cluster.get_genesis_snapshot_path()).unwrap();
@@ -115,4 +115,18 @@ fn moves_an_external_data_directory_once() {
     bexley_storage::register_epoch_key(&source, Epoch(0)).unwrap();
     assert!(!install_and_check(), "a second copy of the source must not replace a lost disk");
     assert!(!source.exists());
+}
+
+#[test]
+fn a_failed_write_leaves_no_file_that_blocks_a_repetition() {
+    let workspace = Workspace::new();
+    let init_node = "admin init-node --directory v --name v --role validator \
+                     --peer-listen-address 127.0.0.1:1 --client-listen-address 127.0.0.1:2";
+    for arguments in ["key create --output owner.key", init_node] {
+        let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {arguments}");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, EXECUTABLE]).current_dir(workspace.get_path(""));
+        assert_eq!(command.output().unwrap().status.code(), Some(1));
+        workspace.run_text(arguments);
+    }
 }

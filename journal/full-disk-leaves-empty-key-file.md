@@ -1,0 +1,8 @@
+# A full disk left empty files that blocked a repetition
+
+- **Found by:** an independent model tester, who saw it once.
+- **Symptom:** After `key create` or `admin init-node` had failed on a full disk, the same command failed because its file existed.
+- **Cause:** A failed write kept the new file.
+- **Fix:** The file is removed if its write or sync fails.
+- **Cost:** None.
+- **Test:** `a_failed_write_leaves_no_file_that_blocks_a_repetition`.
