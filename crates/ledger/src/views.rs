@@ -1,11 +1,12 @@
 //! Copies of parts of a ledger, which another thread reads while the ledger executes a block.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_types::{
-    AccountId, ArchiveNode, BatchHeader, Block, Digest, Ed25519PublicKey, Epoch, LedgerTime,
-    MatcherSet, RulesVersion, Timestamp, Transaction,
+    AccountId, ArchiveNode, BatchHeader, Block, BlockHeight, Digest, Ed25519PublicKey, Epoch,
+    LedgerTime, MatcherSet, RulesVersion, Timestamp, Transaction,
     client_protocol::{EpochView, LedgerView},
+    encode_value,
 };
 
 use crate::{
@@ -14,6 +15,8 @@ use crate::{
     account_store::CredentialTable,
     ledger::{ChainContext, Globals},
 };
+
+const MAX_RECENT_CHANGE_COUNT: usize = 4_096;
 
 /// A ledger's state outside its accounts, after one block. It shares the large parts.
 #[derive(Clone)]
@@ -79,10 +82,18 @@ impl LedgerHead {
 
 /// The keys of every account. It shares each entry with the ledger until that entry changes.
 #[derive(Default)]
-pub struct KeyDirectory(CredentialTable);
+pub struct KeyDirectory {
+    table: CredentialTable,
+    /// The height of each account's last change after `base_height`.
+    change_heights: BTreeMap<AccountId, BlockHeight>,
+    base_height: BlockHeight,
+}
 
 /// The entries of a [`KeyDirectory`] that one block may have changed. New accounts ascend.
-pub struct KeyChanges(Vec<(AccountId, Credentials)>);
+pub struct KeyChanges {
+    height: BlockHeight,
+    entries: Vec<(AccountId, Credentials)>,
+}
 
 impl KeyDirectory {
     /// See [`Ledger::authorize_key`].
@@ -92,21 +103,35 @@ impl KeyDirectory {
         public_key: &Ed25519PublicKey,
         log_time: Timestamp,
     ) -> Option<KeyRole> {
-        self.0.get(account.0 as usize)?.authorize_key(public_key, log_time)
+        self.table.get(account.0 as usize)?.authorize_key(public_key, log_time)
+    }
+
+    /// `true` implies that `account` already had its current keys after block `height`.
+    pub fn is_unchanged_since(&self, account: AccountId, height: BlockHeight) -> bool {
+        *self.change_heights.get(&account).unwrap_or(&self.base_height) <= height
     }
 
     /// Starts loading what `authorize_key` reads. It accepts any ID and never stalls.
     pub fn prefetch_account(&self, account: AccountId) {
-        self.0.prefetch_element(account.0 as usize);
+        self.table.prefetch_element(account.0 as usize);
     }
 
     /// `changes` are those of the block after this directory's.
     pub fn apply_changes(&mut self, changes: KeyChanges) {
-        for (account, credentials) in changes.0 {
-            match account.0 as usize {
-                index if index == self.0.len() => self.0.push(credentials),
-                index => self.0[index] = credentials,
+        for (account, credentials) in changes.entries {
+            let encode_keys = |it: &Credentials| encode_value(&(&it.owner_key, &it.trading_keys));
+            if self.table.get(account.0 as usize).map(encode_keys)
+                != Some(encode_keys(&credentials))
+            {
+                self.change_heights.insert(account, changes.height);
             }
+            match account.0 as usize {
+                index if index == self.table.len() => self.table.push(credentials),
+                index => self.table[index] = credentials,
+            }
+        }
+        if self.change_heights.len() > MAX_RECENT_CHANGE_COUNT {
+            (self.change_heights, self.base_height) = (BTreeMap::new(), changes.height);
         }
     }
 }
@@ -122,7 +147,11 @@ impl Ledger {
     }
 
     pub fn create_key_directory(&self) -> KeyDirectory {
-        KeyDirectory(self.accounts.clone_credentials())
+        KeyDirectory {
+            table: self.accounts.clone_credentials(),
+            change_heights: BTreeMap::new(),
+            base_height: self.get_height(),
+        }
     }
 
     /// `block` is the newest block, before which the ledger had `parent_account_count` accounts.
@@ -134,6 +163,7 @@ impl Ledger {
                 _ => None,
             });
         let find_entry = |account| Some((account, self.accounts.get_credentials(account)?.clone()));
-        KeyChanges(opened.chain(commanded).filter_map(find_entry).collect())
+        let entries = opened.chain(commanded).filter_map(find_entry).collect();
+        KeyChanges { height: block.get_header().height, entries }
     }
 }

@@ -1,13 +1,20 @@
 //! Commands while one node gives false answers, and while the validators are down.
 
-use std::{process::Stdio, thread};
+use std::{process::Stdio, thread, time::Duration};
 
-use bexley_types::{Epoch, EpochStatus, RulesVersion, client_protocol::Response};
+use bexley_client::{RefusalReason, SubmitError, Trader};
+use bexley_cluster::{NodeProcess, Signal};
+use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
+use bexley_terminal::block_on;
+use bexley_types::{
+    AccountId, ActionError, ClientOrderId, Epoch, EpochStatus, MarketId, RequestError,
+    RulesVersion, Side, client_protocol::Response,
+};
 use serde_json::Value;
 
 use crate::{
     forging_proxy::ProxiedCluster,
-    support::{TestCluster, wait_until},
+    support::{TIMEOUT, TestCluster, wait_until},
 };
 
 fn forge_ledger(response: &mut Response) {
@@ -100,4 +107,39 @@ fn reads_and_proposes_without_validators() {
     assert_eq!(test.call("order cancel-all --account 0")["order_count"], 1);
     let command = "governance propose set-market-status --market 0 --status halted --output p";
     assert_eq!(test.call(command)["proposal"]["nonce"], 0);
+}
+
+#[test]
+fn cancels_in_a_settlement_stall_behind_an_order_that_a_paused_matcher_holds() {
+    let test = TestCluster::start("--receipt-ttl-ms 5000");
+    let account = AccountId(0);
+    let seed = derive_test_seed(test.cluster.manifest.account_seed, account);
+    for index in 0..4 {
+        test.call(&format!("cluster stop --node validator-{index}"));
+    }
+    let check_cancel = async {
+        let client = test.cluster.connect_client().await?;
+        let create_trader = |lifetime_s| {
+            Trader::new(client.clone(), account, NativeCrypto.create_ed25519_signer(&seed))
+                .with_request_lifetime(Duration::from_secs(lifetime_s))
+        };
+        let place_order = |lifetime_s| {
+            create_trader(lifetime_s).place_market_order(
+                ClientOrderId(1),
+                MarketId(0),
+                Side::Buy,
+                100,
+                1,
+            )
+        };
+        let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::SettlementBacklog));
+        while place_order(2).await != Err(refusal.clone().into()) {}
+        let directory = test.cluster.get_node_directory(test.cluster.find_node("matcher-0")?);
+        NodeProcess::find(&directory).unwrap().send_signal(Signal::STOP)?;
+        let order = place_order(58);
+        create_trader(30).cancel_all_orders(None).await?;
+        assert_eq!(order.await, Err(ActionError::SettlementBacklog.into()));
+        Ok(())
+    };
+    block_on(async { tokio::time::timeout(TIMEOUT, check_cancel).await? }).unwrap();
 }

@@ -36,6 +36,11 @@ impl OverloadDetector {
         self.overloaded_until.is_some_and(|until| now < until)
     }
 
+    /// It has no effect during a burst.
+    pub fn start_burst(&mut self, start: Instant) {
+        self.nonempty_since.get_or_insert(start);
+    }
+
     pub fn end_burst(&mut self) {
         // During a pause, a backlog drains into the started requests, not into the matchers.
         if !self.is_paused {
@@ -67,7 +72,7 @@ impl OverloadDetector {
     ) -> bool {
         let mut duration = Duration::ZERO;
         if !self.is_paused {
-            self.nonempty_since.get_or_insert(now);
+            self.start_burst(now);
             duration = self.get_burst_duration(now);
         }
         let is_sustained = duration >= max_burst || self.is_overloaded(now);

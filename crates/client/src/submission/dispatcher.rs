@@ -20,6 +20,7 @@ use super::{
     backlog::{Backlogs, OVERLOAD_QUEUE_DELAY, OverloadDetector},
     congestion::Congestion,
     link::{EventSender, Link, LinkTag, PROBE_CALL_ID},
+    log_time::LogTimeSamples,
     pending::{Origin, PendingRequest},
     probes::ProbeSchedule,
     router::Router,
@@ -92,6 +93,7 @@ pub struct Dispatcher<'a> {
     /// For the channel from the callers, which grows while this task lacks CPU time.
     channel_overload: OverloadDetector,
     congestion: Congestion,
+    log_times: LogTimeSamples,
     /// The origins of requests that ended as `Timeout` before their expiry, each with that time. Until
     /// then such a request could execute after a later one, so those of its origins are refused.
     held_keys: BTreeMap<(AccountId, Origin), Instant>,
@@ -111,6 +113,7 @@ impl<'a> Dispatcher<'a> {
         let probes = ProbeSchedule::new(directory.options.silence_timeout);
         Self {
             congestion: Congestion::new(router.links.len()),
+            log_times: LogTimeSamples::new(router.links.len()),
             router,
             probes,
             events,
@@ -158,6 +161,8 @@ impl<'a> Dispatcher<'a> {
         let (wall_time, max_burst) = (get_wall_time(), self.get_max_burst(now));
         for (submission, queued_at) in submissions {
             let (SignedRequest { request, .. }, ..) = &submission;
+            // This task may have been unable to run for much of the burst.
+            self.channel_overload.start_burst(queued_at);
             if self.channel_overload.should_refuse(request, queued_at, max_burst, now) {
                 let (.., on_outcome) = submission;
                 self.free_slot_count.fetch_add(1, Relaxed);
@@ -250,6 +255,7 @@ impl<'a> Dispatcher<'a> {
             router.retain_route(pending);
         }
         self.congestion = Congestion::new(router.links.len());
+        self.log_times = LogTimeSamples::new(router.links.len());
         self.router = router;
         let unsent = self.backlogs.take_requests();
         self.backlogs.set_link_count(self.router.links.len());
@@ -286,7 +292,11 @@ impl<'a> Dispatcher<'a> {
     fn apply_timeouts(&mut self, now: Instant) {
         self.scanned_at = now;
         let mut expired_call_ids = Vec::new();
-        for (call_id, pending) in &self.requests {
+        let log_time = self.log_times.estimate_log_time(now);
+        for (call_id, pending) in &mut self.requests {
+            if let Some(log_time) = log_time {
+                pending.extend_deadlines(log_time, now);
+            }
             if now >= pending.deadline || pending.has_waited_too_long(now) {
                 expired_call_ids.push(*call_id);
             }
@@ -332,8 +342,9 @@ impl<'a> Dispatcher<'a> {
         let mut blocked_accounts = foldhash::HashSet::default();
         let mut refusals = Vec::new();
         for call_id in self.sequencer.list_held_call_ids().iter().rev() {
-            let pending = &self.requests[call_id];
+            let pending = self.requests.get_mut(call_id).expect("the request is pending");
             let account = pending.get_account();
+            pending.blocks_cancel = blocked_accounts.contains(&account);
             let Some(reason) = self.sequencer.get_refusal(account).or(overload.as_ref()) else {
                 continue;
             };
@@ -379,6 +390,11 @@ impl<'a> Dispatcher<'a> {
         match event {
             Ok(ServerFrame { call_id, response }) => {
                 link.record_frame(call_id, now);
+                if let Response::Status(status) = &response
+                    && let Some(position) = status.log_position.filter(|_| status.accepts_requests)
+                {
+                    self.log_times.record_sample(index, position.log_time, now);
+                }
                 match call_id {
                     PROBE_CALL_ID => self.router.handle_status(index, &response, now),
                     _ => self.handle_response(index, call_id, response, now),
@@ -399,6 +415,8 @@ impl<'a> Dispatcher<'a> {
         self.router.report_attempt(pending, index, AttemptKind::Answered(&response));
         let may_execute = matches!(response, Response::Error(CallError::Unavailable { .. }));
         pending.record_answer(index, may_execute);
+        pending.has_backlog_refusal =
+            response == Response::Request(Err(RequestError::SettlementBacklog));
         self.probes.record_latency(now - pending.submitted_at);
         let account = pending.get_account();
         let answer = match response {
@@ -419,6 +437,7 @@ impl<'a> Dispatcher<'a> {
         };
         let max_burst = self.router.directory.options.max_burst_duration;
         let may_refuse = now - pending.submitted_at >= max_burst
+            && !pending.is_cancel_only()
             && !pending.may_have_executed()
             && pending.results.is_empty();
         match answer {

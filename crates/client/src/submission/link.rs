@@ -35,6 +35,8 @@ const MIN_WINDOW_REQUEST_COUNT: usize = 16;
 const ACKS_PER_WINDOW_INCREMENT: usize = 32;
 /// Half of what a leader proposes for one matcher while most others are idle.
 const MAX_STEERING_REQUEST_COUNT: usize = 1_024;
+/// A link that is never idle still gets a probe this often, which reports the log time.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_PENALTY: Duration = Duration::from_millis(20);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 
@@ -65,6 +67,7 @@ pub struct Link {
     idle_since: Instant,
     /// Set until any frame arrives.
     probed_at: Option<Instant>,
+    last_probe_at: Instant,
     /// Failures since the last ack.
     failure_count: u32,
     penalty_ends_at: Instant,
@@ -85,6 +88,7 @@ impl Link {
             has_new_failure: false,
             idle_since: now,
             probed_at: None,
+            last_probe_at: now,
             failure_count: 0,
             penalty_ends_at: now,
         }
@@ -191,7 +195,9 @@ impl Link {
             } else if silence > silence_timeout && self.is_usable {
                 self.suspend(now);
             }
-        } else if now - self.idle_since >= probe_interval {
+        } else if now - self.idle_since >= probe_interval
+            || now - self.last_probe_at >= MAX_PROBE_INTERVAL
+        {
             self.send_probe(now);
         }
     }
@@ -208,6 +214,6 @@ impl Link {
 
     fn send_probe(&mut self, now: Instant) {
         self.send_query(PROBE_CALL_ID, Query::GetStatus);
-        self.probed_at = Some(now);
+        (self.probed_at, self.last_probe_at) = (Some(now), now);
     }
 }

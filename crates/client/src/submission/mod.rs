@@ -6,6 +6,7 @@ mod conflicts;
 mod congestion;
 mod dispatcher;
 mod link;
+mod log_time;
 mod pending;
 mod probes;
 mod router;

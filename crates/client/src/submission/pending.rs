@@ -70,6 +70,9 @@ pub struct PendingRequest {
     abandoned_links: Vec<LinkTag>,
     pub delay_count: u32,
     has_waited_for_window: bool,
+    /// Whether the last answer was `SettlementBacklog`. `last_refusal` may be a predecessor's.
+    pub has_backlog_refusal: bool,
+    pub blocks_cancel: bool,
     pub last_refusal: Option<RefusalReason>,
 }
 
@@ -112,6 +115,8 @@ impl PendingRequest {
             abandoned_links: Vec::new(),
             delay_count: 0,
             has_waited_for_window: false,
+            has_backlog_refusal: false,
+            blocks_cancel: false,
             last_refusal: None,
         }
     }
@@ -205,6 +210,21 @@ impl PendingRequest {
         self.has_waited_for_window
             && !self.may_have_executed()
             && now + MIN_LIFETIME_AFTER_WAITING + EXPIRY_GRACE > self.deadline
+    }
+
+    /// Postpones the deadlines to the expiry in `log_time`. They come from the local clock, and if that
+    /// is ahead, an open attempt could execute after the request's successors.
+    pub fn extend_deadlines(&mut self, log_time: Timestamp, now: Instant) {
+        let lifetime =
+            Duration::from_micros(self.request.request.expires_at.get_us_since(log_time));
+        if self.may_have_executed() && !lifetime.is_zero() {
+            let end = (now + lifetime.min(MAX_LIFETIME)).min(self.submitted_at + MAX_LIFETIME);
+            let end = self.expiry_deadline.max(end + EXPIRY_GRACE);
+            if self.deadline == self.expiry_deadline {
+                self.deadline = end;
+            }
+            self.expiry_deadline = end;
+        }
     }
 
     pub fn delay_retry(&mut self, now: Instant) {

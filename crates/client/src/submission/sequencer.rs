@@ -10,7 +10,10 @@
 
 use std::collections::BTreeMap;
 
-use bexley_types::{AccountId, Action, client_protocol::MAX_PREDECESSOR_COUNT};
+use bexley_types::{
+    AccountId, Action,
+    client_protocol::{MAX_PREDECESSOR_COUNT, compute_open_copy_marker},
+};
 use foldhash::HashMap;
 
 use super::{conflicts::ConflictIndex, pending::PendingRequest};
@@ -94,6 +97,13 @@ impl Sequencer {
             if !earlier.may_run_ahead {
                 break;
             }
+        }
+        // An older matcher answers the marker with `PredecessorMissing`, which clears it.
+        if pending.blocks_cancel
+            && pending.has_backlog_refusal
+            && request_ids.len() < MAX_PREDECESSOR_COUNT
+        {
+            request_ids.push(compute_open_copy_marker(pending.request.request.request_id));
         }
         Some(request_ids)
     }

@@ -345,7 +345,6 @@ async fn counts_both_answers_to_two_attempts_on_one_link() {
     let cluster = MockCluster::start().await;
     let options = ClientOptions {
         attempt_timeout: Duration::from_secs(1),
-        max_burst_duration: Duration::from_millis(100),
         ..create_long_timeout_options()
     };
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Syncing));
@@ -356,4 +355,54 @@ async fn counts_both_answers_to_two_attempts_on_one_link() {
     cluster.set_fault(MATCHERS, Fault::RefusesOrders(RequestError::Overloaded));
     let outcome = limit_time(outcome).await;
     assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn retries_a_refused_cancel_beyond_the_burst_duration() {
+    let cluster = MockCluster::start().await;
+    let (sender, mut attempts) = tokio::sync::mpsc::unbounded_channel();
+    let options = ClientOptions {
+        max_burst_duration: Duration::ZERO,
+        attempt_observer: Some(Arc::new(move |event| {
+            if matches!(event.kind, AttemptKind::Answered(_)) {
+                sender.send(()).ok();
+            }
+        })),
+        ..create_long_timeout_options()
+    };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Overloaded));
+    let outcome = submit_requests(&client, 1, 0..1);
+    for _ in 0..2 {
+        limit_time(attempts.recv()).await;
+    }
+    cluster.set_fault(MATCHERS, Fault::None);
+    outcome.await;
+}
+
+#[tokio::test]
+async fn a_burst_includes_the_time_in_which_the_submission_task_did_not_run() {
+    let cluster = MockCluster::start().await;
+    let max_burst_duration = Duration::from_millis(200);
+    let options = ClientOptions { max_burst_duration, ..create_long_timeout_options() };
+    let client = cluster.connect_with(options).await;
+    let outcome = client.submit_request(create_order_request(0));
+    // The submission task shares this thread.
+    std::thread::sleep(max_burst_duration);
+    let refusal = SubmitError::Refused(RefusalReason::Request(RequestError::Overloaded));
+    assert_eq!(limit_time(outcome).await, Err(refusal));
+}
+
+#[tokio::test]
+async fn an_unanswered_order_stays_pending_until_it_expires_in_log_time() {
+    let cluster = MockCluster::start().await;
+    cluster.update(|state| state.clock_lag_s = 4);
+    let client = cluster.connect_with(create_long_timeout_options()).await;
+    // Each link has then answered its first probe.
+    submit_requests(&client, 4, 0..4).await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let (mut order, expires_at) = (create_order_request(4), get_wall_time().add_us(1_000_000));
+    order.request.expires_at = expires_at;
+    assert_eq!(limit_time(client.submit_request(order)).await, Err(SubmitError::Timeout));
+    assert!(get_wall_time() > expires_at.add_us(4_000_000));
 }

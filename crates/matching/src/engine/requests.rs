@@ -7,8 +7,8 @@ use std::{cmp::Ordering, ops::Range};
 
 use bexley_ledger::{KeyDirectory, KeyRole};
 use bexley_types::{
-    Action, ActionError, BookGeneration, MAX_ACTIONS_PER_REQUEST, MAX_REQUEST_LIFETIME_US, Request,
-    RequestAck, RequestError, RulesVersion, Timestamp,
+    Action, ActionError, BlockHeight, BookGeneration, MAX_ACTIONS_PER_REQUEST,
+    MAX_REQUEST_LIFETIME_US, Request, RequestAck, RequestError, RulesVersion, Timestamp,
 };
 
 use super::{MatchingEngine, PayloadResults, order_limits::RequestKey, prefetch::Prefetcher};
@@ -33,12 +33,13 @@ pub struct AdmissionRule {
     book_generation: BookGeneration,
     rules_version: RulesVersion,
     log_time: Timestamp,
+    settlement_height: BlockHeight,
     /// `None` if settlement is backlogged at any time.
     backlogged_after: Option<Timestamp>,
 }
 
 impl AdmissionRule {
-    /// `true` implies that `check_request` passes, if the engine's ledger has the same keys.
+    /// `true` implies that `check_request` passes, unless the engine's ledger is ahead of `keys`.
     pub fn admits_request(&self, keys: &KeyDirectory, request: &Request, now: Timestamp) -> bool {
         let now = now.max(self.log_time);
         request.book_generation == self.book_generation
@@ -46,6 +47,8 @@ impl AdmissionRule {
             && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
+            // A key that the engine lacks would fail in the log, and pass on a retry after its successors.
+&& keys.is_unchanged_since(request.account, self.settlement_height)
             && keys.authorize_key(request.account, &request.public_key, self.log_time).is_some()
     }
 }
@@ -56,6 +59,7 @@ impl MatchingEngine {
             book_generation: self.clearing.template.book_generation,
             rules_version: self.clearing.ledger.get_rules_version(),
             log_time: self.clearing.get_log_time(),
+            settlement_height: self.clearing.ledger.get_height(),
             backlogged_after: self.get_backlog_time(),
         }
     }

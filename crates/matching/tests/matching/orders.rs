@@ -222,3 +222,24 @@ fn total_amend_needs_a_price_under_rules_version_2() {
     let result = exchange.submit_action(ALICE, create_reduction(8));
     assert!(matches!(result, Err(ActionError::InvalidPrice { .. })), "{result:?}");
 }
+
+#[test]
+fn admits_a_new_key_only_once_the_engine_has_it() {
+    let mut exchange = Exchange::new();
+    let mut keys = exchange.chain.ledger.create_key_directory();
+    let public_key = exchange.chain.genesis.create_owner(AccountId(900)).get_public_key();
+    let request =
+        Request { public_key, ..exchange.create_request(ALICE, vec![create_total_amend(8)]) };
+    let addition = OwnerOperation::AddTradingKey(TradingKey::new(public_key, None));
+    let block = exchange.commit_settlement(0, &[exchange.chain.create_command(ALICE, addition)], 0);
+    let ledger = &exchange.chain.ledger;
+    keys.apply_changes(ledger.collect_key_changes(&block.block, ledger.get_account_count()));
+    let directories = [keys, ledger.create_key_directory()];
+    let list_admissions = |exchange: &Exchange| {
+        let (rule, now) = (exchange.engine.get_admission_rule(), exchange.get_log_time());
+        directories.each_ref().map(|keys| rule.admits_request(keys, &request, now))
+    };
+    assert_eq!(list_admissions(&exchange), [false; 2]);
+    exchange.execute_block(0, vec![LogPayload::Settlement(block)]);
+    assert_eq!(list_admissions(&exchange), [true; 2]);
+}

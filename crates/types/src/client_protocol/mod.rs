@@ -104,6 +104,12 @@ pub enum Query {
     GetRequestAck(Request),
 }
 
+/// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
+/// blocks a cancel. A matcher then logs the request instead of answering `SettlementBacklog`.
+pub fn compute_open_copy_marker(request_id: u64) -> u64 {
+    !request_id
+}
+
 impl Query {
     /// Returns the request that the query submits, if any.
     pub fn get_request(&self) -> Option<&SignedRequest> {

@@ -108,6 +108,8 @@ pub struct ClusterState {
     pub block_source: Option<usize>,
     pub unsubscribe_count: usize,
     pub deferred_request_count: usize,
+    /// How far every node's log time is behind the local clock.
+    pub clock_lag_s: u64,
     pub book_read_count: usize,
     pub status_read_count: usize,
     /// No node can read the blocks below this height, as during an outage of the history store.
@@ -161,6 +163,7 @@ impl ClusterState {
             block_source: None,
             unsubscribe_count: 0,
             deferred_request_count: 0,
+            clock_lag_s: 0,
             book_read_count: 0,
             status_read_count: 0,
             unavailable_end: BlockHeight(0),
@@ -206,7 +209,7 @@ impl ClusterState {
                 ACK_LOG_HEIGHT.0 * is_current
                     - u64::from(self.faults[node] == Fault::LagsByOneBlock),
             ),
-            log_time: Timestamp(get_wall_time().0 - lag_s * SECOND_US),
+            log_time: Timestamp(get_wall_time().0 - (lag_s + self.clock_lag_s) * SECOND_US),
             settlement_height: BlockHeight(self.chain.header.height.0 * is_current),
             book_generation: match self.faults[node] {
                 Fault::MissesClosure => bexley_types::BookGeneration(0),

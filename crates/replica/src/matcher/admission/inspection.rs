@@ -1,7 +1,7 @@
 //! What admission asks the engine about a request that it cannot decide by itself.
 
 use bexley_matching::MatchingEngine;
-use bexley_types::{MILLISECOND_US, Request, RequestAck, RequestError, Timestamp};
+use bexley_types::{MILLISECOND_US, Request, RequestAck, RequestError, RulesVersion, Timestamp};
 
 use super::cancels::Claim;
 
@@ -11,6 +11,8 @@ const MIN_SAFE_LIFETIME_US: u64 = 250 * MILLISECOND_US;
 pub(crate) struct Inspection {
     /// `Ok` holds the ack of a retry.
     pub(super) verdict: Result<Option<RequestAck>, RequestError>,
+    /// Whether the log would record the refused request with failed actions, which ends every copy.
+    pub(super) is_refusal_recordable: bool,
     pub(super) may_expire: bool,
     /// Whether each action would remove an order.
     pub(super) removals: Vec<bool>,
@@ -25,6 +27,8 @@ impl Inspection {
         let is_removal = |action| engine.is_effective_cancel(request.account, action);
         let actions = if verdict == Ok(None) { &request.actions[..] } else { &[] };
         Self {
+            is_refusal_recordable: verdict == Err(RequestError::SettlementBacklog)
+                && engine.get_ledger().get_rules_version() >= RulesVersion::V2,
             verdict,
             may_expire: request.expires_at
                 < engine.get_position().log_time.add_us(MIN_SAFE_LIFETIME_US),

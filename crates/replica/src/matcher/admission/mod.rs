@@ -97,6 +97,8 @@ pub(super) struct WaitingRequest {
     pub signed: SignedRequest,
     /// The requests of its account that must enter a batch first.
     pub predecessor_ids: Vec<u64>,
+    /// See `compute_open_copy_marker`.
+    pub has_open_copy: bool,
     pub received_at: MonotonicTime,
     pub released_at: MonotonicTime,
     /// Set by the release.
@@ -111,6 +113,7 @@ impl WaitingRequest {
             caller,
             signed,
             predecessor_ids: Vec::new(),
+            has_open_copy: false,
             received_at: now,
             released_at: now,
             pipeline_work,
@@ -204,7 +207,8 @@ impl Admission {
             self.schedule_request(now, waiting, false);
             return None;
         };
-        if let Some(result) = inspection.verdict.clone().transpose() {
+        let needs_record = waiting.has_open_copy && inspection.is_refusal_recordable;
+        if let Some(result) = inspection.verdict.clone().transpose().filter(|_| !needs_record) {
             self.answered.push((waiting.caller, result));
         } else if inspection.may_expire && self.is_log_flooded(now) {
             self.answered.push((waiting.caller, Err(RequestError::Overloaded)));
