@@ -1,6 +1,6 @@
 # Cancels without an ack in an overload
 
-**One cause is fixed, and the bug is still open.**
+**Six causes are fixed. A client with far too little CPU time can still miss cancels.**
 
 A model developer [saw 7,157 of 68,111 cancels miss](unexplained-failures.md#cancels-in-overload) their 10 s lifetime on a busy machine.
 That run's logs were not kept, so only its symptoms link it to the cause below.
@@ -34,12 +34,31 @@ It costs one clock read per request. The starved client got 14,000 to 18,000 ack
 Taking the whole channel in each step failed: steps lasted seconds, and 34,696 cancels were missed. Leaving a large backlog on its failed link did
 not help in one run.
 
+## Five more causes
+
+The last two came from tracing missed cancels on the same rig.
+
+| Cause | Change | Test |
+|---|---|---|
+| A timeout of every link restarted the burst | The burst's clock pauses instead | `a_burst_continues_after_every_link_times_out` |
+| The second answer on one link was ignored, so the order could never be refused | Each attempt awaits its own answer | `counts_both_answers_to_two_attempts_on_one_link` |
+| A full queue refused cancels | Cancels have twice the limit | `a_full_queue_accepts_as_many_further_cancels` |
+| After `max_burst_duration`, a matcher's refusal ended a cancel as it does an order | A cancel is retried until it expires | `retries_a_refused_cancel_beyond_the_burst_duration` |
+| The channel's burst began only when the task next ran | It begins when the request was queued | `a_burst_includes_the_time_in_which_the_submission_task_did_not_run` |
+
+These runs had the starved client and the pause, on a machine of 32 cores with a load average of 50 to 130:
+
+| Build | Missed cancels in each run |
+|---|---|
+| 0.3.0 | 9; 84; 0; 0 |
+| With the first three changes | 128; 0; 0; 110. With tracing: 0; 48,476; 1; 0 |
+| With all five | 0 in nine runs; 1,358 in one |
+| With all five, tracing and nine busy loops | 0; 51,162; 0; 48,001 |
+
 ## Still open
 
-The remaining misses were not traced. These causes are known:
+In one of the last two failures, the task refused orders more slowly than `bench` queued them, and cancels expired in the channel behind 800,000
+requests. `bench` sets no `max_pending_request_count`. In the other, single steps of the task took 4 and 7 s.
 
-- While no link is usable, `restart_bursts` discards the burst so far, so that an outage refuses no order. An overload can time out every
-  link too, and cancels then wait behind their orders for another 4 s. `a_burst_continues_after_every_link_times_out` is an expected failure.
-- A request can have two attempts on one link, but `awaited_links` has one bit for both, so the second answer is ignored. The order then counts as
-  possibly executed, is never refused, and holds a cancel that names it. One run had 745 requests in that state.
-- By reading: a client with `max_pending_request_count` requests refuses cancels too, as `QueueFull`. `bench` has no such limit.
+A cancel that passes the channel needs the index of conflicting orders on the callers' side, behind a lock that every request takes. That was not built.
+`a_cancel_passes_unrelated_orders_in_the_submission_channel` is an expected failure.

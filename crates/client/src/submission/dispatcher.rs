@@ -10,7 +10,7 @@ use std::{
 };
 
 use bexley_types::{
-    AccountId, RequestError, RequestResult, SignedRequest,
+    AccountId, Action, RequestError, RequestResult, SignedRequest,
     client_protocol::{CallError, Response, ServerFrame},
 };
 use tokio::time::Instant;
@@ -340,24 +340,33 @@ impl<'a> Dispatcher<'a> {
         let is_overloaded = self.is_overloaded(now);
         let overload = is_overloaded.then_some(RefusalReason::Request(RequestError::Overloaded));
         let mut blocked_accounts = foldhash::HashSet::default();
+        // A settlement backlog also admits a request that has a cancel among other actions.
+        let mut requoting_accounts = foldhash::HashSet::default();
         let mut refusals = Vec::new();
         for call_id in self.sequencer.list_held_call_ids().iter().rev() {
             let pending = self.requests.get_mut(call_id).expect("the request is pending");
             let account = pending.get_account();
-            pending.blocks_cancel = blocked_accounts.contains(&account);
+            let has_cancel = pending.request.request.actions.iter().any(Action::is_cancel);
+            pending.blocks_cancel = blocked_accounts.contains(&account)
+                || (!has_cancel && requoting_accounts.contains(&account));
             let Some(reason) = self.sequencer.get_refusal(account).or(overload.as_ref()) else {
                 continue;
             };
             let is_overdue = is_overloaded
                 && pending.results.is_empty()
                 && now - pending.submitted_at >= OVERLOAD_QUEUE_DELAY;
+            let is_delayed = !pending.may_run_ahead && now - pending.started_at >= MAX_CANCEL_DELAY;
+            if has_cancel
+                && is_delayed
+                && *reason == RefusalReason::Request(RequestError::SettlementBacklog)
+            {
+                requoting_accounts.insert(account);
+            }
             if pending.is_cancel_only() {
-                if !pending.may_run_ahead && now - pending.started_at >= MAX_CANCEL_DELAY {
+                if is_delayed {
                     blocked_accounts.insert(account);
                 }
-            } else if (is_overdue || blocked_accounts.contains(&account))
-                && !pending.may_have_executed()
-            {
+            } else if (is_overdue || pending.blocks_cancel) && !pending.may_have_executed() {
                 refusals.push((*call_id, SubmitError::Refused(reason.clone())));
             }
         }

@@ -103,7 +103,9 @@ async fn slow_submission_task_refuses_the_overdue_orders_ahead_of_a_cancel() {
         let mut outcomes = submit_actions(&client, actions);
         outcomes.pop().unwrap().await.unwrap();
         assert_eq!(outcomes.pop().unwrap().await.err(), expected_error);
-        outcomes.swap_remove(0).await.unwrap();
+        // On a loaded machine, the first order too can wait for `TASK_DELAY`.
+        let first_error = outcomes.swap_remove(0).await.err();
+        assert!(first_error.is_none() || first_error == expected_error);
         let ids = list_executed_ids(&cluster);
         assert!(ids.is_sorted());
         assert_eq!(ids.contains(&(ORDER_COUNT - 1)), expected_error.is_none());
@@ -220,6 +222,49 @@ async fn cancel_ends_the_refused_orders_that_it_may_not_pass() {
         let refusal = SubmitError::Refused(RefusalReason::Request(error));
         assert_eq!(outcomes.pop().unwrap().await, Err(refusal));
     }
+}
+
+#[tokio::test]
+async fn requotes_end_an_order_that_a_settlement_backlog_refuses() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    let error = RequestError::SettlementBacklog;
+    cluster.set_fault(MATCHERS, Fault::RefusesOrders(error));
+    let order = submit_actions(&client, [create_place(0)]).remove(0);
+    let requotes = [1, 2].map(|id| {
+        let mut signed = create_request(0, id);
+        signed.request.expires_at = get_wall_time().add_us(30 * SECOND_US);
+        signed.request.actions = vec![create_cancel(10 + id), create_place(id)];
+        client.submit_request(signed)
+    });
+    for requote in requotes {
+        limit_time(requote).await.unwrap();
+    }
+    assert_eq!(order.await, Err(SubmitError::Refused(RefusalReason::Request(error))));
+}
+
+/// A known issue: see `journal/missed-cancels.md`.
+#[tokio::test]
+#[should_panic(expected = "the cancel waited for the refusal of every order")]
+async fn a_cancel_passes_unrelated_orders_in_the_submission_channel() {
+    let cluster = MockCluster::start().await;
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let attempt_sender = sender.clone();
+    let options = ClientOptions {
+        max_burst_duration: Duration::ZERO,
+        attempt_observer: Some(Arc::new(move |_| _ = attempt_sender.send("attempt"))),
+        ..create_long_timeout_options()
+    };
+    let client = cluster.connect_with(options).await;
+    drop(submit_actions(&client, (0..20_000).map(create_place)));
+    let mut last_order = create_request(0, 20_000);
+    last_order.request.actions = vec![create_place(20_000)];
+    client.enqueue_request(last_order, move |_| _ = sender.send("refusal"));
+    drop(client.submit_request(create_request(1, 0)));
+    // The submission task shares this thread.
+    std::thread::sleep(Duration::from_millis(100));
+    let first_event = limit_time(events.recv()).await;
+    assert_eq!(first_event, Some("attempt"), "the cancel waited for the refusal of every order");
 }
 
 #[tokio::test]

@@ -343,10 +343,8 @@ async fn a_full_queue_accepts_as_many_further_cancels() {
 #[tokio::test]
 async fn counts_both_answers_to_two_attempts_on_one_link() {
     let cluster = MockCluster::start().await;
-    let options = ClientOptions {
-        attempt_timeout: Duration::from_secs(1),
-        ..create_long_timeout_options()
-    };
+    let options =
+        ClientOptions { attempt_timeout: Duration::from_secs(1), ..create_long_timeout_options() };
     cluster.set_fault(MATCHERS, Fault::RefusesRequests(RequestError::Syncing));
     cluster.set_fault([0], Fault::DefersRequests);
     let client = cluster.connect_with(options).await;

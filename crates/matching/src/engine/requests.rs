@@ -40,6 +40,7 @@ pub struct AdmissionRule {
 
 impl AdmissionRule {
     /// `true` implies that `check_request` passes, unless the engine's ledger is ahead of `keys`.
+    /// A key that the engine lacks would fail in the log, and pass on a retry after its successors.
     pub fn admits_request(&self, keys: &KeyDirectory, request: &Request, now: Timestamp) -> bool {
         let now = now.max(self.log_time);
         request.book_generation == self.book_generation
@@ -47,8 +48,7 @@ impl AdmissionRule {
             && (1..=MAX_ACTIONS_PER_REQUEST).contains(&request.actions.len())
             && (self.log_time..=now.add_us(MAX_REQUEST_LIFETIME_US)).contains(&request.expires_at)
             && (Some(now) <= self.backlogged_after || request.is_cancel_only())
-            // A key that the engine lacks would fail in the log, and pass on a retry after its successors.
-&& keys.is_unchanged_since(request.account, self.settlement_height)
+            && keys.is_unchanged_since(request.account, self.settlement_height)
             && keys.authorize_key(request.account, &request.public_key, self.log_time).is_some()
     }
 }
