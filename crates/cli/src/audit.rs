@@ -1,7 +1,8 @@
 //! `bexley audit` and `bexley export`.
 
 use std::{
-    fs,
+    fs::File,
+    io::Write,
     num::NonZero,
     path::{Path, PathBuf},
 };
@@ -17,7 +18,7 @@ use bexley_audit::{
 use bexley_cluster::Cluster;
 use bexley_terminal::{
     files::create_directory,
-    output::{Output, format_table, list_cells},
+    output::{Output, format_table, list_cells, sync_output_file},
 };
 use bexley_types::{AccountId, AssetId, BlockHeight};
 use clap::{Args, Subcommand};
@@ -146,7 +147,12 @@ fn create_proof_writer(directory: PathBuf) -> Result<Box<ProofHandler<'static>>>
     Ok(Box::new(move |sequence, proof, handovers| {
         let document = ProofDocument::new(ProofFile::Withdrawal(proof.into()), handovers);
         let path = directory.join(format!("withdrawal-{sequence}.json"));
-        fs::write(&path, serde_json::to_vec(&document)?)
+        let content = serde_json::to_vec(&document)?;
+        File::create(&path)
+            .and_then(|mut file| {
+                file.write_all(&content)?;
+                sync_output_file(&file, &path)
+            })
             .with_context(|| format!("cannot write {}", path.display()))
     }))
 }

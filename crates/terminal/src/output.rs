@@ -68,6 +68,17 @@ pub fn create_output_file(path: &Path) -> io::Result<File> {
     open_if_stdout(path).map_or_else(|| File::create(path), Ok)
 }
 
+/// Makes `file` and its name `path` durable, unless it is a pipe or a device.
+pub fn sync_output_file(file: &File, path: &Path) -> io::Result<()> {
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    // Stdout may be a deleted file, and a writable directory may be unreadable.
+    let directory = path.canonicalize().and_then(|path| File::open(path.with_file_name(".")));
+    directory.map_or(Ok(()), |directory| directory.sync_all())
+}
+
 /// Left-aligns each column under its heading.
 pub fn format_table<const N: usize>(
     headings: [&str; N],

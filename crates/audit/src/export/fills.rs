@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bexley_cluster::Cluster;
-use bexley_terminal::output::create_output_file;
+use bexley_terminal::output::{create_output_file, sync_output_file};
 use bexley_types::{ReceiptOutcome, SettlementBlock};
 use bexley_workload::trace::format_side;
 
@@ -28,7 +28,10 @@ pub fn export_fills(cluster: &Cluster, path: &Path) -> Result<u64> {
         row_count += write_fills(&mut output, &block).with_context(describe_failure)?;
     }
     chain.verify_finality()?;
-    output.flush().with_context(describe_failure)?;
+    output
+        .flush()
+        .and_then(|()| sync_output_file(output.get_ref(), path))
+        .with_context(describe_failure)?;
     Ok(row_count)
 }
 

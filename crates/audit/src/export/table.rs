@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bexley_terminal::output::open_if_stdout;
+use bexley_terminal::output::{open_if_stdout, sync_output_file};
 use bexley_types::Timestamp;
 use serde::Serialize;
 use tempfile::NamedTempFile;
@@ -48,14 +48,19 @@ impl TableWriter {
         let describe_failure = || format!("cannot write {}", self.path.display());
         let mut file = self.writer.into_inner().with_context(describe_failure)?;
         if self.is_replaceable {
-            file.persist(&self.path).with_context(describe_failure)?;
+            file.as_file().sync_all().with_context(describe_failure)?;
+            let output = file.persist(&self.path).with_context(describe_failure)?;
+            sync_output_file(&output, &self.path).with_context(describe_failure)?;
         } else {
             file.rewind()?;
             let mut options = File::options();
             options.write(true).create(true).truncate(true).mode(0o600);
             open_if_stdout(&self.path)
                 .map_or_else(|| options.open(&self.path), Ok)
-                .and_then(|mut output| io::copy(&mut file, &mut output))
+                .and_then(|mut output| {
+                    io::copy(&mut file, &mut output)?;
+                    sync_output_file(&output, &self.path)
+                })
                 .with_context(describe_failure)?;
         }
         Ok(self.row_count)

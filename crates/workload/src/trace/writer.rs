@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use bexley_terminal::output::create_output_file;
+use bexley_terminal::output::{create_output_file, sync_output_file};
 use bexley_types::{Action, SelfTradeMode, Side, TimeInForce};
 
 use super::{COLUMN_NAMES, TraceRow};
@@ -36,7 +36,10 @@ impl TraceWriter {
 
     /// Returns the row count.
     pub fn finish(mut self) -> Result<u64> {
-        self.output.flush().with_context(|| self.describe_failure())?;
+        self.output
+            .flush()
+            .and_then(|()| sync_output_file(self.output.get_ref(), &self.path))
+            .with_context(|| self.describe_failure())?;
         Ok(self.row_count)
     }
 

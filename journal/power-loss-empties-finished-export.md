@@ -1,0 +1,8 @@
+# A power loss emptied a finished export
+
+- **Found by:** an independent model tester.
+- **Symptom:** ext4 lost power 8 s after `export withdrawals` had exited 0. The CSV and its proofs then had 0 bytes.
+- **Cause:** The exports synced nothing.
+- **Fix:** Every export, each proof and `workload generate` sync the file and its directory.
+- **Cost:** Two syncs for each file.
+- **Test:** The tester's power-loss script, which is not in the repository.
