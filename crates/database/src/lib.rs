@@ -19,6 +19,7 @@ use std::{
 
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 
 /// The start of every marker's key. Scans and compaction filters must skip these keys.
 pub const MARKER_PREFIX: [u8; 16] = [0xff; 16];
@@ -37,7 +38,8 @@ pub enum DatabaseError {
     InvalidBatchNumber { path: PathBuf },
 }
 
-/// Creates an empty database unless `directory` exists. fjall's own creation is not atomic.
+/// Creates an empty database unless `directory` exists. fjall's own creation is not atomic. Call it
+/// before each opening.
 pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
     if !directory.try_exists()? {
         let temporary_directory = directory.with_extension("tmp");
@@ -46,6 +48,18 @@ pub fn ensure_database(directory: &Path) -> Result<(), DatabaseError> {
         }
         drop(Database::builder(&temporary_directory).open()?);
         rename_durably(&temporary_directory, directory)?;
+    }
+    Ok(evict_cached_journals(directory)?)
+}
+
+/// After a failed sync, the kernel caches the pages that it did not write as clean ones. fjall
+/// would recover them, and append after what is a hole on the disk.
+fn evict_cached_journals(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "jnl") {
+            fadvise(File::open(path)?, 0, None, Advice::DontNeed)?;
+        }
     }
     Ok(())
 }
