@@ -199,15 +199,20 @@ impl Directory {
     }
 
     /// Returns once a node's status, which is far cheaper than its ledger, claims a new epoch or
-    /// book generation. An idle client has no other sign of a forced rotation.
-    async fn wait_for_epoch_claim(&self) {
+    /// book generation. An idle client has no other sign of a forced rotation. It also returns once
+    /// the node ceases to be ready, since the other nodes may then have later blocks.
+    async fn wait_for_epoch_claim(&self, was_ready: &mut bool) {
         loop {
             sleep(self.options.status_interval).await;
             let node =
                 self.get_connection(self.get_current_node(NodeGroup::ValidatorsThenMatchers));
             let known = (self.get_matcher_set().epoch, self.get_cached_ledger().book_generation);
             match node.run_with_timeout(self.options.attempt_timeout, node.get_status()).await {
-                Ok(status) if (status.matcher_epoch, status.book_generation) <= known => {}
+                Ok(status) if (status.matcher_epoch, status.book_generation) <= known => {
+                    if std::mem::replace(was_ready, status.is_ready) && !status.is_ready {
+                        return;
+                    }
+                }
                 _ => return,
             }
         }
@@ -215,13 +220,13 @@ impl Directory {
 
     /// Reads the ledger periodically, on `refresh_signal` and after an epoch claim, forever.
     pub async fn follow_ledger(&self) {
-        let mut advanced_at = Instant::now();
+        let (mut advanced_at, mut was_ready) = (Instant::now(), true);
         loop {
             sleep(MIN_REFRESH_INTERVAL).await;
             tokio::select! {
                 () = sleep(self.options.ledger_refresh_interval) => {}
                 () = self.refresh_signal.notified() => {}
-                () = self.wait_for_epoch_claim() => {}
+                () = self.wait_for_epoch_claim(&mut was_ready) => {}
             }
             let previous_height = self.get_cached_ledger().height;
             match self.read_ledger().await {
