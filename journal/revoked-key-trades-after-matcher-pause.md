@@ -7,5 +7,8 @@
 - **Fix:** After a stall of both chains, the wait lasts until a block is at most 1 s old. In case the clocks differ, it also ends once the
   timestamps have gained under 1 s on local time in 2 s.
 - **Cost:** With a clock over 1 s fast, orders wait 2 s longer after such a stall.
-- **Limit:** A catch-up at under 1.5 times real time looks like a wrong clock.
-- **Test:** Simulator `no_order_executes_while_resumed_matchers_read_old_settlement_blocks`.
+- **Second fix:** A backlog at under 1.5 times real time looked like a wrong clock. With the tester's script at 300 kbit/s, 67 orders of
+  a revoked key executed in one of two runs. That exit now also needs a validator's answer to a request from after the stall.
+  Until the answer, a gap between old blocks may last 5 s instead of 2 s.
+- **Limit:** Validators that send nothing for longer count as down.
+- **Test:** Simulator `no_order_executes_while_resumed_matchers_read_old_settlement_blocks`, and the same with `_slowly`.

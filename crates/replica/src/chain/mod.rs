@@ -411,6 +411,11 @@ impl<A: Application> Chain<A> {
         self.synchronizer.request_history(context, &self.state, from_height, final_height);
     }
 
+    /// See `CatchUp::require_tip_since`.
+    pub fn require_tip_since(&mut self, min_time: MonotonicTime) -> bool {
+        self.synchronizer.require_tip_since(min_time)
+    }
+
     /// See `History::set_holders`.
     pub fn set_holders(&mut self, holders: Holders) {
         self.history.set_holders(holders);

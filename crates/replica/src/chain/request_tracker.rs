@@ -21,6 +21,8 @@ pub(super) struct RequestTracker<R> {
     measured_timeout_us: u64,
     measured_at: MonotonicTime,
     limit: ResponseLimit,
+    /// The time at which the last answered request was sent.
+    answered_request_time: MonotonicTime,
 }
 
 impl<R> Default for RequestTracker<R> {
@@ -31,6 +33,7 @@ impl<R> Default for RequestTracker<R> {
             measured_timeout_us: 0,
             measured_at: MonotonicTime(0),
             limit: ResponseLimit::default(),
+            answered_request_time: MonotonicTime(0),
         }
     }
 }
@@ -38,6 +41,10 @@ impl<R> Default for RequestTracker<R> {
 impl<R: Clone> RequestTracker<R> {
     pub fn is_pending(&self) -> bool {
         self.pending.is_some()
+    }
+
+    pub fn get_answered_request_time(&self) -> MonotonicTime {
+        self.answered_request_time
     }
 
     /// Returns the limit for the response to `request`.
@@ -79,6 +86,7 @@ impl<R: Clone> RequestTracker<R> {
             .pending
             .take_if(|it| is_match(&it.0))
             .or_else(|| self.expired.remove(self.expired.iter().position(|it| is_match(&it.0))?))?;
+        self.answered_request_time = sent_at;
         let byte_count = encoded_blocks.iter().map(Vec::len).sum();
         let latency_us = now.get_us_since(sent_at);
         if let Some(expected_us) = self.limit.record_response(byte_count, latency_us) {

@@ -113,24 +113,28 @@ impl Chains {
     /// Tells the order log which settlement height its ledger should reach. After a start or a stall,
     /// that is unknown until the validators have had time to answer, and their backlog has arrived.
     pub fn update_settlement_tip(&mut self, context: &Context<'_>) {
-        let (settlement, now) = (&self.settlement, context.now);
+        let (settlement, now) = (&mut self.settlement, context.now);
         // A paused node may commit a block that it had already verified before it gets here.
         let was_paused =
             now.get_us_since(std::mem::replace(&mut self.tip_updated_at, now)) > LOG_STALL_US;
         self.resumed_at.take_if(|_| {
             was_paused || now.get_us_since(self.order_log.get_committed_at()) > LOG_STALL_US
         });
-        let known_at = self.resumed_at.get_or_insert(now).add_us(SETTLEMENT_HALT_US);
+        let resumed_at = *self.resumed_at.get_or_insert(now);
+        let known_at = resumed_at.add_us(SETTLEMENT_HALT_US);
         let silence_us = now.get_us_since(settlement.get_committed_at());
         let is_silent = silence_us > SETTLEMENT_HALT_US;
         let header = self.ledger.get_view().finalized_block.get_header();
+        // On a slow link, a backlog has no faster pace than the chain. It precedes any answer.
+        let awaits_tip = self.backlog_sample.is_some() && !settlement.require_tip_since(resumed_at);
         self.backlog_sample = match was_paused || (is_silent && now < known_at) {
             true => Some((now, header.timestamp)),
-            false => {
-                self.backlog_sample.and_then(|it| update_sample(context, it, header.timestamp))
-            }
+            false => self
+                .backlog_sample
+                .and_then(|it| update_sample(context, it, header.timestamp, awaits_tip)),
         };
-        let has_backlog = self.backlog_sample.is_some() && !is_silent;
+        let has_backlog = self.backlog_sample.is_some()
+            && (!is_silent || (awaits_tip && silence_us < SETTLEMENT_OUTAGE_US));
         let is_ready = settlement.is_ready() && !has_backlog;
         let height = if is_ready && !is_silent {
             header.height
@@ -224,10 +228,12 @@ impl Chains {
 }
 
 /// Returns `None` once `timestamp` is recent or, since clocks can differ, no longer gains on local time.
+/// With `awaits_tip`, only the first counts.
 fn update_sample(
     context: &Context<'_>,
     sample @ (sampled_at, sampled_timestamp): (MonotonicTime, Timestamp),
     timestamp: Timestamp,
+    awaits_tip: bool,
 ) -> Option<(MonotonicTime, Timestamp)> {
     let elapsed_us = context.now.get_us_since(sampled_at);
     if context.latest_wall_time.get_us_since(timestamp) <= MAX_ARRIVAL_LAG_US {
@@ -235,7 +241,7 @@ fn update_sample(
     } else if timestamp.get_us_since(sampled_timestamp) > elapsed_us + MAX_ARRIVAL_LAG_US {
         Some((context.now, timestamp))
     } else {
-        (elapsed_us < SETTLEMENT_HALT_US).then_some(sample)
+        (awaits_tip || elapsed_us < SETTLEMENT_HALT_US).then_some(sample)
     }
 }
 

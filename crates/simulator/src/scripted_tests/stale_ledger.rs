@@ -36,6 +36,12 @@ fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks() {
     check_matcher_stall(4, SECOND_US / 20);
 }
 
+/// The blocks arrive at about the pace of the chain, as they would with a fast clock.
+#[test]
+fn no_order_executes_while_resumed_matchers_read_old_settlement_blocks_slowly() {
+    check_matcher_stall(4, SECOND_US / 8);
+}
+
 fn check_matcher_stall(paused_count: usize, backlog_interval_us: u64) {
     run_script(false, |simulation| {
         simulation.advance_time(2 * SECOND_US);

@@ -50,6 +50,8 @@ pub(super) struct CatchUp {
     is_unanswered: bool,
     /// The time of the last response, if it was to `TIP_REQUEST_HEIGHT`.
     tip_received_at: Option<MonotonicTime>,
+    /// The time of the newest request that a peer other than a fallback peer has answered.
+    tip_requested_at: Option<MonotonicTime>,
     /// The committed height at the last request, and the number of requests at that height.
     requests_at_height: (BlockHeight, u32),
 }
@@ -119,6 +121,14 @@ impl CatchUp {
 
     pub fn is_in_progress(&self, now: MonotonicTime) -> bool {
         self.partial_history_at.is_some_and(|it| now.get_us_since(it) < PROGRESS_TIMEOUT_US)
+    }
+
+    /// Returns whether a tip that was requested at `min_time` or later has been processed. If not, the
+    /// next request does not wait for commits to stall.
+    pub fn require_tip_since(&mut self, min_time: MonotonicTime) -> bool {
+        let is_answered = self.tip_requested_at >= Some(min_time);
+        self.is_urgent |= !is_answered;
+        is_answered && self.verification_count == 0
     }
 
     fn has_recent_tip(&self, now: MonotonicTime) -> bool {
@@ -206,11 +216,16 @@ impl CatchUp {
         now: MonotonicTime,
         sender: NodeKey,
         history: &ReceivedHistory,
+        state: &ChainState,
     ) -> bool {
         let request = (self.requests)
             .take_request(now, &history.encoded_blocks, |it| *it == (sender, history.from_height));
         if request.is_some() {
             self.is_unanswered = false;
+            if !state.fallback_peers.contains(&sender) {
+                let sent_at = self.requests.get_answered_request_time();
+                self.tip_requested_at = self.tip_requested_at.max(Some(sent_at));
+            }
             let had_recent_tip = self.has_recent_tip(now);
             self.tip_received_at = (history.from_height == TIP_REQUEST_HEIGHT).then_some(now);
             if self.tip_received_at.is_some() && !had_recent_tip {

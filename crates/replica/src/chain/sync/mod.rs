@@ -142,6 +142,11 @@ impl<A: Application> Synchronizer<A> {
         }
     }
 
+    /// See `CatchUp::require_tip_since`.
+    pub fn require_tip_since(&mut self, min_time: MonotonicTime) -> bool {
+        self.catch_up.require_tip_since(min_time)
+    }
+
     /// Asks for history if commits have stalled.
     pub fn poll_catch_up(
         &mut self,
@@ -242,7 +247,7 @@ impl<A: Application> Synchronizer<A> {
         sender: NodeKey,
         mut history: ReceivedHistory,
     ) {
-        if !self.catch_up.take_request(context.now, sender, &history) {
+        if !self.catch_up.take_request(context.now, sender, &history, state) {
             return;
         }
         let ReceivedHistory { from_height, encoded_blocks, tip } = &mut history;
