@@ -166,9 +166,14 @@ impl Chains {
     }
 
     /// Passes a final settlement block to the order log, as a payload.
-    pub fn add_settlement_block(&mut self, context: &Context<'_>, block: Arc<SettlementBlock>) {
+    pub fn add_settlement_block(
+        &mut self,
+        context: &Context<'_>,
+        block: Arc<SettlementBlock>,
+        is_proposed: bool,
+    ) {
         self.order_log.offer_payload(&LogPayload::Settlement(block.clone()));
-        self.books.add_settlement_block(context.now, block);
+        self.books.add_settlement_block(context.now, block, is_proposed);
     }
 
     /// Passes a batch that this node closed to the settlement chain, as a payload.
@@ -187,7 +192,7 @@ impl Chains {
         if (is_skipped || !self.settlement.is_ready())
             && self.ledger.get_tracker().get_history().verify_finality(header, &block.proof).is_ok()
         {
-            self.add_settlement_block(context, Arc::new(block.clone()));
+            self.add_settlement_block(context, Arc::new(block.clone()), true);
             context.schedule_poll(context.now);
         }
         let Some(leader) = self.order_log.get_leader().filter(|_| !is_skipped) else { return };

@@ -158,7 +158,7 @@ impl Matcher {
                     order_log.set_listed_archives(context, lists);
                 }
                 SettlementEvent::BlockFinalized(block) => {
-                    self.chains.add_settlement_block(context, block);
+                    self.chains.add_settlement_block(context, block, false);
                 }
                 SettlementEvent::EpochsChanged => {
                     self.membership.refresh_epochs(context, &mut self.chains);

@@ -1,5 +1,7 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
+use bexley_crypto::ValidatorHistory;
+use bexley_ledger::fixtures::{TestChain, TestConfig};
 use bexley_matching::{LogBlockResult, MatchingEngine};
 use bexley_types::{
     AccountId, Action, Block, BlockHeader, BookGeneration, ClientOrderId, Digest, Ed25519PublicKey,
@@ -9,12 +11,14 @@ use bexley_types::{
 };
 
 use super::{
+    OrderLogApplication,
     admission::Inspection,
     ingress::Ingress,
     request_pool::{CheckState, RequestPool},
 };
 use crate::{
     Caller,
+    chain::Application,
     completion::{Completion, MatcherCompletion},
     tests::{Fixture, START},
 };
@@ -74,6 +78,33 @@ fn create_batches<const COUNT: usize>(fixture: &Fixture) -> [RequestBatch; COUNT
 
 fn list_proposable(pool: &RequestPool) -> Vec<RequestBatch> {
     pool.iter_proposable(BTreeSet::new(), 4, |_| false).cloned().collect()
+}
+
+#[test]
+fn the_settlement_chains_block_prevails_over_a_proposed_one() {
+    let mut fixture = Fixture::new();
+    let (crypto, anchor) = (fixture.genesis.crypto.clone(), create_anchor(&fixture));
+    let validators =
+        Arc::new(ValidatorHistory::new(crypto.clone(), &fixture.genesis.header).unwrap());
+    let [genuine, forged] = [1, 2].map(|elapsed_us| {
+        let mut chain = TestChain::new(crypto.clone(), TestConfig::default());
+        Arc::new(chain.commit_block(elapsed_us, &[], &[]).unwrap())
+    });
+    for blocks in [[&forged, &genuine], [&genuine, &forged]] {
+        let engine = create_engine(&fixture);
+        let mut books = OrderLogApplication::new(
+            &fixture.create_context(),
+            &anchor,
+            engine,
+            validators.clone(),
+        );
+        for block in blocks {
+            books.add_settlement_block(START, block.clone(), *block == forged);
+        }
+        let is_held =
+            [&genuine, &forged].map(|it| books.find_payload(&it.block.get_digest()).is_some());
+        assert_eq!(is_held, [true, false]);
+    }
 }
 
 #[test]

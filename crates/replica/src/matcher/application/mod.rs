@@ -3,7 +3,7 @@
 mod proposals;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -68,6 +68,8 @@ pub(crate) struct OrderLogApplication {
     validators: Arc<ValidatorHistory>,
     /// Verified final settlement blocks above the engine's, with their arrival times.
     settlement_blocks: BTreeMap<BlockHeight, (Arc<SettlementBlock>, MonotonicTime)>,
+    /// The heights in `settlement_blocks` whose block came from a proposal.
+    proposed_heights: BTreeSet<BlockHeight>,
     /// The settlement height that the log should reach, and the timestamp of this node's own ledger.
     settlement_tip: (BlockHeight, Timestamp),
     is_settlement_ready: bool,
@@ -110,6 +112,7 @@ impl OrderLogApplication {
             may_end_epoch: false,
             validators,
             settlement_blocks: BTreeMap::new(),
+            proposed_heights: BTreeSet::new(),
             settlement_tip: (BlockHeight(0), Timestamp(0)),
             is_settlement_ready: false,
             recent_timestamps: VecDeque::new(),
@@ -152,12 +155,25 @@ impl OrderLogApplication {
         self.committees.last_key_value().is_some_and(|(newest, _)| *newest > epoch)
     }
 
-    /// `block` is verified as final.
-    pub fn add_settlement_block(&mut self, now: MonotonicTime, block: Arc<SettlementBlock>) {
+    /// `block` is verified as final. If it `is_proposed`, retired validators may have signed it, so the
+    /// settlement chain's block of that height replaces it.
+    pub fn add_settlement_block(
+        &mut self,
+        now: MonotonicTime,
+        block: Arc<SettlementBlock>,
+        is_proposed: bool,
+    ) {
         let height = block.block.get_header().height;
         let distance = height.0.saturating_sub(self.get_view().position.settlement_height.0);
-        if (1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
-            self.settlement_blocks.entry(height).or_insert((block, now));
+        if !(1..=MAX_QUEUED_SETTLEMENT_BLOCKS).contains(&distance) {
+            return;
+        }
+        if is_proposed && !self.settlement_blocks.contains_key(&height) {
+            self.proposed_heights.insert(height);
+        }
+        let (held, _) = self.settlement_blocks.entry(height).or_insert((block.clone(), now));
+        if !is_proposed && self.proposed_heights.remove(&height) {
+            *held = block;
         }
     }
 
@@ -194,6 +210,7 @@ impl OrderLogApplication {
     fn discard_applied_settlement(&mut self) {
         let next_height = self.get_view().position.settlement_height.next();
         self.settlement_blocks = self.settlement_blocks.split_off(&next_height);
+        self.proposed_heights = self.proposed_heights.split_off(&next_height);
     }
 
     fn finish_block(&mut self, context: &mut Context<'_>, block: &Block, events: Vec<BookEvent>) {
