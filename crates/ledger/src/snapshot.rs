@@ -97,6 +97,13 @@ impl Ledger {
         std::iter::once_with(create_chunks).flatten()
     }
 
+    /// Returns the chunk of `into_chunks` that holds `account`. The ledger has no speculative block.
+    pub fn encode_account_chunk(&self, account: AccountId) -> Option<Vec<u8>> {
+        let first_account = AccountId(account.0 - account.0 % ACCOUNTS_PER_CHUNK);
+        (account.0 < self.globals.account_count)
+            .then(|| encode_account_chunk(&self.accounts, first_account))
+    }
+
     /// Frees the accounts of a ledger that a snapshot will replace. Afterwards no account exists,
     /// and no block may be executed, reverted or finalized.
     pub fn discard_accounts(&mut self) {
@@ -108,11 +115,7 @@ impl Ledger {
         let mut accounts = self.accounts;
         let account_chunks = first_accounts.map(AccountId).map(move |first_account| {
             accounts.release_encoded_accounts(first_account);
-            let ids = (first_account.0..).take(ACCOUNTS_PER_CHUNK as usize).map(AccountId);
-            let mut records = Vec::with_capacity(ACCOUNTS_PER_CHUNK as usize);
-            records.extend(ids.map_while(|account| accounts.get_record(account)));
-            records.iter().for_each(|record| prefetch_address(record.locked.as_ptr()));
-            encode_accounts(first_account, &records)
+            encode_account_chunk(&accounts, first_account)
         });
         let epoch_chunks = std::iter::once(self.globals.clone()).flat_map(split_large_globals);
         let globals =
@@ -121,6 +124,14 @@ impl Ledger {
             .chain(account_chunks)
             .chain(epoch_chunks.map(|chunk| chunk.encode()))
     }
+}
+
+fn encode_account_chunk(accounts: &AccountStore, first_account: AccountId) -> Vec<u8> {
+    let ids = (first_account.0..).take(ACCOUNTS_PER_CHUNK as usize).map(AccountId);
+    let mut records = Vec::with_capacity(ACCOUNTS_PER_CHUNK as usize);
+    records.extend(ids.map_while(|account| accounts.get_record(account)));
+    records.iter().for_each(|record| prefetch_address(record.locked.as_ptr()));
+    encode_accounts(first_account, &records)
 }
 
 fn split_large_globals(globals: Globals) -> Vec<Chunk> {

@@ -22,6 +22,7 @@ use super::{
     },
     preexecutor::Preexecutor,
     stale_reports::StaleReportPolicy,
+    unstored_checkpoints::UnstoredCheckpoints,
 };
 use crate::{
     ChainMessage, ChainRecord, Event, JobPriority, Output, PeerMessage, Record, StartError,
@@ -104,6 +105,7 @@ impl SettlementApplication {
             ledger,
             create_verifier(),
             report_policy,
+            UnstoredCheckpoints::new(feeds_order_log.then_some(&environment.config.settlement)),
             feeds_order_log,
         );
         let priority =

@@ -17,6 +17,7 @@ use bexley_types::{
 use super::{
     stale_reports::StaleReportPolicy,
     transaction_pool::{Responses, Submission, TransactionPool},
+    unstored_checkpoints::UnstoredCheckpoints,
 };
 use crate::{
     chain::{Branch, CommitSource, CompleteBlock, apply_checkpoint_suspension},
@@ -100,6 +101,7 @@ pub(crate) struct CheckedTransactions {
 pub(crate) struct SettlementView {
     pub finalized: LedgerHead,
     pub finalized_block: Block,
+    pub unstored_checkpoints: UnstoredCheckpoints,
     /// The state after the block `tip_digest`, which may be speculative.
     pub tip: LedgerHead,
     pub tip_digest: Digest,
@@ -116,6 +118,7 @@ pub(crate) struct LedgerMachine {
     verifier: SignatureVerifier,
     transactions: TransactionPool,
     finalized_block: Block,
+    unstored_checkpoints: UnstoredCheckpoints,
     /// The ledger's speculative blocks, oldest first, with their fill counts.
     speculative: VecDeque<(Block, u64)>,
     report_policy: StaleReportPolicy,
@@ -130,6 +133,7 @@ impl LedgerMachine {
         ledger: Ledger,
         verifier: SignatureVerifier,
         report_policy: StaleReportPolicy,
+        unstored_checkpoints: UnstoredCheckpoints,
         feeds_order_log: bool,
     ) -> (Self, LedgerOutcome) {
         let machine = Self {
@@ -138,6 +142,7 @@ impl LedgerMachine {
             transactions: TransactionPool::new(),
             finalized_block: Block::from_header(header),
             speculative: VecDeque::new(),
+            unstored_checkpoints,
             report_policy,
             reported_pairing_count: 0,
             feeds_order_log,
@@ -309,6 +314,7 @@ impl LedgerMachine {
             self.ledger.apply_finalized_block(finalized)?
         };
         self.finalized_block = block.clone();
+        self.unstored_checkpoints.record_block(block.get_header(), &self.ledger);
         let is_state_final =
             self.speculative.iter().all(|(it, _)| it.get_transactions().is_empty());
         let pairing_count = self.verifier.get_pairing_count();
@@ -375,6 +381,7 @@ impl StateMachine for LedgerMachine {
     fn install_state(&mut self, header: BlockHeader, ledger: Ledger) -> LedgerOutcome {
         (self.ledger, self.finalized_block) = (ledger, Block::from_header(header));
         self.speculative.clear();
+        self.unstored_checkpoints.clear();
         self.describe_installation()
     }
 
@@ -387,6 +394,7 @@ impl StateMachine for LedgerMachine {
         SettlementView {
             finalized: self.ledger.create_finalized_head(),
             finalized_block: self.finalized_block.clone(),
+            unstored_checkpoints: self.unstored_checkpoints.clone(),
             tip: self.ledger.create_head(),
             tip_digest: self.get_tip_digest(),
             preexecuted_position: self.ledger.get_preexecuted_position(),

@@ -13,6 +13,7 @@ mod stale_reports;
 mod tests;
 mod transaction_meter;
 mod transaction_pool;
+mod unstored_checkpoints;
 mod validators;
 
 pub(crate) use application::{SettlementApplication, SettlementEvent};

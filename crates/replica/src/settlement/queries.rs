@@ -9,7 +9,7 @@ use bexley_types::{
     merkle::MerkleTree,
 };
 
-use super::{SettlementApplication, SettlementChain};
+use super::{SettlementApplication, SettlementChain, unstored_checkpoints::UnstoredCheckpoint};
 use crate::{
     Caller, JobPriority, ProvenBlock, chain::Application, completion::Completion, context::Context,
 };
@@ -47,16 +47,19 @@ pub(crate) fn answer_ledger_query(
         Query::GetBalanceProof { account } => {
             chain.check_readable(ledger, BlockHeight(0))?;
             let tip = chain.get_tip().ok_or(CallError::Syncing)?.clone();
+            let unstored =
+                executor.get_view().unstored_checkpoints.find_published(tip.block.get_header());
             context.run_job(JobPriority::Read, move |store| {
-                let response = read_balance_proof(store, tip, account).map_or_else(
-                    || {
-                        let reason = format!(
-                            "this node holds no published checkpoint with account {account}"
-                        );
-                        Response::Error(CallError::Unavailable { reason })
-                    },
-                    |proof| Response::BalanceProof(Box::new(proof)),
-                );
+                let response = read_balance_proof(store, unstored.as_deref(), tip, account)
+                    .map_or_else(
+                        || {
+                            let reason = format!(
+                                "this node holds no published checkpoint with account {account}"
+                            );
+                            Response::Error(CallError::Unavailable { reason })
+                        },
+                        |proof| Response::BalanceProof(Box::new(proof)),
+                    );
                 Completion::BalanceProofRead(caller, response)
             });
             Ok(None)
@@ -72,23 +75,33 @@ pub(crate) fn answer_ledger_query(
 
 fn read_balance_proof(
     store: &dyn Store,
+    unstored: Option<&UnstoredCheckpoint>,
     tip: ProvenBlock,
     account: AccountId,
 ) -> Option<BalanceProof> {
     let header = tip.block.get_header().clone();
     let id = SnapshotId { tier: Tier::Settlement, height: header.checkpoints.published?.height };
     let chunk_index = get_account_chunk_index(account) + u32::from(id != SnapshotId::GENESIS);
-    let chunk = store.read_snapshot_chunk(id, chunk_index)?;
+    let chunk = match unstored {
+        Some(checkpoint) => checkpoint.ledger.encode_account_chunk(account)?,
+        None => store.read_snapshot_chunk(id, chunk_index)?,
+    };
     bexley_ledger::decode_account_from_chunk(
         &chunk,
         account,
         header.as_settlement()?.ledger_clock,
     )?;
-    let tree = MerkleTree::new(store.read_snapshot_manifest(id)?);
+    let tree = MerkleTree::new(match unstored {
+        Some(checkpoint) => checkpoint.compute_manifest(),
+        None => store.read_snapshot_manifest(id)?,
+    });
     let checkpoint_header = if id == SnapshotId::GENESIS {
         None
     } else {
-        let header = decode_value(&store.read_snapshot_chunk(id, 0)?).ok()?;
+        let header = match unstored {
+            Some(checkpoint) => checkpoint.header.clone(),
+            None => decode_value(&store.read_snapshot_chunk(id, 0)?).ok()?,
+        };
         Some(CheckpointHeader { header, path: tree.create_path(0) })
     };
     Some(BalanceProof {

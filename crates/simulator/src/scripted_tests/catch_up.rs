@@ -228,7 +228,6 @@ fn a_node_replays_blocks_soon_after_its_download_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "no node proves a balance")]
 fn a_balance_proof_needs_no_node_that_stored_the_checkpoint() {
     let has_proof = |simulation: &mut Simulation| {
         let proof_count = simulation.coverage.get_count("client.balance_proof");

@@ -37,3 +37,14 @@ impl SnapshotStride {
         started_at.0 / compute_period_us(parameters) % self.stride == self.phase
     }
 }
+
+impl ChainConfig {
+    /// Returns whether a node outside the chain's committee only hashes the checkpoint.
+    pub(crate) fn skips_checkpoint(
+        &self,
+        parameters: &ChainParameters,
+        started_at: Timestamp,
+    ) -> bool {
+        !SnapshotStride::new(self, None).stores_checkpoint(parameters, started_at)
+    }
+}
