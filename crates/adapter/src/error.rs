@@ -27,7 +27,7 @@ pub enum StartError {
     Database { path: PathBuf, reason: String },
     #[error("cannot use gateway {reason}")]
     Gateway { reason: String },
-    /// At least one gateway is syncing, stale or overloaded, so a later attempt may succeed.
+    /// At least one gateway is unreachable, syncing, stale or overloaded, so a later attempt may succeed.
     #[error("cannot yet use gateway {reason}")]
     GatewayNotReady { reason: String },
     #[error("the owner key of account {account} is {expected_key}, not {key}")]
@@ -94,6 +94,9 @@ pub struct ApiError {
     /// The code with which a gateway answered.
     #[serde(skip)]
     pub gateway_code: Option<ErrorCode>,
+    /// Whether the gateway call may succeed later without a change of configuration.
+    #[serde(skip)]
+    pub is_transient: bool,
 }
 
 impl ApiError {
@@ -108,7 +111,7 @@ impl ApiError {
             _ => StatusCode::BAD_REQUEST,
         };
         let (code, message) = (code as i32, message.to_string());
-        Self { status, code, message, retry_after_s: None, gateway_code: None }
+        Self { status, code, message, retry_after_s: None, gateway_code: None, is_transient: false }
     }
 
     pub fn for_gateway(reason: impl Display) -> Self {
@@ -145,7 +148,9 @@ impl IntoResponse for ApiError {
 
 impl From<bexley_api::ApiError> for ApiError {
     fn from(error: bexley_api::ApiError) -> Self {
-        Self { gateway_code: Some(error.code), ..Self::for_gateway(error.message) }
+        use ErrorCode::{RateLimited, Syncing, Unavailable};
+        let is_transient = matches!(error.code, RateLimited | Syncing | Unavailable);
+        Self { gateway_code: Some(error.code), is_transient, ..Self::for_gateway(error.message) }
     }
 }
 

@@ -5,6 +5,8 @@
 
 use std::{
     collections::BTreeSet,
+    error::Error,
+    io,
     iter::successors,
     sync::{
         Arc,
@@ -13,7 +15,10 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::Bytes, http::Uri};
+use axum::{
+    body::Bytes,
+    http::{Uri, uri::InvalidUri},
+};
 use bexley_api::{Account, ErrorCode, MessageBody, ServerMessage, Status};
 use futures_util::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Empty, Limited};
@@ -132,9 +137,7 @@ impl GatewayClient {
                     candidate.get_or_insert((selection, view, has_pruned));
                 }
                 Err(error) => {
-                    use ErrorCode::{RateLimited, Syncing, Unavailable};
-                    is_transient |=
-                        matches!(error.gateway_code, Some(RateLimited | Syncing | Unavailable));
+                    is_transient |= error.is_transient;
                     reasons.push(format!("{url}: {error}"));
                 }
             }
@@ -200,7 +203,7 @@ impl GatewayClient {
         call.await.unwrap_or_else(|elapsed| {
             Err(last_refusal.map(ApiError::from).unwrap_or_else(|| {
                 self.discard_connections();
-                ApiError::for_gateway(elapsed)
+                describe_failure(elapsed.into())
             }))
         })
     }
@@ -216,7 +219,13 @@ impl GatewayClient {
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
         Ok(match head.status.is_success() {
             true => Ok(serde_json::from_slice(&body)?),
-            false => Err(serde_json::from_slice(&body)?),
+            false => match serde_json::from_slice(&body) {
+                // A proxy answers for a gateway that is down.
+                Err(_) if head.status.is_server_error() => {
+                    return Err(format!("the HTTP status is {}", head.status).into());
+                }
+                error => Err(error?),
+            },
         })
     }
 
@@ -345,8 +354,21 @@ async fn run_with_timeout<T>(call: impl Future<Output = Result<T, BoxedError>>) 
 }
 
 fn describe_failure(error: BoxedError) -> ApiError {
-    let causes = successors(error.source(), |cause| cause.source());
-    causes.last().map_or_else(|| ApiError::for_gateway(&error), ApiError::for_gateway)
+    let causes = successors(error.source(), |&cause| cause.source());
+    let mut failure =
+        causes.last().map_or_else(|| ApiError::for_gateway(&error), ApiError::for_gateway);
+    failure.is_transient = !is_misconfiguration(&*error);
+    failure
+}
+
+/// Returns whether `error` shows a malformed URL, a TLS mismatch, or a server that is no gateway.
+fn is_misconfiguration(error: &(dyn Error + 'static)) -> bool {
+    // The `source` of an `io::Error` skips the error that it wraps.
+    let wrapped = error.downcast_ref().and_then(io::Error::get_ref).map(|it| it as &dyn Error);
+    error.is::<InvalidUri>()
+        || error.is::<rustls::Error>()
+        || error.is::<serde_json::Error>()
+        || wrapped.or(error.source()).is_some_and(is_misconfiguration)
 }
 
 #[cfg(test)]

@@ -171,6 +171,22 @@ async fn skips_a_stale_gateway_and_reports_a_syncing_one_as_not_ready() {
 }
 
 #[tokio::test]
+async fn reports_a_restarting_gateway_as_not_ready_but_a_wrong_url_as_unusable() {
+    let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    closed_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let proxy = Router::new().fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    for (url, is_transient) in [
+        (format!("http://{}", closed_socket.local_addr().unwrap()), true),
+        (serve_routes(proxy).await.get_url().to_owned(), true),
+        (serve_routes(Router::new()).await.get_url().to_owned(), false),
+        (start_mock_gateway("1").await.get_url().replace("http", "https"), false),
+    ] {
+        let error = GatewayClient::new(&[url]).unwrap().select_gateway("", 1).await.unwrap_err();
+        assert_eq!(matches!(error, StartError::GatewayNotReady { .. }), is_transient, "{error}");
+    }
+}
+
+#[tokio::test]
 async fn repeats_a_rate_limited_call() {
     let call_count = Arc::new(AtomicUsize::new(0));
     let answer_call = move || async move {
