@@ -11,5 +11,4 @@
 - **Cost:** The refusals can start after a pause of under 10 s, and can extend to a valid key that shared a WebSocket with an invalid one.
 - **Test:** `unanswered_order_with_an_invalid_key_does_not_block_another_source`,
   `refuses_the_key_of_an_unanswered_request_that_ended_with_its_source`.
-- **Untested lead:** In a failover, a third party could replay one of the owner's public signed requests behind an invalid one on its
-  own WebSocket. That gateway would then refuse the owner's key until the replayed request expires.
+- **Later bug:** [A replay extended the refusals to the owner's key](replayed-request-blocks-owner-key.md).

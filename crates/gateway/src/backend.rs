@@ -1,6 +1,10 @@
 //! The gateway's access to its own follower node and to the cluster.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bexley_client::{
     Anchor, Client, ClientError, ClientOptions, FinalTransaction, NodeConnection, NodeEndpoint,
@@ -23,6 +27,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::{
     account_shares::AccountShares,
+    key_queues::KeyQueues,
     signatures::{verify_request, verify_transaction},
 };
 
@@ -31,6 +36,8 @@ const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long a relayed call waits for the first connection to the cluster.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request that has waited longer in `KeyQueues` is refused, which bounds those queues.
+const MAX_KEY_QUEUE_DELAY: Duration = Duration::from_secs(10);
 
 /// Tests and benchmarks implement it without a cluster.
 pub trait Backend: Send + Sync {
@@ -125,6 +132,7 @@ pub struct NodeBackend {
     chain_id: ChainId,
     client: SetOnce<Client>,
     account_shares: AccountShares,
+    key_queues: KeyQueues,
 }
 
 impl NodeBackend {
@@ -134,6 +142,7 @@ impl NodeBackend {
             node,
             client: SetOnce::new(),
             account_shares: AccountShares::default(),
+            key_queues: KeyQueues::default(),
         }
     }
 
@@ -164,13 +173,21 @@ impl NodeBackend {
         source_id: u64,
     ) -> Result<oneshot::Receiver<Result<RequestAck, SubmitError>>, ClientError> {
         verify_request(&self.chain_id, &signed)?;
-        let permit = (self.account_shares.acquire_permit(&signed.request))
-            .ok_or(SubmitError::Refused(RefusalReason::AccountQueueFull))?;
-        let (sender, receiver) = oneshot::channel();
-        self.get_client()?.enqueue_relayed_request(signed, source_id, move |outcome| {
-            drop(permit);
-            _ = sender.send(outcome);
-        });
+        let (client, shares) = (self.get_client()?.clone(), self.account_shares.clone());
+        let (queue_id, key) = ((source_id, signed.request.account), signed.request.public_key);
+        let ((sender, receiver), queued_at) = (oneshot::channel(), Instant::now());
+        let relay = move |key_permit| {
+            let share_permit = shares.acquire_permit(&signed.request);
+            if share_permit.is_none() || queued_at.elapsed() > MAX_KEY_QUEUE_DELAY {
+                _ = sender.send(Err(SubmitError::Refused(RefusalReason::AccountQueueFull)));
+                return;
+            }
+            client.enqueue_relayed_request(signed, source_id, move |outcome| {
+                drop((share_permit, key_permit));
+                _ = sender.send(outcome);
+            });
+        };
+        self.key_queues.enqueue_relay(queue_id, key, Box::new(relay));
         Ok(receiver)
     }
 

@@ -10,6 +10,7 @@ mod backfill;
 mod error;
 mod feeds;
 pub mod index;
+mod key_queues;
 mod limits;
 mod listener;
 mod request_outcome;
