@@ -134,6 +134,19 @@ impl BatchSequence {
         Ok(())
     }
 
+    /// Starts a flush of every keyspace if their memtables exceed `max_bytes` and none is in progress.
+    /// The markers make even an unused keyspace's memtable grow with each batch.
+    pub fn limit_memtables(&self, max_bytes: u64) -> fjall::Result<()> {
+        if self.database.write_buffer_size() > max_bytes
+            && self.keyspaces.iter().all(|keyspace| keyspace.sealed_memtable_count() == 0)
+        {
+            for keyspace in &self.keyspaces {
+                keyspace.rotate_memtable()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the committed batches durable. `open` reports a later loss of any of them.
     pub fn sync_batches(&self) -> Result<(), DatabaseError> {
         let path = self.synced_path.lock();

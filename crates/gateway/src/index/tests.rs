@@ -54,6 +54,27 @@ fn compaction_removes_only_the_keys_of_pruned_blocks() {
 }
 
 #[test]
+fn the_memtables_of_all_keyspaces_share_one_limit() {
+    let directory = TempDir::new().unwrap();
+    let index = Index::open(directory.path(), 0).unwrap();
+    let keyspaces = KEYSPACE_NAMES.map(|it| index.database.keyspace(it, Default::default).unwrap());
+    let value = vec![0; writes::MAX_MEMTABLE_BYTES as usize / 2];
+    for _ in 0..3 {
+        for keyspace in [&index.candles, &index.transactions, &index.metadata] {
+            keyspace.insert([0], &value).unwrap();
+        }
+        write_block(&index);
+        while keyspaces.iter().any(|keyspace| keyspace.sealed_memtable_count() > 0) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        let unflushed = keyspaces.iter().filter(|keyspace| keyspace.rotate_memtable().unwrap());
+        assert_eq!(unflushed.count(), 0);
+    }
+    drop((keyspaces, index));
+    assert_eq!(Index::open(directory.path(), 0).unwrap().get_height(), BlockHeight(3));
+}
+
+#[test]
 fn a_rebuild_stores_no_fill_that_it_would_prune() {
     let directories = [(); 2].map(|()| TempDir::new().unwrap());
     let [expected, rebuilt] = directories.each_ref().map(|it| Index::open(it.path(), 1).unwrap());

@@ -17,6 +17,8 @@ use super::{
 };
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// For all keyspaces together. fjall limits only each one, to this size.
+pub(super) const MAX_MEMTABLE_BYTES: u64 = 64 << 20;
 
 impl Index {
     /// `entries` must be those of the block after `get_staged_height`. The caller bounds the number
@@ -68,7 +70,7 @@ impl Index {
         state.staged.pop_front();
         drop(state);
         self.record_written_block(entries);
-        Ok(())
+        Ok(self.batches.limit_memtables(MAX_MEMTABLE_BYTES)?)
     }
 
     /// `first_height` is that of the previous block's state, so a read in progress keeps its files.

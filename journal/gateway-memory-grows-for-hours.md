@@ -1,0 +1,10 @@
+# A gateway's memory kept growing under a light load
+
+- **Found by:** an independent model tester.
+- **Symptom:** At 800 actions a second it grew from 598 to 854 MiB in 45 minutes. The growth is anonymous memory; mapped files stay
+  below 30 MiB.
+- **Cause:** Each of the index's eight keyspaces had its own memtable of 64 MiB, and nothing limited their sum. The markers of each
+  batch fill even an unused one, slowly. A reading of the feeds, the limits and the index found no structure without a bound.
+- **Fix:** All keyspaces are flushed once they hold 64 MiB together.
+- **Test:** `the_memtables_of_all_keyspaces_share_one_limit`.
+- **Cost:** More and smaller flushes. It uses three methods that fjall exports but does not document.
