@@ -37,8 +37,7 @@ code; none is a formal proof.
 | Mass cancels can use up a block's removals, and closed orders stay in the depth for some blocks. | Unbounded work in one block. |
 | A Byzantine matcher can reorder one account's requests. | Each request would sign its predecessor, which changes a signed format. |
 | Under rules version 1, equal concurrent payments of two clients [merge](equal-payments-merge-under-rules-1.md). | Randomized signatures, which the libraries in use lack. The released format has no other free field, and with equal bytes no client can know that it is the second. |
-| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
-| A gateway's first statement of a busy account answers `syncing` once for each 200,000 later fills. | Stored balances for every account, at several keys for each fill. A longer call would only hold a read permit and overdraw the caller's budget. Each call keeps its progress, and no answer is wrong. Expected failure: `a_statement_from_before_220000_fills_takes_one_call`. |
+| An account has one scheduled cancel, which its clients share. | A schedule for each key, and an owning key for each order. A dead adapter can cancel nothing itself, and the account's cancel is the only timer that covers many orders. An expiry on each order cannot be renewed without losing its queue position. Cancels that are signed in advance would need a third party that outlives the adapter, and they expire within 60 s. Expected failure: `test_switch_leaves_the_order_of_another_client`. |
 | The custom vector code could accept a bad signature. | No defect is known. Tests compare it with three libraries, and the audit [verifies again](audit-shares-signature-code.md) with reference libraries. |
 
 ## Suspicions that were wrong

@@ -7,6 +7,7 @@ mod account_shares;
 mod api;
 mod backend;
 mod backfill;
+mod balance_checkpoints;
 mod error;
 mod feeds;
 pub mod index;

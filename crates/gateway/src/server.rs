@@ -31,6 +31,7 @@ use crate::{
     api::create_router,
     backend::NodeBackend,
     backfill::index_earlier_transactions,
+    balance_checkpoints::store_balances_repeatedly,
     feeds::{FeedThreads, Feeds, end_stale_subscriptions},
     index::{Index, IndexError},
     limits::Limits,
@@ -118,6 +119,7 @@ impl Gateway {
         runtime.spawn(remove_idle_addresses(state.clone()));
         runtime.spawn(end_stale_subscriptions(state.clone()));
         read_runtime.spawn(index_earlier_transactions(state.clone()));
+        read_runtime.spawn(store_balances_repeatedly(state.clone()));
         let router = create_router(state.clone());
         runtime.spawn(accept_connections(state.clone(), listener, router, settings.clone()));
         let _feed_threads = FeedThreads::spawn(state.clone(), events, on_failure)?;

@@ -32,6 +32,7 @@ pub use guard::get_submission_weight;
 pub use members::MemberProbes;
 pub use relay::SignedBytes;
 use serde_json::{Map, Value, json};
+pub use statements::read_current_state;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 

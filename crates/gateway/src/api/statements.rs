@@ -1,6 +1,6 @@
 //! An account's statement for a period.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -15,6 +15,7 @@ use bexley_types::{
     client_protocol::{self, AccountSelector, LedgerView, Response},
 };
 use serde::Deserialize;
+use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 
 use super::{
@@ -30,8 +31,10 @@ use crate::{
 const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_LIMIT: u32 = 5_000;
 const ENTRIES_PER_WEIGHT: usize = 100;
+/// How long one call searches for its opening balances. The next call continues the search.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct StatementParameters {
@@ -47,6 +50,7 @@ pub struct StatementParameters {
 }
 
 /// One call's inputs.
+#[derive(Clone)]
 struct StatementQuery {
     account: AccountId,
     parameters: StatementParameters,
@@ -77,6 +81,7 @@ pub async fn get_statement(
     let (current, ledger) = read_current_state(&state, account).await?;
     state.wait_for_transactions(current.0).await?;
     let query = StatementQuery { account, parameters, limit: limit as usize, current };
+    let (limits, deadline) = (client.limits.clone(), Instant::now() + SEARCH_TIMEOUT);
     let read_statement = move |state: &GatewayState| {
         let fee_account = state.backend.get_genesis().parameters.fee_account;
         let mut reader = state.index.open_statement(account, ledger, fee_account)?;
@@ -84,11 +89,21 @@ pub async fn get_statement(
         client.limits.reads.add_weight((reader.entry_count / ENTRIES_PER_WEIGHT) as u32);
         page
     };
-    Ok(Json(state.run_blocking(read_statement).await??))
+    loop {
+        if let Some(page) = state.run_blocking(read_statement.clone()).await?? {
+            return Ok(Json(page));
+        }
+        let resume_at = Instant::now() + limits.reads.get_delay();
+        if resume_at >= deadline {
+            let message = "the opening balances are partly computed; repeat the call";
+            return Err(ApiError::new(ErrorCode::Syncing, message));
+        }
+        sleep_until(resume_at).await;
+    }
 }
 
 /// The ledger view is at least as new as the balances.
-async fn read_current_state(
+pub async fn read_current_state(
     state: &SharedState,
     account: AccountId,
 ) -> ApiResult<((BlockHeight, Balances), Arc<LedgerView>)> {
@@ -129,23 +144,21 @@ fn select_heights(
     Ok((cursor.max(opening_height.unwrap_or_default()), last_height))
 }
 
+/// Returns `None` if the search for the opening balances has to continue.
 fn read_page(
     state: &GatewayState,
     reader: &mut StatementReader<'_>,
     query: StatementQuery,
-) -> ApiResult<StatementPage> {
+) -> ApiResult<Option<StatementPage>> {
     let (opening_height, last_height) = select_heights(state, &query)?;
     let first_height = reader.get_first_height();
     if opening_height.next() < first_height {
         let message = format!("the period starts before the first retained block, {first_height}");
         return Err(ApiError::new(ErrorCode::FillPruned, message));
     }
-    let mut balances = reader.find_balances(opening_height, query.current)?.ok_or_else(|| {
-        ApiError::new(
-            ErrorCode::Syncing,
-            "the opening balances are partly computed; repeat the call",
-        )
-    })?;
+    let Some(mut balances) = reader.find_balances(opening_height, query.current)? else {
+        return Ok(None);
+    };
     let opening = describe_balances(state, opening_height, &balances)?;
     let page = reader.read_changes(opening_height.0 + 1..=last_height.0, true, query.limit)?;
     let mut rows = Vec::new();
@@ -158,13 +171,13 @@ fn read_page(
         }
     }
     let closing_height = BlockHeight(*page.heights.end());
-    Ok(StatementPage {
+    Ok(Some(StatementPage {
         account: query.account.0,
         opening,
         rows,
         closing: describe_balances(state, closing_height, &balances)?,
         next_cursor: (closing_height < last_height).then_some(Uint64(closing_height.0)),
-    })
+    }))
 }
 
 /// Only the genesis block is not in the index.

@@ -4,7 +4,9 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use bexley_api::{ApiResult, TransactionLookup, TransactionResult, Uint64, get_variant_name};
+use bexley_api::{
+    ApiError, ApiResult, ErrorCode, TransactionLookup, TransactionResult, Uint64, get_variant_name,
+};
 use bexley_client::{ClientError, FinalTransaction};
 use bexley_types::{
     BlockHeight, Digest, SettlementBlock, Transaction, TransactionEffect, TransactionError,
@@ -12,32 +14,42 @@ use bexley_types::{
     client_protocol::{AccountSelector, Query, Response},
     encode_value,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use super::{JsonResult, guard::STORAGE_READ_WEIGHT, relay::SignedBytes};
 use crate::{
+    index::TransactionLocation,
     listener::ClientConnection,
     state::{SharedState, describe_unindexed_transactions, query_follower},
 };
 
-/// Returns the block that executed the transaction, and its outcome.
-async fn find_execution(
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+type RelayResult = Result<FinalTransaction, ClientError>;
+
+async fn find_location(
     state: &SharedState,
     digest: Digest,
-) -> ApiResult<Option<(Arc<SettlementBlock>, TransactionOutcome)>> {
+) -> ApiResult<Option<(TransactionLocation, Option<TransactionOutcome>)>> {
     // It precedes the read, so that a miss is definite.
     let unindexed_height = state.index.get_unindexed_transaction_height();
-    let Some(location) = state.read_index(move |index| index.find_transaction(digest)).await?
-    else {
-        if unindexed_height.0 > 0 {
-            return Err(describe_unindexed_transactions(unindexed_height));
-        }
-        return Ok(None);
-    };
+    match state.read_index(move |index| index.find_transaction(digest)).await? {
+        None if unindexed_height.0 > 0 => Err(describe_unindexed_transactions(unindexed_height)),
+        entry => Ok(entry),
+    }
+}
+
+/// Returns the block that executed the transaction, and its outcome.
+async fn read_execution(
+    state: &SharedState,
+    location: TransactionLocation,
+) -> ApiResult<(Arc<SettlementBlock>, TransactionOutcome)> {
     let block = state.read_block(location.height).await?;
     let executed = block.block.get_transactions().get(location.index as usize);
-    let outcome = executed.map(|executed| executed.outcome.clone());
-    Ok(outcome.map(|outcome| (block, outcome)))
+    let describe_error =
+        || ApiError::new(ErrorCode::Internal, format!("no transaction at {location:?}"));
+    let outcome = executed.ok_or_else(describe_error)?.outcome.clone();
+    Ok((block, outcome))
 }
 
 /// The outcome of a transaction, with a proof that verifies from the genesis header alone
@@ -50,9 +62,9 @@ pub async fn get_transaction(
     State(state): State<SharedState>,
     Path(digest): Path<Digest>,
 ) -> JsonResult<TransactionLookup> {
-    let execution = find_execution(&state, digest).await?;
-    let (block, outcome) =
-        execution.ok_or_else(|| state.describe_missing(format!("final transaction {digest}")))?;
+    let (location, _) = (find_location(&state, digest).await?)
+        .ok_or_else(|| state.describe_missing(format!("final transaction {digest}")))?;
+    let (block, outcome) = read_execution(&state, location).await?;
     let header = block.block.get_header();
     let effect = outcome.clone().unwrap_or(TransactionEffect::Applied);
     Ok(Json(TransactionLookup {
@@ -98,29 +110,39 @@ async fn find_permanent_error(
 }
 
 /// Returns the outcome of `transaction` if the gateway's own verified blocks determine it.
-async fn find_known_outcome(
-    state: &SharedState,
-    transaction: &Transaction,
-) -> Option<Result<FinalTransaction, ClientError>> {
+async fn find_known_outcome(state: &SharedState, transaction: &Transaction) -> Option<RelayResult> {
     let (ledger_height, error) = find_permanent_error(state, transaction).await.ok()??;
     let is_indexed = state.index.get_staged_height() >= ledger_height;
-    let lookup_digest = transaction.compute_lookup_digest();
-    let mut execution = find_execution(state, lookup_digest).await.ok()?;
-    if execution.is_none()
+    let failure = is_indexed.then_some(Err(ClientError::TransactionFailed { height: None, error }));
+    find_indexed_outcome(state, transaction).await.ok()?.or(failure)
+}
+
+async fn find_indexed_outcome(
+    state: &SharedState,
+    transaction: &Transaction,
+) -> ApiResult<Option<RelayResult>> {
+    let mut entry = find_location(state, transaction.compute_lookup_digest()).await?;
+    if entry.is_none()
         && let Some(digest) = transaction.compute_issuer_digest()
     {
-        execution = find_execution(state, digest).await.ok()?;
+        entry = find_location(state, digest).await?;
     }
-    match execution {
-        Some((block, outcome)) => {
-            let height = block.block.get_header().height;
-            let describe_failure =
-                |error| ClientError::TransactionFailed { height: Some(height), error };
-            Some(
-                outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure),
-            )
+    let (height, outcome) = match entry {
+        None => return Ok(None),
+        Some((location, Some(outcome))) => (location.height, outcome),
+        Some((location, None)) => (location.height, read_execution(state, location).await?.1),
+    };
+    let describe_failure = |error| ClientError::TransactionFailed { height: Some(height), error };
+    Ok(Some(outcome.map(|effect| FinalTransaction { height, effect }).map_err(describe_failure)))
+}
+
+/// After a lost answer the SDK downloads blocks for each transaction, which a burst makes too slow.
+async fn wait_for_indexed_outcome(state: &SharedState, transaction: &Transaction) -> RelayResult {
+    loop {
+        tokio::time::sleep(OUTCOME_POLL_INTERVAL).await;
+        if let Ok(Some(result)) = find_indexed_outcome(state, transaction).await {
+            return result;
         }
-        None => is_indexed.then_some(Err(ClientError::TransactionFailed { height: None, error })),
     }
 }
 
@@ -142,7 +164,10 @@ pub async fn submit_transaction(
         }
         None => {
             state.backend.wait_for_connection().await?;
-            state.backend.submit_transaction(transaction).await
+            tokio::select! {
+                result = state.backend.submit_transaction(transaction.clone()) => result,
+                result = wait_for_indexed_outcome(&state, &transaction) => result,
+            }
         }
     };
     Ok(Json(result?.into()))

@@ -52,7 +52,7 @@ impl Table {
 
 /// What one transaction adds to the `funds` keyspace.
 pub struct FundsEntries {
-    changes: Vec<BalanceChange>,
+    pub(super) changes: Vec<BalanceChange>,
     withdrawal: Option<(Withdrawal, Timestamp)>,
     resolution: Option<Resolution>,
     fee_account: Option<AccountId>,

@@ -47,9 +47,9 @@ use parking_lot::Mutex;
 pub use reads::{Page, PageRange};
 pub use records::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub use statements::{Balances, StatementReader};
+pub use statements::{BUSY_ENTRY_COUNT, Balances, StatementReader};
 use tokio::sync::watch;
-pub use transactions::{TransactionRecord, list_transactions};
+pub use transactions::{TransactionLocation, TransactionRecord, list_transactions};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const COMPACTION_THREAD_COUNT: usize = 2;
@@ -146,7 +146,7 @@ pub struct Index {
     blocks: Keyspace,
     /// Market, resolution and start time to a closed `CandleRecord`.
     candles: Keyspace,
-    /// Digest, failure flag and height to `TransactionLocation`.
+    /// Digest, failure flag and height to `TransactionLocation` and the outcome's Borsh bytes.
     transactions: Keyspace,
     /// See `funds::Table`.
     funds: Keyspace,
@@ -157,6 +157,7 @@ pub struct Index {
     /// Like `Checkpoint::last_fill_sequences`, but with the staged blocks.
     staged_fill_sequences: Mutex<BTreeMap<(MarketId, BookGeneration), u64>>,
     day_cache: Mutex<HashMap<MarketId, reads::ClosedDay>>,
+    entry_counts: Mutex<statements::EntryCounts>,
     /// Held for the whole of each write.
     writer: Mutex<Writer>,
 }
@@ -212,6 +213,7 @@ impl Index {
                 staged: VecDeque::new(),
             }),
             day_cache: Mutex::default(),
+            entry_counts: Mutex::default(),
             writer: Mutex::new(Writer {
                 fills: FillWriter::open(fill_directory.clone())?,
                 retention_hours,

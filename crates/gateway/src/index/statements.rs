@@ -2,9 +2,14 @@
 //!
 //! The index writes no balance with a block, because that would cost several keys for each fill. A
 //! past balance is instead a later one minus the changes in between. A long search stores the
-//! balances that it passes, so the next one starts there.
+//! balances that it passes, so the next one starts there. A busy account's are also stored as it
+//! trades.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use bexley_types::{
     AccountId, AssetId, BalanceChange, BlockHeight, MarketId, Timestamp,
@@ -12,18 +17,41 @@ use bexley_types::{
 };
 
 use super::{
-    Index, IndexError, IndexState, RunOwner,
+    BlockEntries, Index, IndexError, IndexState, RunOwner,
     funds::{POSITIONS_PER_BLOCK, Table},
     writes::encode_value,
 };
 
 /// The fills and transactions between two stored balances.
 const ENTRIES_PER_STEP: usize = 10_000;
-/// Bounds one call to about 0.3 s.
+/// Bounds one call of `find_balances` to about 0.3 s.
 const MAX_STEP_COUNT: usize = 20;
+/// An account with this many new fills and transactions has its balances stored.
+pub const BUSY_ENTRY_COUNT: u32 = 80_000;
 
 /// Available plus locked atoms.
 pub type Balances = BTreeMap<AssetId, i128>;
+
+/// The fills and transactions written since `take_busy_accounts` last returned each account. The key
+/// `None` is the fee account, which every fill changes.
+#[derive(Default)]
+pub(super) struct EntryCounts {
+    counts: HashMap<Option<AccountId>, u32>,
+    busy_keys: Vec<Option<AccountId>>,
+}
+
+impl EntryCounts {
+    pub fn add_block(&mut self, entries: &BlockEntries) {
+        let fill_keys =
+            entries.fills.iter().flat_map(|it| it.iter_accounts().map(Some).chain([None]));
+        let changes = entries.transactions.iter().flat_map(|record| &record.funds.changes);
+        for key in fill_keys.chain(changes.map(|change| Some(change.account))) {
+            let count = self.counts.entry(key).or_default();
+            *count = count.saturating_add(1);
+            self.busy_keys.extend((*count == BUSY_ENTRY_COUNT).then_some(key));
+        }
+    }
+}
 
 pub struct StatementReader<'a> {
     index: &'a Index,
@@ -90,6 +118,36 @@ pub struct ChangePage {
 }
 
 impl Index {
+    /// Returns each account with at least `BUSY_ENTRY_COUNT` new entries, and resets its count.
+    pub fn take_busy_accounts(&self, fee_account: AccountId) -> Vec<(AccountId, u32)> {
+        let EntryCounts { counts, busy_keys } = &mut *self.entry_counts.lock();
+        let entries = busy_keys.drain(..).filter_map(|key| counts.remove_entry(&key));
+        entries.map(|(key, count)| (key.unwrap_or(fee_account), count)).collect()
+    }
+
+    /// Stores the `balances` after the block `height`.
+    pub fn store_balances(
+        &self,
+        account: AccountId,
+        BlockHeight(height): BlockHeight,
+        balances: &Balances,
+    ) -> Result<(), IndexError> {
+        Ok(self
+            .funds
+            .insert(Table::Balances(account).create_key(height), encode_value(balances))?)
+    }
+
+    /// Returns the last height up to `max_height` with stored balances of `account`, or else 0.
+    pub fn find_stored_height(
+        &self,
+        account: AccountId,
+        max_height: BlockHeight,
+    ) -> Result<BlockHeight, IndexError> {
+        let last =
+            self.scan_table::<Balances>(Table::Balances(account), 0, max_height.0).next_back();
+        Ok(BlockHeight(last.transpose()?.map_or(0, |(height, _)| height)))
+    }
+
     /// `ledger` lists the markets of every block that will be read.
     pub fn open_statement(
         &self,
@@ -232,7 +290,7 @@ impl StatementReader<'_> {
             if known_height == height {
                 return Ok(Some(balances));
             }
-            self.index.funds.insert(table.create_key(known_height), encode_value(&balances))?;
+            self.index.store_balances(self.account, BlockHeight(known_height), &balances)?;
         }
         Ok(None)
     }

@@ -3,14 +3,11 @@
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bexley_client::has_consumed_sequence;
-use bexley_types::{BlockHeader, BlockHeight, Digest, SettlementBlock};
+use bexley_types::{BlockHeader, BlockHeight, Digest, SettlementBlock, TransactionOutcome};
 use fjall::{Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Index, IndexError, funds::FundsEntries, read_value, reads::find_first_value,
-    writes::encode_value,
-};
+use super::{Index, IndexError, funds::FundsEntries, read_value, writes::encode_value};
 
 /// A release that adds a kind of digest changes these keys, so that earlier blocks are indexed again.
 const UNINDEXED_HEIGHT_KEY: &str = "unindexed_transaction_height_v2";
@@ -30,6 +27,7 @@ pub struct TransactionRecord {
     pub(super) digest: Digest,
     pub(super) location: TransactionLocation,
     pub(super) funds: FundsEntries,
+    outcome: TransactionOutcome,
     intent_digest: Option<Digest>,
     lock_digest: Option<Digest>,
     /// Absent for the blocks that 0.3.0 indexed. A miss moves no funds, so it causes no backfill.
@@ -62,6 +60,7 @@ pub fn list_transactions(block: &SettlementBlock) -> Vec<TransactionRecord> {
                 digest: executed.transaction.compute_digest(),
                 location: TransactionLocation { has_failed, height, index },
                 funds: FundsEntries::new(executed, timestamp),
+                outcome: executed.outcome.clone(),
                 intent_digest: executed.transaction.compute_intent_digest(),
                 lock_digest: executed.transaction.compute_lock_digest(),
                 key_digest: executed.transaction.compute_key_digest(),
@@ -90,19 +89,25 @@ fn create_transaction_key(digest: Digest, has_failed: bool, height: BlockHeight)
 }
 
 impl Index {
-    /// Prefers the copy that succeeded, and then the first.
+    /// Prefers the copy that succeeded, and then the first. Releases up to 0.3.0 stored no outcome.
     pub fn find_transaction(
         &self,
         digest: Digest,
-    ) -> Result<Option<TransactionLocation>, IndexError> {
+    ) -> Result<Option<(TransactionLocation, Option<TransactionOutcome>)>, IndexError> {
         let state = self.get_state();
         let records = state.staged.iter().flat_map(|entries| &entries.transactions);
         let staged = records
             .filter(|record| record.iter_digests().any(|other| other == digest))
-            .map(|record| record.location);
+            .map(|record| (record.location, Some(record.outcome.clone())));
         let keys = create_transaction_key(digest, false, BlockHeight(0))
             ..=create_transaction_key(digest, true, BlockHeight(u64::MAX));
-        Ok(staged.chain(find_first_value(&self.transactions, keys)?).min())
+        let decode_entry = |entry: fjall::Guard| {
+            let value = entry.value()?;
+            let (location, outcome_bytes) = postcard::take_from_bytes(&value)?;
+            Ok::<_, IndexError>((location, bexley_types::decode_value(outcome_bytes).ok()))
+        };
+        let written = self.transactions.range(keys).next().map(decode_entry).transpose()?;
+        Ok(staged.chain(written).min_by_key(|(location, _)| *location))
     }
 
     /// `find_transaction` misses the blocks from 1 to the returned height.
@@ -136,9 +141,12 @@ impl Index {
     ) {
         for record @ TransactionRecord { location, .. } in records {
             self.insert_funds(batch, record);
+            // Earlier releases ignore the bytes after the location.
+            let value =
+                [encode_value(location), bexley_types::encode_value(&record.outcome)].concat();
             for digest in record.iter_digests() {
                 let key = create_transaction_key(digest, location.has_failed, location.height);
-                batch.insert(&self.transactions, key, encode_value(location));
+                batch.insert(&self.transactions, key, &value[..]);
             }
         }
     }

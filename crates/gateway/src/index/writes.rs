@@ -70,6 +70,7 @@ impl Index {
         state.staged.pop_front();
         drop(state);
         self.record_written_block(entries);
+        self.entry_counts.lock().add_block(entries);
         Ok(self.batches.limit_memtables(MAX_MEMTABLE_BYTES)?)
     }
 

@@ -33,6 +33,8 @@ pub struct ClusterState {
     pub is_ready: bool,
     /// If set, a relayed transaction succeeds in this block, which the follower lacks.
     pub remote_execution_height: Option<BlockHeight>,
+    /// If set, a relayed transaction executes, but the SDK never finds its outcome.
+    pub loses_transaction_outcomes: bool,
     /// If set, the matchers execute no relayed request.
     pub submit_error: Option<SubmitError>,
     /// If set, it counts the relayed requests of unknown accounts, which get no answer.
@@ -67,6 +69,7 @@ impl MockCluster {
             member_status: None,
             is_ready: true,
             remote_execution_height: None,
+            loses_transaction_outcomes: false,
             submit_error: None,
             unanswered_count: None,
             is_log_readable: true,
@@ -307,6 +310,9 @@ impl Backend for MockCluster {
         }
         let block = self.lock().commit_block(0, &[transaction]);
         let height = block.get_header().height;
+        if self.lock().loses_transaction_outcomes {
+            return std::future::pending().boxed();
+        }
         ready(match block.get_transactions()[0].outcome.clone() {
             Ok(effect) => Ok(FinalTransaction { height, effect }),
             Err(error) => Err(ClientError::TransactionFailed { height: Some(height), error }),

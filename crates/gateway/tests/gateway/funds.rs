@@ -213,7 +213,6 @@ fn a_statement_opens_correctly_from_stored_balances() {
 }
 
 #[test]
-#[should_panic(expected = "the statement took 2 calls")]
 fn a_statement_from_before_220000_fills_takes_one_call() {
     let gateway = TestGateway::start_with(|_, settings| {
         settings.max_weight_per_second = 1_000_000.try_into().unwrap();
@@ -225,4 +224,37 @@ fn a_statement_from_before_220000_fills_takes_one_call() {
     let is_answered = |_: &u32| gateway.send_call("/v1/accounts/2/statement", None).0 == 200;
     let call_count = (1..10).find(is_answered).expect("each call continues the previous one");
     assert!(call_count == 1, "the statement took {call_count} calls");
+}
+
+#[test]
+fn a_busy_accounts_balances_are_stored_before_its_first_statement() {
+    let mut gateway = TestGateway::start();
+    let fee_account = gateway.cluster.lock().chain.ledger.get_view().parameters.fee_account;
+    let accounts = [BUYER, fee_account.0];
+    let read_totals = |gateway: &TestGateway| {
+        let height = gateway.cluster.lock().chain.header.height;
+        (height, accounts.map(|account| read_ledger_totals(gateway, account)))
+    };
+    let mut expected = Vec::new();
+    for _ in 0..17 {
+        expected.push(read_totals(&gateway));
+        (0..20).for_each(|_| gateway.make_trades(250));
+        gateway.settle_fills();
+    }
+    for is_rebuilt in [false, true] {
+        if is_rebuilt {
+            gateway.restart_gateway(true);
+        }
+        for (index, account) in accounts.into_iter().enumerate() {
+            wait_until("the balances are stored back to the first 20,000 fills", || {
+                let height =
+                    gateway.get_index().find_stored_height(AccountId(account), expected[4].0);
+                height.unwrap().0 > 0
+            });
+            for (height, totals) in expected.iter().step_by(8) {
+                let path = format!("/v1/accounts/{account}/statement?after={height}&limit=1");
+                assert_eq!(parse_totals(&gateway.get_json(&path)["opening"]), totals[index]);
+            }
+        }
+    }
 }

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bexley_gateway::Gateway;
+use bexley_gateway::{Gateway, index::Index};
 use bexley_ledger::fixtures::TestConfig;
 use bexley_node::GatewaySettings;
 use bexley_types::*;
@@ -103,6 +103,10 @@ impl TestGateway {
         let gateway =
             Gateway::start(backend, events, &self.settings, directory, |error| panic!("{error}"));
         self.gateway = Some(gateway.unwrap());
+    }
+
+    pub fn get_index(&self) -> &Index {
+        self.gateway.as_ref().unwrap().get_index()
     }
 
     pub fn get_address(&self) -> SocketAddr {

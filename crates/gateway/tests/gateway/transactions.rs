@@ -45,6 +45,30 @@ fn a_repeated_transaction_gets_its_first_outcome() {
 }
 
 #[test]
+fn a_repeated_transaction_needs_no_block() {
+    let gateway = TestGateway::start();
+    let [transfer, overdraft] =
+        [(0, 1), (1, u64::MAX)].map(|(nonce, atoms)| create_transfer(&gateway, nonce, atoms));
+    let relay_both = || {
+        [(&transfer, 200), (&overdraft, 422)]
+            .map(|(value, status)| gateway.relay_value("/v1/transactions", value, status))
+    };
+    let expected = relay_both();
+    gateway.settle_fills();
+    gateway.cluster.lock().first_local_height = BlockHeight(u64::MAX);
+    gateway.cluster.lock().archive_end_height = BlockHeight(0);
+    assert_eq!(relay_both(), expected);
+}
+
+#[test]
+fn a_relayed_transaction_whose_answer_is_lost_gets_its_outcome_from_the_index() {
+    let gateway = TestGateway::start();
+    gateway.cluster.lock().loses_transaction_outcomes = true;
+    let result = gateway.relay_value("/v1/transactions", &create_transfer(&gateway, 0, 1), 200);
+    assert_eq!(result["height"], "2");
+}
+
+#[test]
 fn an_index_without_transactions_gets_them_from_the_archives() {
     let mut gateway = TestGateway::start();
     let transfer = create_transfer(&gateway, 0, 1);
