@@ -127,19 +127,23 @@ pub async fn wait_for_switch(
     }
 }
 
-/// Sets, renews or removes the switch if that is due. Returns `false` if that must wait.
-fn renew_switch(state: &SharedState) -> bool {
-    let mut schedule = state.switch.schedule.lock();
+fn read_renewal_input(state: &AdapterState) -> RenewalInput {
     let timeout = state.switch.timeout.filter(|_| state.orders.has_own_quotes());
     let timeout_us = timeout.map(|timeout| timeout.as_micros() as u64);
     let last_answer_us = *state.switch.last_answer_us.lock();
-    let input = RenewalInput {
+    RenewalInput {
         now_us: state.client.get_log_time().0,
         timeout_us: timeout_us.unwrap_or(0),
         deadline_us: timeout_us.map(|us| state.compute_log_time_us(last_answer_us + us)),
         book_generation: state.client.get_book_generation(),
         is_synced: state.check_synced().is_ok(),
-    };
+    }
+}
+
+/// Sets, renews or removes the switch if that is due. Returns `false` if that must wait.
+fn renew_switch(state: &SharedState) -> bool {
+    let mut schedule = state.switch.schedule.lock();
+    let input = read_renewal_input(state);
     let renewal = schedule.plan_renewal(&input);
     if let Renewal::Submit { trigger_us } = renewal {
         let expires_at_us = state.compute_expiry_us(u64::MAX);
@@ -159,6 +163,7 @@ pub async fn set_countdown(
     let _guard = state.switch.countdown_lock.lock().await;
     let (previous, outcome) = {
         let mut schedule = state.switch.schedule.lock();
+        schedule.renew_with_countdown(&read_renewal_input(&state));
         let (previous, trigger_us) = schedule.start_countdown(end_us, expires_at_us);
         (previous, submit_trigger(&state, &mut schedule, trigger_us, expires_at_us))
     };

@@ -29,6 +29,8 @@ struct Queues {
     barriers: Signals,
     /// The `clientOrderId` of each order that one of them may place.
     names: BTreeMap<u64, String>,
+    /// Those of them that cancel.
+    cancels: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -80,6 +82,14 @@ impl Sequencer {
 }
 
 impl Slot {
+    pub fn mark_cancel(&self) {
+        self.queues.lock().cancels.insert(self.sequence);
+    }
+
+    pub fn has_later_cancel(&self) -> bool {
+        self.queues.lock().cancels.last() > Some(&self.sequence)
+    }
+
     pub async fn wait_for_predecessors(&self) {
         self.call_signal.wait().await;
     }
@@ -105,6 +115,7 @@ impl Drop for Slot {
     fn drop(&mut self) {
         let mut queues = self.queues.lock();
         queues.names.remove(&self.sequence);
+        queues.cancels.remove(&self.sequence);
         remove_signal(&mut queues.calls, self.sequence);
         remove_signal(&mut queues.barriers, self.sequence);
     }

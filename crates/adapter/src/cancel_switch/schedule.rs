@@ -115,10 +115,23 @@ impl Schedule {
         } else if self.pending_countdown.is_some() {
             return Renewal::Blocked;
         }
+        self.set_adapter_deadline(input);
+        Renewal::Submit { trigger_us: self.get_trigger_us() }
+    }
+
+    fn set_adapter_deadline(&mut self, input: &RenewalInput) {
         (self.adapter_deadline_us, self.armed_generation) =
             (input.deadline_us, Some(input.book_generation));
         self.has_failed_request = false;
-        Renewal::Submit { trigger_us: self.get_trigger_us() }
+    }
+
+    /// Precedes `start_countdown`. No renewal is sent while a countdown is pending, so the
+    /// countdown's request carries it.
+    pub fn renew_with_countdown(&mut self, input: &RenewalInput) {
+        if input.is_synced && input.deadline_us.is_none_or(|deadline_us| deadline_us > input.now_us)
+        {
+            self.set_adapter_deadline(input);
+        }
     }
 
     /// Returns the unresolved change that this one replaces, and the trigger to submit.

@@ -215,6 +215,11 @@ impl OrderRecord {
         (self.key.0, self.native_id)
     }
 
+    /// Yields the names that its pending amends would give it, while it is open.
+    pub fn iter_pending_names(&self) -> impl Iterator<Item = &String> {
+        self.pending_amends.iter().filter(|_| self.is_open()).flat_map(|amend| &amend.name)
+    }
+
     /// Whether it is an `IOC`, a `FOK` or a `MARKET` order, which never rests.
     pub fn is_immediate(&self) -> bool {
         self.terms.as_ref().is_some_and(|terms| {
@@ -350,6 +355,24 @@ impl OrderRecord {
         }
     }
 
+    /// Applies the ack of an amend to `quantity_lots`. A view of the same block may already show a
+    /// later amend, whose quantity then stays.
+    pub fn apply_amend_ack(&mut self, quantity_lots: u64, resting_lots: u64, log_height: u64) {
+        let Some(terms) = self.terms.as_ref().filter(|_| log_height >= self.log_height) else {
+            return;
+        };
+        let current_lots = terms.quantity_lots;
+        self.apply_quantity(current_lots.min(quantity_lots));
+        if self.view_position.0 >= log_height {
+            self.apply_quantity(current_lots);
+        }
+        self.advance_state(
+            BookState::Resting,
+            quantity_lots.saturating_sub(resting_lots),
+            log_height,
+        );
+    }
+
     pub fn apply_view(&mut self, view: &api::Order, position: ViewPosition) {
         let (book_state, log_height) = (BookState::from(view.status), position.0);
         let is_old = log_height < self.log_height || position < self.view_position;
@@ -373,6 +396,10 @@ impl OrderRecord {
             totals.settled_lots = totals.settled_lots.saturating_add(lots);
             totals.settled_tick_lots = totals.settled_tick_lots.saturating_add(get_tick_lots(fill));
             totals.trade_ids = Some((totals.trade_ids.map_or(trade_id, |ids| ids.0), trade_id));
+        }
+        // Another client may have raised the quantity unobserved.
+        if let Some(terms) = &mut self.terms {
+            terms.quantity_lots = terms.quantity_lots.max(self.totals.settled_lots);
         }
         self.is_accepted |= self.terms.is_some();
         self.book_generation = self.book_generation.max(fill.id.0.book_generation);

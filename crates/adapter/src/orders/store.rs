@@ -83,8 +83,14 @@ pub struct OrderStore {
     pub(super) database: Database,
     /// Its lock serializes every change.
     summary: Mutex<Summary>,
+    /// The order ID for each market and `newClientOrderId` of a pending amend.
+    pending_names: Mutex<BTreeMap<(u16, String), u64>>,
     pub events: broadcast::Sender<OrderEvent>,
     pub changes: watch::Sender<()>,
+}
+
+fn iter_name_entries(record: &OrderRecord) -> impl Iterator<Item = ((u16, String), u64)> {
+    record.iter_pending_names().map(|name| ((record.key.0, name.clone()), record.key.1))
 }
 
 impl OrderStore {
@@ -97,8 +103,10 @@ impl OrderStore {
         }
         let fill_cursor = database.find_metadata(FILL_CURSOR_KEY)?;
         let mut summary = Summary { fill_cursor, ..Summary::default() };
+        let mut pending_names = BTreeMap::new();
         for key in database.list_open_keys()? {
             let record = database.find_record(key)?;
+            pending_names.extend(record.iter().flat_map(iter_name_entries));
             summary
                 .own_quote_keys
                 .extend(record.as_ref().is_some_and(OrderRecord::is_own_quote).then_some(key));
@@ -109,6 +117,7 @@ impl OrderStore {
             opened_us: get_time_us(),
             database,
             summary: summary.into(),
+            pending_names: pending_names.into(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
             changes: watch::Sender::new(()),
         })
@@ -180,8 +189,12 @@ impl OrderStore {
         record.map_or_else(|| self.database.find_last_native(key), |record| Ok(Some(record)))
     }
 
-    /// Returns the last order named `name` that executed, or that still may.
+    /// Returns the last order named `name` that executed, or that still may. A pending amend's name counts.
     pub fn find_named_record(&self, market: u16, name: &str) -> ApiResult<Option<OrderRecord>> {
+        let order_id = self.pending_names.lock().get(&(market, name.to_owned())).copied();
+        if let Some(order_id) = order_id {
+            return self.database.find_record((market, order_id));
+        }
         match self.database.find_last_named(market, name)? {
             Some(record) if !record.is_accepted && !record.is_open() => (record.shadowed_order_id)
                 .map_or(Ok(None), |order_id| self.database.find_record((market, order_id))),
@@ -406,6 +419,12 @@ impl OrderStore {
             cursor
         });
         batch.commit();
+        let mut pending_names = self.pending_names.lock();
+        for (name, _) in previous.into_iter().flat_map(iter_name_entries) {
+            pending_names.remove(&name);
+        }
+        pending_names.extend(iter_name_entries(record));
+        drop(pending_names);
         summary.fill_cursor = cursor.or(summary.fill_cursor);
         let ids = (record.get_native_key(), record.key.1);
         _ = if record.is_open() {

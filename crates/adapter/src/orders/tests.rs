@@ -457,3 +457,13 @@ fn interrupted_creation_is_discarded() {
     OrderStore::open(&directory.path().join("orders"), "chain", ACCOUNT).unwrap();
     assert!(!temporary_path.exists());
 }
+
+#[test]
+fn amend_ack_keeps_the_quantity_of_a_view_of_its_block() {
+    let fixture = Fixture::with_order();
+    fixture.apply_view("resting", 0, 7);
+    for (log_height, expected_lots) in [(7, 5), (8, 3)] {
+        let record = fixture.update_record(|record| record.apply_amend_ack(3, 3, log_height));
+        assert_eq!(record.terms.unwrap().quantity_lots, expected_lots);
+    }
+}

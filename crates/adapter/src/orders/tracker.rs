@@ -65,6 +65,7 @@ async fn follow_connection(state: &AdapterState) -> ApiResult<Infallible> {
         result = async {
             snapshot_signal.notified().await;
             skip_deleted_fills(state, &status).await?;
+            look_up_absent_orders(state).await?;
             reconcile_repeatedly(state, &fill_signal).await
         } => result,
     }
@@ -99,6 +100,26 @@ fn mark_absent_orders(state: &AdapterState, snapshot: &OrderList) -> ApiResult<(
     for record in state.orders.list_open_records()? {
         if record.book_state == BookState::Resting && !keys.contains(&record.get_native_key()) {
             state.orders.update_record(record.key, |record| record.lookup_time_us = Some(0))?;
+        }
+    }
+    Ok(())
+}
+
+/// Precedes the count of the missed fills, which would close an order at its old quantity even if
+/// another client has raised it.
+async fn look_up_absent_orders(state: &AdapterState) -> ApiResult<()> {
+    let retention_us = state.get_catalog().result_retention_us;
+    for record in state.orders.list_open_records()? {
+        if record.is_own
+            && record.book_state == BookState::Resting
+            && record.lookup_time_us.is_some()
+        {
+            let lookup = state.look_up_order(record.native_id, 0).await?;
+            if lookup.order.is_some() {
+                state
+                    .orders
+                    .update_record(record.key, |it| it.apply_lookup(&lookup, retention_us))?;
+            }
         }
     }
     Ok(())

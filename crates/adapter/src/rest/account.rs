@@ -101,6 +101,7 @@ impl OrderSelector {
         Ok(state.orders.find_record((market, order_id))?.filter(|record| {
             self.name.is_none()
                 || record.terms.as_ref().map(|terms| &terms.name) == self.name.as_ref()
+                || record.iter_pending_names().any(|name| Some(name) == self.name.as_ref())
         }))
     }
 }

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    orders::{BookState, OrderKey, OrderRecord, OrderStatus, OrderTerms, PendingAmend},
+    orders::{OrderKey, OrderRecord, OrderStatus, OrderTerms, PendingAmend},
     parameters::Signed,
     sequencer::Slot,
     state::{AdapterState, SharedState},
@@ -95,11 +95,15 @@ async fn submit_amend(
     amend: PendingAmend,
     action: Action,
 ) -> ApiResult<(u64, ActionEffect)> {
-    let mut previous_name = None;
+    let (mut previous_name, mut check_result) = (None, Ok(()));
     state.orders.update_record(key, |record| {
         previous_name = record.terms.as_ref().map(|terms| terms.name.clone());
-        record.pending_amends.push(amend.clone());
+        // A new order may have taken the name since the first check, which held no lock.
+        check_result =
+            check_amend(&state, record, amend.quantity_lots, amend.name.as_deref()).map(drop);
+        record.pending_amends.extend(check_result.is_ok().then(|| amend.clone()));
     })?;
+    check_result?;
     if amend.name.is_some() {
         state.orders.sync_to_disk().await;
     }
@@ -112,12 +116,8 @@ async fn submit_amend(
     state.orders.update_record(key, |record| {
         if let Ok((log_height, ActionEffect::Order(effect))) = outcome
             && effect.resting_lots > 0
-            && log_height >= record.log_height
-            && let Some(terms) = &record.terms
         {
-            let lots = amend.quantity_lots;
-            record.apply_quantity(terms.quantity_lots.min(lots));
-            record.advance_state(BookState::Resting, lots - effect.resting_lots, log_height);
+            record.apply_amend_ack(amend.quantity_lots, effect.resting_lots, log_height);
         }
         // Another client's reduction looks like the execution of this amend, and applies its name.
         if outcome.is_err()

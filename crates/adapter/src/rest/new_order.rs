@@ -127,7 +127,7 @@ impl OrderRequest {
                 // Its cap is the last level that it needs, so the book must reflect earlier orders.
                 if self.quote_tick_lots.is_some() {
                     slot.wait_for_predecessors().await;
-                    drop(state.unanswered_orders.write().await);
+                    wait_for_earlier_orders(state, &slot).await?;
                 }
                 resolve_market_order(state, &self.listing, &mut terms, self.quote_tick_lots).await
             };
@@ -261,4 +261,18 @@ pub async fn wait_for_record(
             return Ok(record);
         }
     }
+}
+
+/// Fails once it delays a cancel, because the matchers may refuse those orders until they expire.
+async fn wait_for_earlier_orders(state: &AdapterState, slot: &Slot) -> ApiResult<()> {
+    const MAX_CANCEL_DELAY: Duration = Duration::from_secs(1);
+    let mut guard = std::pin::pin!(state.unanswered_orders.write());
+    while timeout(MAX_CANCEL_DELAY, &mut guard).await.is_err() {
+        if slot.has_later_cancel() {
+            let message =
+                "An earlier order is unanswered and a cancel waits, so the order was not sent.";
+            return Err(ApiError::new(Code::ServerBusy, message));
+        }
+    }
+    Ok(())
 }

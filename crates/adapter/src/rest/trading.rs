@@ -64,6 +64,7 @@ pub async fn cancel_order(
     parameters.finish()?;
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
+    slot.mark_cancel();
     slot.wait_for_predecessors().await;
     let (key, action) = request.prepare_action(&state)?;
     let outcome = state.submit_action(action, expires_at_us);
@@ -95,6 +96,7 @@ pub async fn cancel_open_orders(
     parameters.finish()?;
     let (slot, expires_at_us) =
         (state.sequencer.reserve_slot(None)?, state.compute_expiry_us(deadline_us));
+    slot.mark_cancel();
     slot.wait_for_predecessors().await;
     // Each earlier call has stored its order by now. So may a later one, whose order is not sent.
     let mut records = state.orders.list_open_records()?;
@@ -155,6 +157,7 @@ async fn run_replacement(
     (cancel, order, mode): (CancelRequest, OrderRequest, ReplaceMode),
     expires_at_us: u64,
 ) -> ApiResult<Response> {
+    slot.mark_cancel();
     slot.wait_for_barriers(cancel.selector.name.as_deref()).await;
     let submission = (cancel.prepare_action(state))
         .map(|(key, action)| (key, state.submit_action(action, expires_at_us)));

@@ -1,0 +1,112 @@
+"""The adapter under calls that overlap, and under other clients' changes."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster_support import run_cluster, wait_until
+
+from bexley import Side
+
+BUY = "side=BUY&type=LIMIT&timeInForce=GTC&price=10&quantity=5&newClientOrderId="
+
+
+@pytest.fixture
+def cluster(tmp_path, request):
+    with run_cluster(tmp_path, getattr(request, "param", "")) as cluster:
+        yield cluster
+
+
+def call_json(adapter, method, path, query=""):
+    return adapter.call_signed(method, path, query).json()
+
+
+def test_pending_amend_holds_its_name(cluster, adapter):
+    order_id = call_json(adapter, "POST", "order", f"{BUY}old")["orderId"]
+    with cluster.pause_nodes("matcher"):
+        query = f"orderId={order_id}&newClientOrderId=new&newQty=3"
+        assert call_json(adapter, "PUT", "order/amend/keepPriority", query)["code"] == -1007
+        response = call_json(adapter, "DELETE", "order", "origClientOrderId=new")
+        assert response["code"] in (-1007, -1008)
+
+
+def test_countdown_renews_the_switch(cluster, adapter):
+    """Overlapping countdowns leave no time for a separate renewal."""
+
+    def renew_countdown():
+        adapter.exchange.fapiprivate_post_countdowncancelall({"countdownTime": 7_200_000})
+        return cluster.client.get_account(adapter.market).cancel_all_time_us
+
+    adapter.extra_arguments = "--cancel-after-s 3600"
+    adapter.restart()
+    call_json(adapter, "POST", "order", f"{BUY}quote")
+    first_trigger_us = wait_until(renew_countdown)
+    wait_until(lambda: renew_countdown() > first_trigger_us)
+
+
+def test_order_that_was_raised_unobserved_shows_its_quantity(cluster, adapter):
+    def find_closed_order():
+        order = call_json(adapter, "GET", "order", f"orderId={order_id}")
+        return order.get("status") in ("FILLED", "CANCELED", "EXPIRED") and order
+
+    order_id, market = call_json(adapter, "POST", "order", f"{BUY}a")["orderId"], adapter.market
+    selector = f"--account {market} --market {market} --client-order-id {order_id}"
+    cluster.run_command("cluster stop --node gateway-0")
+    cluster.run_command(f"order amend {selector} --price-ticks 10000 --total-quantity-lots 20000")
+    cluster.run_command(
+        f"order place --account {market - 1} --market {market} --side sell"
+        " --price-ticks 10000 --quantity-lots 8000"
+    )
+    cluster.run_command(f"order cancel {selector}")
+    cluster.run_command("cluster start --node gateway-0")
+    order = wait_until(find_closed_order)
+    assert (order["status"], order["origQty"], order["executedQty"]) == (
+        "CANCELED",
+        "20.000",
+        "8.000",
+    )
+
+
+@pytest.mark.parametrize("cluster", ["--receipt-ttl-ms 20000"], indirect=True)
+def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
+    def has_backlog():
+        status = cluster.client.get_json("/status")
+        return int(status["log_time_us"]) - int(status["settlement_time_us"]) > 12_000_000
+
+    def is_unanswered():
+        return call_json(adapter, "GET", "order", "origClientOrderId=refused")["code"] == -1007
+
+    adapter.extra_arguments = "--cancel-after-s 0"
+    adapter.restart()
+    adapter.place_native_order(Side.SELL, 10.1, 100)
+    with cluster.pause_nodes("validator"), ThreadPoolExecutor() as executor:
+        wait_until(has_backlog)
+        refused = executor.submit(call_json, adapter, "POST", "order", f"{BUY}refused")
+        wait_until(is_unanswered)
+        query = "side=BUY&type=MARKET&quoteOrderQty=20"
+        market_order = executor.submit(call_json, adapter, "POST", "order", query)
+        while not market_order.done():
+            call_json(adapter, "DELETE", "order", "origClientOrderId=absent")
+        assert "a cancel waits" in market_order.result()["msg"]
+        assert refused.result()["code"] == -1008
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="trade IDs follow the order of the listings")
+def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):
+    def execute_trade(market):
+        adapter.call_public("exchangeInfo")
+        adapter.counterparty.place_order(market, Side.SELL, price_ticks=10000, quantity_lots=5000)
+        return call_json(adapter, "POST", "order", f"{BUY}a")["fills"][0]["tradeId"]
+
+    markets = cluster.client.get_json("/markets")
+    market, new_market = markets[adapter.market], len(markets)
+    cluster.execute_proposal(f"set-market-status --market {adapter.market} --status halted")
+    cluster.execute_proposal(
+        f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
+        f" --base-atoms-per-lot {market['base_atoms_per_lot']}"
+        f" --quote-atoms-per-tick-lot {market['quote_atoms_per_tick_lot']}"
+        " --max-price-ticks 1000000 --max-quantity-lots 1000000 --maker-ppm 200 --taker-ppm 500"
+    )
+    last_id = execute_trade(new_market)
+    cluster.execute_proposal(f"set-market-status --market {new_market} --status halted")
+    cluster.execute_proposal(f"set-market-status --market {adapter.market} --status open")
+    assert execute_trade(adapter.market) > last_id
