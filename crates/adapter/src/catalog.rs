@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bexley_api::{self as api, UnitSize};
 use bexley_types::{
-    ActionError, Asset, Market, MarketId, MarketLimits, MarketStatus, RulesVersion,
+    ActionError, Asset, BlockHeight, Market, MarketId, MarketLimits, MarketStatus, RulesVersion,
     client_protocol::LedgerView,
 };
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
@@ -43,6 +43,7 @@ struct Pair {
 }
 
 pub struct Catalog {
+    height: BlockHeight,
     pub assets: Vec<Asset>,
     /// It includes the omitted markets.
     pub market_count: usize,
@@ -82,6 +83,7 @@ impl Catalog {
         }
         let listings = symbols.values().flat_map(|pair| &pair.listings);
         Self {
+            height: ledger.height,
             assets: ledger.assets.iter().map(|view| view.asset.clone()).collect(),
             market_count: ledger.markets.len(),
             max_open_order_count: ledger.parameters.max_open_orders_per_account,
@@ -97,6 +99,12 @@ impl Catalog {
         let mut listings = Vec::from_iter(self.symbols.values().map(|pair| pair.current.clone()));
         listings.sort_by_key(|listing| listing.id);
         listings
+    }
+
+    /// One node can understate a view's height, so the counts, which never fall, decide first.
+    pub fn is_older_than(&self, other: &Self) -> bool {
+        let get_version = |it: &Self| (it.market_count, it.assets.len(), it.height);
+        get_version(self) < get_version(other)
     }
 
     /// Whether a symbol of `previous` now names another market.

@@ -7,9 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bexley_api::{Account, Status};
 use bexley_client::Trader;
-use bexley_types::{
-    AccountId, LedgerTime, OwnerOperation, SECOND_US, client_protocol::AccountSelector,
-};
+use bexley_types::{AccountId, LedgerTime, OwnerOperation, SECOND_US, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use crate::{error::BoxedError, state::AdapterState};
@@ -55,13 +53,12 @@ pub async fn maintain_lock(state: Arc<AdapterState>, owner: Option<Trader>) {
 
 async fn renew_lock(state: &AdapterState, owner: Option<&Trader>) -> Result<(), BoxedError> {
     let (client, account) = (&state.client, AccountId(state.account));
-    let ledger = client.get_ledger().await?;
-    let view = client.get_account(AccountSelector::Id(account)).await?;
+    let ledger = client.get_trading_ledger().await?;
+    let view = client.get_trading_permissions(account).await?;
     let view = view.ok_or("the account does not exist")?;
     let trading_time_us =
         view.lock_deadline.get_us_since(get_min_deadline(state, ledger.ledger_clock));
-    let has_locked_funds = view.balances.iter().any(|balance| balance.locked.0 > 0);
-    if trading_time_us >= MIN_TRADING_TIME_US || !has_locked_funds {
+    if trading_time_us >= MIN_TRADING_TIME_US || !view.has_locked_funds {
         return Ok(());
     }
     let Some(owner) = owner else {
@@ -74,10 +71,7 @@ async fn renew_lock(state: &AdapterState, owner: Option<&Trader>) -> Result<(), 
     let header = block.block.get_header();
     let clock = header.as_settlement().expect("a verified block has this tier").ledger_clock;
     let lock_deadline = get_min_deadline(state, clock).add_us(RENEWED_TRADING_TIME_US);
-    let (position, _) = client.get_trading_account(account).await?;
-    if header.timestamp.get_us_since(position.log_time) > MAX_LOG_LAG_US {
-        return Err("the order log does not advance".into());
-    }
+    client.wait_for_log_time(Timestamp(header.timestamp.0.saturating_sub(MAX_LOG_LAG_US))).await?;
     if lock_deadline > view.lock_deadline {
         owner.execute_operation(OwnerOperation::SetLockDeadline { lock_deadline }).await?;
         tracing::info!(%lock_deadline, "renewed the lock deadline");

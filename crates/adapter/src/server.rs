@@ -15,7 +15,7 @@ use axum::{
 use bexley_api::Account;
 use bexley_client::{Client, Trader};
 use bexley_crypto::Ed25519Signer;
-use bexley_types::{AccountId, client_protocol::AccountSelector};
+use bexley_types::AccountId;
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::watch,
@@ -113,19 +113,19 @@ impl Adapter {
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Bind { address, source })?;
         let gateway = GatewayClient::new(&options.gateway_urls)?;
-        let ledger_view = client.get_account(AccountSelector::Id(keys.account)).await?;
+        let permissions = client.get_trading_permissions(keys.account).await?;
         let switch = CancelSwitch::load(&orders, options.cancel_timeout).map_err(convert_error)?;
         let state = Arc::new(AdapterState {
             switch,
             listen_key: Default::default(),
-            is_owner_key: ledger_view
+            is_owner_key: permissions
                 .is_some_and(|it| it.owner_key == keys.signer.get_public_key()),
             gateway,
             signer: keys.signer.clone(),
             sequencer: Default::default(),
             fill_reader: Default::default(),
             balance_sheet: Default::default(),
-            catalog: Arc::new(Catalog::new(&*client.get_ledger().await?)).into(),
+            catalog: Arc::new(Catalog::new(&client.get_trading_ledger().await?)).into(),
             symbol_changes: Default::default(),
             unanswered_orders: Default::default(),
             max_slippage_bps: options.max_slippage_bps,
@@ -143,7 +143,7 @@ impl Adapter {
         let create_trader = |owner| Trader::new(state.client.clone(), keys.account, owner);
         let owner = keys.find_owner(&view)?.map(create_trader);
         // The wait for a gateway has no limit, so the markets and the generation may have changed.
-        let catalog = Catalog::new(&*state.client.get_ledger().await?);
+        let catalog = Catalog::new(&state.client.get_trading_ledger().await?);
         *state.catalog.write() = Arc::new(catalog);
         tokio::spawn(follow_account(state.clone()));
         _ = state.is_synced.subscribe().wait_for(|is_synced| *is_synced).await;

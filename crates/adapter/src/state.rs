@@ -10,7 +10,6 @@ use bexley_client::{Client, ClientError, sign_request};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
     AccountId, Action, ActionEffect, BookGeneration, MarketId, Request, SECOND_US, Timestamp,
-    client_protocol::AccountSelector,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -80,8 +79,12 @@ impl AdapterState {
     }
 
     pub async fn refresh_catalog(&self) -> ApiResult<Arc<Catalog>> {
-        let catalog = Arc::new(Catalog::new(&*self.client.get_ledger().await?));
-        let previous = std::mem::replace(&mut *self.catalog.write(), catalog.clone());
+        let catalog = Arc::new(Catalog::new(&self.client.get_trading_ledger().await?));
+        let mut current = self.catalog.write();
+        if catalog.is_older_than(&current) {
+            return Ok(current.clone());
+        }
+        let previous = std::mem::replace(&mut *current, catalog.clone());
         if catalog.has_moved_symbol(&previous) {
             self.symbol_changes.send_replace(());
         }
@@ -99,7 +102,7 @@ impl AdapterState {
 
     /// Returns the most lots that the adapter's key may order, by market.
     pub async fn read_key_limits(&self) -> ApiResult<impl Fn(u16) -> u64 + use<>> {
-        let account = self.client.get_account(AccountSelector::Id(AccountId(self.account))).await?;
+        let account = self.client.get_trading_permissions(AccountId(self.account)).await?;
         let mut keys = account.into_iter().flat_map(|account| account.trading_keys);
         let key = keys.find(|key| key.public_key == self.signer.get_public_key());
         Ok(move |market| {

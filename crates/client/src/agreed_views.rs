@@ -66,7 +66,7 @@ impl Client {
     }
 
     /// Also adopts the view's committees, and replaces its times by those of a verified header.
-    async fn read_agreed_ledger(
+    pub(crate) async fn read_agreed_ledger(
         &self,
         tier: Tier,
         min_height: BlockHeight,

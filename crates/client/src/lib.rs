@@ -21,6 +21,7 @@ mod signing;
 mod streams;
 mod submission;
 mod trader;
+mod trading_views;
 mod transactions;
 mod validators;
 mod verification;
@@ -35,6 +36,7 @@ pub use options::*;
 pub use signing::*;
 pub use streams::{EventStream, FillCursor, FillEvent, FillStatus};
 pub use trader::Trader;
+pub use trading_views::TradingPermissions;
 pub use transactions::{
     FinalTransaction, TransactionRecord, has_consumed_sequence, has_same_sequence,
 };

@@ -1,5 +1,6 @@
 //! Runs the real binary. Each cluster is small enough for two cores.
 
+mod adapter;
 mod addresses;
 mod archives;
 mod bad_requests;
