@@ -151,6 +151,32 @@ def test_unknown_outcome_names_the_generated_order_id(client, monkeypatch):
     assert wait_until(lambda: client.get_order(market, order_id).order).quantity_lots == 7
 
 
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_lookup_of_a_reused_order_id_describes_the_new_request(client, monkeypatch, is_delivered):
+    market, order_id = 9, 5 + is_delivered
+    trader = Trader(client, market, SigningKey.derive_test_key(ACCOUNT_SEED, market))
+    terms = {"price_ticks": 1, "time_in_force": bexley.Ioc(), "client_order_id": order_id}
+    trader.place_order(market, bexley.Side.BUY, quantity_lots=3, **terms)
+    call, delayed = client._call, []
+
+    def delay_request(path, borsh=None, timeout_s=None):
+        if borsh:
+            delayed.append(borsh)
+            raise GatewayError("connection_failed", "the request is delayed", retry_after_s=60)
+        answer = call(path, borsh, timeout_s)
+        if "/orders/" in path:
+            monkeypatch.setattr(client, "_call", call)
+            if is_delivered:
+                call("/requests", delayed[0])
+        return answer
+
+    monkeypatch.setattr(client, "_call", delay_request)
+    with pytest.raises(bexley.RequestOutcomeUnknownError):
+        trader.place_order(market, bexley.Side.BUY, quantity_lots=7, **terms)
+    order = client.get_order(market, order_id).order
+    assert (order and order.quantity_lots) == (7 if is_delivered else None)
+
+
 @pytest.mark.parametrize("is_relayed", [False, True])
 def test_repetition_after_the_expiry_pays_once(cluster, client, trader, monkeypatch, is_relayed):
     digest = execute_without_answer(client, trader, is_relayed)

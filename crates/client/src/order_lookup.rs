@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bexley_types::{
-    AccountId, Action, BlockHeight, BookGeneration, ClientOrderId, MAX_REQUEST_LIFETIME_US,
-    Request, Tier, Timestamp,
-    client_protocol::{LogPosition, OrderView, Query, Response},
+    AccountId, Action, BlockHeight, BookGeneration, ClientOrderId, Ed25519PublicKey,
+    MAX_REQUEST_LIFETIME_US, Request, Tier, Timestamp,
+    client_protocol::{LogPosition, OrderStatus, OrderView, Query, Response},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -20,8 +20,18 @@ const MAX_UNRESOLVED_ORDER_COUNT: usize = 1 << 18;
 
 #[derive(Clone, Copy)]
 struct RequestValidity {
+    request_id: u64,
+    public_key: Ed25519PublicKey,
     book_generation: BookGeneration,
     expires_at: Timestamp,
+}
+
+/// What the matchers' retained results show about a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Execution {
+    At(BlockHeight),
+    Absent,
+    Unknown,
 }
 
 #[derive(Default)]
@@ -34,7 +44,7 @@ pub(crate) struct OrderLookups {
 
 impl OrderLookups {
     pub fn record_unknown_outcome(&self, request: &Request) {
-        let Request { account, book_generation, expires_at, .. } = *request;
+        let Request { account, request_id, public_key, book_generation, expires_at, .. } = *request;
         let mut unresolved = self.unresolved.lock();
         if unresolved.len() >= MAX_UNRESOLVED_ORDER_COUNT {
             let mut times: Vec<_> = unresolved.values().map(|it| it.expires_at).collect();
@@ -43,7 +53,8 @@ impl OrderLookups {
         }
         for action in &request.actions {
             if let Action::Place(order) = action {
-                let validity = RequestValidity { book_generation, expires_at };
+                let validity =
+                    RequestValidity { request_id, public_key, book_generation, expires_at };
                 unresolved.insert((account, order.client_order_id), validity);
             }
         }
@@ -83,6 +94,7 @@ impl Client {
 
     /// Like [`Self::get_order`], but returns `None` only once the log's time has reached that of the
     /// call, and fails with `OrderOutcomeUnknown` if the matchers may have forgotten the order.
+    /// After a request with an unknown outcome, it returns no earlier closed order with the same ID.
     pub async fn find_order(
         &self,
         account: AccountId,
@@ -95,7 +107,19 @@ impl Client {
         let poll = async {
             loop {
                 let (position, order) = self.get_order(account, client_order_id).await?;
-                if order.is_some() || position.log_time >= min_time {
+                let is_final = position.log_time >= min_time;
+                if let (Some(view), Some(request)) = (order, request) {
+                    match self.read_execution(account, position.log_height, request).await? {
+                        Execution::At(log_height) if log_height > position.log_height => {
+                            self.directory.log_height.raise_to(log_height);
+                        }
+                        Execution::Absent if !is_final => {}
+                        Execution::Absent if view.status != OrderStatus::Resting => {
+                            return Ok((position, None));
+                        }
+                        _ => return Ok((position, order)),
+                    }
+                } else if order.is_some() || is_final {
                     return Ok::<_, ClientError>((position, order));
                 }
                 sleep(ORDER_POLL_INTERVAL).await;
@@ -108,6 +132,34 @@ impl Client {
         }
         unresolved.lock().remove(&key);
         Ok(order)
+    }
+
+    async fn read_execution(
+        &self,
+        account: AccountId,
+        min_log_height: BlockHeight,
+        request: RequestValidity,
+    ) -> Result<Execution, ClientError> {
+        let RequestValidity { request_id, public_key, book_generation, expires_at } = request;
+        let retention_end = expires_at.add_us(self.get_genesis().parameters.result_retention_us);
+        let parse = |response| {
+            let (position, ack) = match_response!(response, Response::RequestAck { position, ack } => (position, ack))?;
+            let is_retained =
+                position.book_generation <= book_generation && position.log_time < retention_end;
+            match ack {
+                Some(ack) => Ok(Execution::At(ack.log_height)),
+                None if position.log_height < min_log_height => {
+                    Err(ClientError::UnexpectedResponse { expected: "at min_log_height or above" })
+                }
+                None => Ok(if is_retained { Execution::Absent } else { Execution::Unknown }),
+            }
+        };
+        // The lookup ignores the actions, but needs one.
+        let actions = vec![Action::CancelAll { market: None }];
+        let request =
+            Request { book_generation, account, public_key, request_id, expires_at, actions };
+        let query = Query::GetRequestAck(request);
+        Ok(self.directory.read_confirmed(Tier::OrderLog, query, parse, |a, b| a == b).await?[0])
     }
 
     /// Without `request`, it assumes one that expired within two thirds of the retention before the call.

@@ -100,7 +100,7 @@ class Client:
         self._refresh_lock = threading.Lock()
         # By account and book generation, the greatest `expires_at` of the acked requests.
         self._acked_expiries: dict[int, dict[int, int]] = {}
-        self._unresolved_requests = UnresolvedRequests()
+        self.unresolved_requests = UnresolvedRequests()
         self._resent_orders = ResentOrders()
         self._schedules = CancelSchedules()
         # By account and public key, each trader's `sign_actions`.
@@ -232,21 +232,23 @@ class Client:
         return decode_json(views.OrderList, self._read(f"/accounts/{account}/orders")).orders
 
     def get_order(self, account: int, client_order_id: int) -> views.OrderLookup:
-        """If this client's request for the order got no ack, `order` is `None` only once that has
-        expired. `RequestOutcomeUnknownError` means that the matchers may have forgotten it."""
+        """If this client's request for the order got no ack, this can wait until that has expired,
+        and returns no earlier closed order with the same ID. `RequestOutcomeUnknownError` means
+        that the matchers may have forgotten the order."""
         deadline = time.monotonic() + self._timeout_s
         while True:
-            request = self._unresolved_requests.find_by_order(account, client_order_id)
+            signed = self.unresolved_requests.find_by_order(account, client_order_id)
             body = self._read(f"/accounts/{account}/orders/{client_order_id}")
             lookup = decode_json(views.OrderLookup, body)
-            if request is None:
+            if signed is None:
                 self._check_generation(account, client_order_id, lookup)
                 return lookup
-            if lookup.order or self._is_absence_final(request, lookup):
-                self._unresolved_requests.remove_order(account, client_order_id)
-                return lookup
+            is_found = lookup.order and self.unresolved_requests.has_unique_id(signed.request)
+            if resolved := lookup if is_found else self._resolve_lookup(signed, lookup):
+                self.unresolved_requests.remove_order(account, client_order_id)
+                return resolved
             if time.monotonic() > deadline:
-                message = f"the order log has not reached expires_at {request.expires_at}"
+                message = f"the order log has not reached expires_at {signed.request.expires_at}"
                 cause = GatewayError("unavailable", message)
                 raise RequestOutcomeUnknownError([client_order_id], cause)
             time.sleep(RETRY_INTERVAL_S)
@@ -261,9 +263,9 @@ class Client:
         timeout_s = self._gateways.attempt_timeout_s
 
         def open_stream(url: str) -> OrderStream:
-            def record_error(request: Request, error: GatewayError) -> GatewayError:
+            def record_error(signed: SignedRequest, error: GatewayError) -> GatewayError:
                 self._gateways.report_error(url, error)
-                return self._record_request_error(request, error)
+                return self._record_request_error(signed, error)
 
             return OrderStream(
                 url,
@@ -317,7 +319,7 @@ class Client:
                     signed, _LAST_ATTEMPT_TIMEOUT_S if is_last else FAILOVER_TIMEOUT_S
                 )
             except GatewayError as error:
-                failure = self._record_request_error(request, error)
+                failure = self._record_request_error(signed, error)
                 is_temporary = error.code in TEMPORARY_ERROR_CODES | _AMBIGUOUS_ERROR_CODES
                 # Both a gateway with a stale order log and a forced closure cause this code.
                 if error.code == "outcome_unknown":
@@ -455,7 +457,7 @@ class Client:
             expiries = self._acked_expiries.setdefault(request.account, {})
             generation = request.book_generation
             expiries[generation] = max(expiries.get(generation, 0), request.expires_at)
-        self._unresolved_requests.remove_request(request)
+        self.unresolved_requests.remove_request(request)
         self._cancel_reordered_orders(request, ack)
 
     def _cancel_reordered_orders(self, request: Request, ack: views.RequestAck) -> None:
@@ -474,14 +476,15 @@ class Client:
                 order_ids, GatewayError(error.code, message)
             ) from error
 
-    def _record_request_error(self, request: Request, error: GatewayError) -> GatewayError:
+    def _record_request_error(self, signed: SignedRequest, error: GatewayError) -> GatewayError:
         """Returns the exception for the caller. A refusal describes only one attempt."""
+        request = signed.request
         if error.code in _REFRESH_ERROR_CODES:
             self._is_refresh_due = True
             self._schedules.record_failure(request, self._book_generation)
         if error.code in _AMBIGUOUS_ERROR_CODES:
-            self._unresolved_requests.add_request(request)
-        if request in self._unresolved_requests:
+            self.unresolved_requests.add_request(signed)
+        if request in self.unresolved_requests:
             return RequestOutcomeUnknownError(request.list_client_order_ids(), error)
         return error
 
@@ -493,17 +496,37 @@ class Client:
                 cause = GatewayError("not_found", f"book_generation {generation} has ended")
                 raise RequestOutcomeUnknownError([order_id], cause)
 
-    def _is_absence_final(self, request: Request, lookup: views.OrderLookup) -> bool:
-        generation = lookup.book_generation
+    def _resolve_lookup(
+        self, signed: SignedRequest, lookup: views.OrderLookup
+    ) -> views.OrderLookup | None:
+        """Returns `None` while `signed` can still execute."""
+        request, generation = signed.request, lookup.book_generation
         retention_end = request.expires_at + self._genesis.parameters.result_retention_us
         if generation > request.book_generation:
             message = f"book_generation {request.book_generation} has ended"
         elif lookup.time_us >= retention_end:
             message = f"result_retention_us ended at {retention_end}"
+        elif generation < request.book_generation or lookup.time_us <= request.expires_at:
+            return None
+        elif lookup.order and lookup.order.status != "resting" and not self._has_executed(signed):
+            return replace(lookup, order=None)
         else:
-            return generation == request.book_generation and lookup.time_us > request.expires_at
+            return lookup
+        if lookup.order:
+            return lookup
         cause = GatewayError("not_found", f"{message}, so only the account's fills can show it")
         raise RequestOutcomeUnknownError(request.list_client_order_ids(), cause)
+
+    def _has_executed(self, expired: SignedRequest) -> bool:
+        """A resend of an expired request executes nothing, and gets its retained ack."""
+        try:
+            self._retry_call(lambda: self._post_request(expired, _LAST_ATTEMPT_TIMEOUT_S))
+        except GatewayError as error:
+            if error.code in {"request_refused", "request_rejected"}:
+                return False
+            order_ids = expired.request.list_client_order_ids()
+            raise RequestOutcomeUnknownError(order_ids, error) from error
+        return True
 
     def _fetch_outcome(self, digests: Sequence[bytes]) -> VerifiedTransaction:
         """Returns the verified outcome for the first of `digests` that the gateway has indexed."""

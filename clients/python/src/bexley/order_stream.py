@@ -30,7 +30,7 @@ class OrderStream:
         url: str,
         timeout_s: float,
         on_ack: Callable[[Request, RequestAck], None],
-        on_error: Callable[[Request, GatewayError], GatewayError],
+        on_error: Callable[[SignedRequest, GatewayError], GatewayError],
         on_end: Callable[[list[SentRequest]], None],
         should_fail_over: Callable[[], bool],
     ) -> None:
@@ -44,7 +44,7 @@ class OrderStream:
             raise GatewayError("connection_failed", f"{url}: {error}") from error
         self._on_ack, self._on_error, self._on_end = on_ack, on_error, on_end
         self._ids = itertools.count()
-        self._pending: dict[int, tuple[Request, Future[RequestAck]]] = {}
+        self._pending: dict[int, tuple[SignedRequest, Future[RequestAck]]] = {}
         # The requests from the oldest pending one.
         self._sent: OrderedDict[int, SentRequest] = OrderedDict()
         self._has_ended = threading.Event()
@@ -60,7 +60,7 @@ class OrderStream:
             if self._has_ended.is_set():
                 raise GatewayError("connection_failed", "the order stream is closed")
             message_id = next(self._ids) % _ID_COUNT
-            self._pending[message_id] = (signed.request, future)
+            self._pending[message_id] = (signed, future)
             self._sent[message_id] = SentRequest(signed.request)
         try:
             self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
@@ -91,27 +91,27 @@ class OrderStream:
             self.close()
             while self._pending:
                 message = f"the order stream ended before the answer: {cause}"
-                request, future = self._pending.popitem()[1]
+                signed, future = self._pending.popitem()[1]
                 failure = GatewayError("connection_failed", message)
-                future.set_exception(self._on_error(request, failure))
+                future.set_exception(self._on_error(signed, failure))
 
     def _resolve_future(self, message: dict[str, Any]) -> None:
         if message["type"] == "ack":
             ack = decode_json(RequestAck, message["data"])
             self._sent[message["id"]].ack = ack
-            request, future = self._remove_pending(message["id"])
+            signed, future = self._remove_pending(message["id"])
             try:
-                self._on_ack(request, ack)
+                self._on_ack(signed.request, ack)
             except Exception as failure:
                 future.set_exception(failure)
             else:
                 future.set_result(ack)
         else:
             error = decode_error(message["data"])
-            request, future = self._remove_pending(message["id"])
-            future.set_exception(self._on_error(request, error))
+            signed, future = self._remove_pending(message["id"])
+            future.set_exception(self._on_error(signed, error))
 
-    def _remove_pending(self, message_id: int) -> tuple[Request, Future[RequestAck]]:
+    def _remove_pending(self, message_id: int) -> tuple[SignedRequest, Future[RequestAck]]:
         with self._lock:
             entry = self._pending.pop(message_id)
             while self._sent and next(iter(self._sent)) not in self._pending:

@@ -114,11 +114,14 @@ class Trader:
     ) -> PlacedOrder:
         """`client_order_id` defaults to a random value."""
         order_id = secrets.randbits(63) if client_order_id is None else client_order_id
-        return self._submit_order_action(
-            Place(
-                order_id, market, side, time_in_force, self_trade_mode, price_ticks, quantity_lots
-            )
+        order = Place(
+            order_id, market, side, time_in_force, self_trade_mode, price_ticks, quantity_lots
         )
+        try:
+            return self._submit_order_action(order)
+        finally:
+            if client_order_id is None:
+                self._client.unresolved_requests.mark_unique_id(self.account, order_id)
 
     def amend_order(
         self, market: int, client_order_id: int, *, price_ticks: int, total_quantity_lots: int

@@ -3,7 +3,7 @@
 import threading
 from collections import OrderedDict
 
-from .actions import Place, Request
+from .actions import Place, Request, SignedRequest
 
 _MAX_ENTRY_COUNT = 1 << 16
 
@@ -18,16 +18,16 @@ class UnresolvedRequests:
     """Keeps the newest entries. It is thread-safe."""
 
     def __init__(self) -> None:
-        self._requests: OrderedDict[tuple[str, int, int], Request] = OrderedDict()
+        self._requests: OrderedDict[tuple[str, int, int], SignedRequest] = OrderedDict()
         self._lock = threading.Lock()
 
     def __contains__(self, request: Request) -> bool:
         return ("request", request.account, request.request_id) in self._requests
 
-    def add_request(self, request: Request) -> None:
+    def add_request(self, signed: SignedRequest) -> None:
         with self._lock:
-            for key in _list_keys(request):
-                self._requests[key] = request
+            for key in _list_keys(signed.request):
+                self._requests[key] = signed
                 self._requests.move_to_end(key)
             while len(self._requests) > _MAX_ENTRY_COUNT:
                 self._requests.popitem(last=False)
@@ -38,8 +38,17 @@ class UnresolvedRequests:
             for key in _list_keys(request) if self._requests else []:
                 self._requests.pop(key, None)
 
-    def find_by_order(self, account: int, client_order_id: int) -> Request | None:
+    def find_by_order(self, account: int, client_order_id: int) -> SignedRequest | None:
         return self._requests.get(("order", account, client_order_id))
+
+    def mark_unique_id(self, account: int, client_order_id: int) -> None:
+        """Records that no earlier order had `client_order_id`, if its request is unresolved."""
+        with self._lock:
+            if signed := self.find_by_order(account, client_order_id):
+                self._requests["unique_id", account, signed.request.request_id] = signed
+
+    def has_unique_id(self, request: Request) -> bool:
+        return ("unique_id", request.account, request.request_id) in self._requests
 
     def remove_order(self, account: int, client_order_id: int) -> None:
         with self._lock:

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bexley_client::{Client, ClientError, ClientOptions, SubmitError, Trader, get_wall_time};
 use bexley_ledger::fixtures::TestChain;
-use bexley_types::{client_protocol::AccountSelector, *};
+use bexley_types::{
+    client_protocol::{AccountSelector, OrderStatus, OrderView},
+    *,
+};
 
 use crate::{
     fill_stream::close_epoch_by_force,
@@ -132,6 +135,27 @@ async fn reports_no_absence_of_an_order_that_the_matchers_may_have_forgotten() {
     client.get_ledger().await.unwrap();
     for id in [3, 4] {
         assert!(is_unknown(find_order(id).await), "{id}");
+    }
+}
+
+#[tokio::test]
+async fn reports_no_earlier_order_for_a_request_that_reused_its_id() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.set_fault(MATCHERS, Fault::AbandonsRequests);
+    let order = create_order(0);
+    let view = OrderView { order, status: OrderStatus::Filled, filled_lots: 1, resting_lots: 0 };
+    cluster.update(|state| state.order = Some(view));
+    for (request_id, expected) in [(1, Some(view)), (2, None)] {
+        let mut signed = create_request(0, request_id);
+        signed.request.actions = vec![Action::Place(order)];
+        signed.request.expires_at = get_wall_time();
+        limit_time(async {
+            while client.submit_request(signed.clone()).await != Err(SubmitError::Timeout) {}
+        })
+        .await;
+        cluster.update(|state| state.acked_requests = vec![(0, AccountId(0), 1)]);
+        assert_eq!(client.find_order(AccountId(0), ClientOrderId(0)).await, Ok(expected));
     }
 }
 

@@ -11,7 +11,7 @@ use bexley_types::{
     RequestAck, RequestError, SECOND_US, SettlementBlock, SignerBitmap, Tier, Timestamp,
     Transaction, TransactionOutcome, Vote, VoteCertificate,
     client_protocol::{
-        CallError, ChainStatus, LogPosition, NodeStatus, OrderBookView, Query, Response,
+        CallError, ChainStatus, LogPosition, NodeStatus, OrderBookView, OrderView, Query, Response,
         Subscription,
     },
 };
@@ -118,6 +118,8 @@ pub struct ClusterState {
     order_read_count: usize,
     /// Every node's answer to `GetBalanceProof`.
     pub balance_proof: Option<bexley_types::BalanceProof>,
+    /// Every node's answer to `GetOrder`.
+    pub order: Option<OrderView>,
     /// Every node's answer to `GetOrderBook`.
     pub book: Option<OrderBookView>,
     pub handovers: Vec<Arc<bexley_types::ValidatorHandover>>,
@@ -170,6 +172,7 @@ impl ClusterState {
             block_permit_count: 0,
             order_read_count: 0,
             balance_proof: None,
+            order: None,
             book: None,
             handovers: Vec::new(),
             log_timestamp: None,
@@ -310,7 +313,18 @@ impl ClusterState {
             }
             Query::GetOrder { .. } => {
                 self.order_read_count += 1;
-                Response::Order { position: self.get_position(node), order: None }
+                Response::Order {
+                    position: self.get_position(node),
+                    order: self.order.map(Box::new),
+                }
+            }
+            Query::GetRequestAck(request) => {
+                let is_acked = self.acked_requests.iter().any(|it| it.2 == request.request_id);
+                let ack = RequestAck { log_height: ACK_LOG_HEIGHT, results: Vec::new() };
+                Response::RequestAck {
+                    position: self.get_position(node),
+                    ack: is_acked.then_some(ack),
+                }
             }
             Query::GetOrderBook { .. } => Response::OrderBook {
                 position: self.get_position(node),

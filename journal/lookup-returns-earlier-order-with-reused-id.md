@@ -1,0 +1,13 @@
+# After an unknown outcome, a lookup returned an earlier order with the same ID
+
+- **Found by:** two independent model testers, as a lead.
+- **Symptom:** A request reused the `client_order_id` of a closed order and got no ack. `get_order` returned the closed order at once, and
+  the request could execute afterwards.
+- **Cause:** Python's `get_order` and the SDK's `find_order` took any order with the ID for the request's.
+- **Fix:** The SDK asks f + 1 matchers for the request's retained ack. A gateway has no such read, so Python waits for the expiry, and then resends
+  the bytes, which can no longer execute. If the request never executed, both report no closed order. A resting one is always reported.
+- **Cost:** After an unknown outcome, Python's `get_order` waits for the expiry, at most 10 s by default, even if it finds the order,
+  unless `place_order` generated the ID.
+- **What remains:** `bexley order show`, like any other new client, knows no request, and shows the ID's last order. So do both libraries
+  after a forced closure or `result_retention_us`.
+- **Tests:** Python `test_lookup_of_a_reused_order_id_describes_the_new_request`; client `reports_no_earlier_order_for_a_request_that_reused_its_id`.
