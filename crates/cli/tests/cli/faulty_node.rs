@@ -1,20 +1,20 @@
 //! Commands while one node gives false answers, and while the validators are down.
 
-use std::{process::Stdio, thread, time::Duration};
+use std::{fs, process::Stdio, thread, time::Duration};
 
 use bexley_client::{RefusalReason, SubmitError, Trader};
 use bexley_cluster::{NodeProcess, Signal};
 use bexley_crypto::{CryptoProvider, NativeCrypto, derive_test_seed};
 use bexley_terminal::block_on;
 use bexley_types::{
-    AccountId, ActionError, ClientOrderId, Epoch, EpochStatus, MarketId, RequestError,
-    RulesVersion, Side, client_protocol::Response,
+    AccountId, Action, ActionError, Amount, AssetId, ClientOrderId, Epoch, EpochStatus, MarketId,
+    NewOrder, RequestError, RulesVersion, SECOND_US, Side, TimeInForce, client_protocol::Response,
 };
 use serde_json::Value;
 
 use crate::{
     forging_proxy::ProxiedCluster,
-    support::{TIMEOUT, TestCluster, wait_until},
+    support::{TIMEOUT, TestCluster, Workspace, wait_until},
 };
 
 fn forge_ledger(response: &mut Response) {
@@ -142,4 +142,68 @@ fn cancels_in_a_settlement_stall_behind_an_order_that_a_paused_matcher_holds() {
         Ok(())
     };
     block_on(async { tokio::time::timeout(TIMEOUT, check_cancel).await? }).unwrap();
+}
+
+/// Sends `actions` of account 0 until the matchers answer with an error that passes `is_expected`.
+fn check_cancel_behind_open_copy(
+    test: &TestCluster,
+    actions: &[Action],
+    is_expected: fn(RequestError) -> bool,
+) {
+    let account = AccountId(0);
+    let seed = derive_test_seed(test.cluster.manifest.account_seed, account);
+    let check_cancel = async {
+        let client = test.cluster.connect_client().await?;
+        let create_trader = |lifetime_s| {
+            Trader::new(client.clone(), account, NativeCrypto.create_ed25519_signer(&seed))
+                .with_request_lifetime(Duration::from_secs(lifetime_s))
+        };
+        while !matches!(
+            create_trader(2).submit_actions(actions.to_vec()).await,
+            Err(SubmitError::Refused(RefusalReason::Request(error))) if is_expected(error)
+        ) {}
+        let directory = test.cluster.get_node_directory(test.cluster.find_node("matcher-0")?);
+        NodeProcess::find(&directory).unwrap().send_signal(Signal::STOP)?;
+        let order = create_trader(58).submit_actions(vec![Action::Place(NewOrder {
+            client_order_id: ClientOrderId(1),
+            market: MarketId(0),
+            side: Side::Buy,
+            time_in_force: TimeInForce::Gtc,
+            self_trade_mode: Default::default(),
+            price_ticks: 100,
+            quantity_lots: 1,
+        })]);
+        create_trader(30).cancel_all_orders(None).await?;
+        assert!(matches!(order.await, Ok(_) | Err(SubmitError::Refused(_))));
+        let (_, view) = client.get_order(account, ClientOrderId(1)).await?;
+        assert!(view.is_none_or(|view| view.resting_lots == 0), "{view:?}");
+        Ok(())
+    };
+    block_on(async { tokio::time::timeout(TIMEOUT, check_cancel).await? }).unwrap();
+}
+
+const UNLOCK: Action = Action::Unlock { asset: AssetId(0), amount: Amount(0) };
+
+#[test]
+fn cancels_above_the_allowance_behind_an_order_that_a_paused_matcher_holds() {
+    let test = TestCluster::start("--allowance-multiplier 1");
+    test.place_order(0, "buy", 1);
+    check_cancel_behind_open_copy(
+        &test,
+        &[UNLOCK; 256],
+        |error| matches!(error, RequestError::AllowanceExceeded { retry_after_us } if retry_after_us > SECOND_US),
+    );
+}
+
+#[test]
+fn cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds() {
+    let test = TestCluster::generate(Workspace::new(), "");
+    for node in &test.cluster.manifest.nodes {
+        let path = test.cluster.get_node_directory(node).join("config.toml");
+        let mut config = test.cluster.load_node_config(node).unwrap();
+        config.limits.min_available_disk_bytes = 1 << 62;
+        fs::write(path, config.render_toml().unwrap()).unwrap();
+    }
+    test.start_nodes(None);
+    check_cancel_behind_open_copy(&test, &[UNLOCK], |error| error == RequestError::Overloaded);
 }

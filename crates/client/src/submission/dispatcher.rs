@@ -291,7 +291,7 @@ impl<'a> Dispatcher<'a> {
 
     fn apply_timeouts(&mut self, now: Instant) {
         self.scanned_at = now;
-        let mut expired_call_ids = Vec::new();
+        let (mut expired_call_ids, mut slow_routes) = (Vec::new(), BTreeSet::new());
         let log_time = self.log_times.estimate_log_time(now);
         for (call_id, pending) in &mut self.requests {
             if let Some(log_time) = log_time {
@@ -300,8 +300,19 @@ impl<'a> Dispatcher<'a> {
             if now >= pending.deadline || pending.has_waited_too_long(now) {
                 expired_call_ids.push(*call_id);
             }
-            for attempt in pending.attempts.iter().filter(|attempt| now >= attempt.timeout_at) {
-                self.router.suspend_link(attempt.link_index, now);
+            for attempt in &pending.attempts {
+                if now >= attempt.timeout_at {
+                    self.router.suspend_link(attempt.link_index, now);
+                } else if attempt.account_timeout_at.is_some_and(|time| now >= time) {
+                    slow_routes.insert((pending.get_account(), attempt.link_index));
+                }
+            }
+        }
+        for (account, link_index) in slow_routes {
+            self.router.leave_link(account, link_index);
+            for call_id in self.sequencer.iter_earlier(account, u64::MAX) {
+                let pending = self.requests.get_mut(&call_id).expect("the request is pending");
+                self.router.abandon_attempts_on(pending, |index| index == link_index);
             }
         }
         for call_id in expired_call_ids {
@@ -424,8 +435,12 @@ impl<'a> Dispatcher<'a> {
         self.router.report_attempt(pending, index, AttemptKind::Answered(&response));
         let may_execute = matches!(response, Response::Error(CallError::Unavailable { .. }));
         pending.record_answer(index, may_execute);
-        pending.has_backlog_refusal =
-            response == Response::Request(Err(RequestError::SettlementBacklog));
+        pending.has_waivable_refusal = matches!(
+            response,
+            Response::Request(Err(RequestError::SettlementBacklog
+                | RequestError::AllowanceExceeded { .. }
+                | RequestError::Overloaded))
+        );
         self.probes.record_latency(now - pending.submitted_at);
         let account = pending.get_account();
         let answer = match response {
@@ -435,6 +450,15 @@ impl<'a> Dispatcher<'a> {
                     > self.router.directory.get_cached_ledger().book_generation =>
             {
                 Answer::Result(result)
+            }
+            // The order that the cancel removes may be a refused predecessor, which is retried.
+            Response::Request(Err(RequestError::AllowanceExceeded { .. }))
+                if pending.is_cancel_only()
+                    && !pending.may_run_ahead
+                    && self.sequencer.get_refusal(account).is_some()
+                    && self.sequencer.iter_earlier(account, call_id).next().is_some() =>
+            {
+                Answer::PredecessorMissing
             }
             // Waiting it out would let one account fill a shared client's queue.
             Response::Request(result @ Err(RequestError::AllowanceExceeded { .. }))

@@ -36,6 +36,8 @@ pub struct Thresholds {
 pub struct Attempt {
     pub link_index: usize,
     pub timeout_at: Instant,
+    /// When only its account leaves the link.
+    pub account_timeout_at: Option<Instant>,
 }
 
 /// What requests of one account can have in common, so that one party sent them.
@@ -70,8 +72,9 @@ pub struct PendingRequest {
     abandoned_links: Vec<LinkTag>,
     pub delay_count: u32,
     has_waited_for_window: bool,
-    /// Whether the last answer was `SettlementBacklog`. `last_refusal` may be a predecessor's.
-    pub has_backlog_refusal: bool,
+    /// Whether the last answer was a refusal that the open-copy marker can lift. `last_refusal` may be
+    /// a predecessor's.
+    pub has_waivable_refusal: bool,
     pub blocks_cancel: bool,
     pub last_refusal: Option<RefusalReason>,
 }
@@ -115,7 +118,7 @@ impl PendingRequest {
             abandoned_links: Vec::new(),
             delay_count: 0,
             has_waited_for_window: false,
-            has_backlog_refusal: false,
+            has_waivable_refusal: false,
             blocks_cancel: false,
             last_refusal: None,
         }
@@ -170,10 +173,15 @@ impl PendingRequest {
             || self.abandoned_links.iter().any(|tag| tag.link_index == link_index)
     }
 
-    pub fn record_attempt(&mut self, tag: LinkTag, timeout_at: Instant) {
+    pub fn record_attempt(
+        &mut self,
+        tag: LinkTag,
+        timeout_at: Instant,
+        account_timeout_at: Option<Instant>,
+    ) {
         // A replaced connection delivers no answer.
         self.abandoned_links.retain(|other| other.link_index != tag.link_index || *other == tag);
-        self.attempts.push(Attempt { link_index: tag.link_index, timeout_at });
+        self.attempts.push(Attempt { link_index: tag.link_index, timeout_at, account_timeout_at });
         self.unanswered_count += 1;
     }
 

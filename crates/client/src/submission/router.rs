@@ -164,6 +164,14 @@ impl<'a> Router<'a> {
         }
     }
 
+    /// Gives the account the next usable link after `link_index`.
+    pub fn leave_link(&mut self, account: AccountId, link_index: usize) {
+        if let Some(route) = self.routes.get_mut(&account) {
+            route.next_link_index = Some(link_index + 1);
+        }
+        self.advance_route(account);
+    }
+
     /// Sends the attempts that `pending` lacks. If it is then not on its way to its account's
     /// matcher, that matcher would refuse its successors, so they are blocked.
     pub fn offer_request(
@@ -195,15 +203,17 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// A renewal must fail over before the previous schedule fires. A timeout suspends a link for
-    /// every account, so a relayed request cannot shorten it.
-    fn compute_attempt_timeout(&self, pending: &PendingRequest) -> Duration {
-        let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
+    /// A renewal must fail over before the previous schedule fires.
+    fn compute_schedule_timeout(
+        &self,
+        pending: &PendingRequest,
+        timeout: Duration,
+    ) -> Option<Duration> {
         let trigger_at = pending.request.request.actions.iter().find_map(|action| match action {
-            Action::ScheduleCancelAll { trigger_at } if pending.source_id.is_none() => *trigger_at,
+            Action::ScheduleCancelAll { trigger_at } => *trigger_at,
             _ => None,
         });
-        trigger_at.map_or(timeout, |trigger_at| {
+        trigger_at.map(|trigger_at| {
             let remaining_us = trigger_at.get_us_since(self.directory.log_clock.get_time());
             let initial_timeout = Duration::from_micros(remaining_us) / ATTEMPTS_PER_TRIGGER;
             compute_backoff(
@@ -223,7 +233,12 @@ impl<'a> Router<'a> {
         now: Instant,
     ) {
         let mut missing_count = pending.count_missing_attempts(self.thresholds);
-        let timeout = self.compute_attempt_timeout(pending);
+        let timeout = self.directory.options.compute_attempt_timeout(pending.unanswered_count);
+        // `timeout` suspends a link for every account, so a relayed request cannot shorten it.
+        let (timeout, account_timeout) = match self.compute_schedule_timeout(pending, timeout) {
+            Some(schedule_timeout) if pending.source_id.is_none() => (schedule_timeout, None),
+            schedule_timeout => (timeout, schedule_timeout),
+        };
         let link_count = self.links.len();
         for link_index in (first_index..).take(link_count).map(|i| i % link_count) {
             let link = &mut self.links[link_index];
@@ -241,7 +256,7 @@ impl<'a> Router<'a> {
                 _ => Query::SubmitRequestAfter { signed, predecessor_ids: predecessor_ids.into() },
             };
             link.send_request(call_id, query, now);
-            pending.record_attempt(link.tag, now + timeout);
+            pending.record_attempt(link.tag, now + timeout, account_timeout.map(|it| now + it));
             missing_count -= 1;
             self.report_attempt(pending, link_index, AttemptKind::Sent);
         }
@@ -249,7 +264,15 @@ impl<'a> Router<'a> {
 
     /// Stops waiting for the attempts on unusable links.
     pub fn abandon_attempts(&self, pending: &mut PendingRequest) {
-        let is_lost = |attempt: &&Attempt| !self.links[attempt.link_index].is_usable;
+        self.abandon_attempts_on(pending, |link_index| !self.links[link_index].is_usable);
+    }
+
+    pub fn abandon_attempts_on(
+        &self,
+        pending: &mut PendingRequest,
+        is_link_selected: impl Fn(usize) -> bool,
+    ) {
+        let is_lost = |attempt: &&Attempt| is_link_selected(attempt.link_index);
         while let Some(&Attempt { link_index, .. }) = pending.attempts.iter().find(is_lost) {
             pending.abandon_attempt(self.links[link_index].tag);
             self.report_attempt(pending, link_index, AttemptKind::Abandoned);

@@ -100,7 +100,8 @@ impl Sequencer {
         }
         // An older matcher answers the marker with `PredecessorMissing`, which clears it.
         if pending.blocks_cancel
-            && pending.has_backlog_refusal
+            && pending.has_waivable_refusal
+            && pending.may_have_executed()
             && request_ids.len() < MAX_PREDECESSOR_COUNT
         {
             request_ids.push(compute_open_copy_marker(pending.request.request.request_id));

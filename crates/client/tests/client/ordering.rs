@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bexley_client::{Client, ClientOptions, RefusalReason, SubmitError, Trader, get_wall_time};
+use bexley_client::{
+    AttemptEvent, AttemptKind, Client, ClientOptions, RefusalReason, SubmitError, Trader,
+    get_wall_time,
+};
 use bexley_types::*;
 
 use crate::{
@@ -423,4 +426,75 @@ async fn scheduled_cancel_fails_over_without_the_attempt_timeout() {
     signed.request.actions = vec![Action::ScheduleCancelAll { trigger_at }];
     limit_time(client.submit_request(signed)).await.unwrap();
     assert!(!check_execution_order(&cluster).contains(&0));
+}
+
+#[tokio::test]
+async fn relayed_scheduled_cancel_fails_over_with_only_its_account() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_with(create_long_timeout_options()).await;
+    cluster.set_fault([0], Fault::IgnoresCalls);
+    let [order, _other] = [0, 4].map(|account| client.submit_request(create_request(account, 0)));
+    let mut signed = create_request(0, 1);
+    let trigger_at = Some(get_wall_time().add_us(2 * SECOND_US));
+    signed.request.actions = vec![Action::ScheduleCancelAll { trigger_at }];
+    let (sender, renewal) = tokio::sync::oneshot::channel();
+    client.enqueue_relayed_request(signed, 0, |outcome| _ = sender.send(outcome));
+    limit_time(renewal).await.unwrap().unwrap();
+    limit_time(order).await.unwrap();
+    assert!(!check_execution_order(&cluster).contains(&0));
+    assert!(cluster.read(|state| state.acked_requests.iter().all(|it| it.1 == AccountId(0))));
+}
+
+/// Matcher 0 holds the order, and the others answer as `fault` says.
+async fn submit_cancel_behind_open_copy(
+    cluster: &MockCluster,
+    fault: Fault,
+    cancel_lifetime_us: u64,
+) -> (
+    Client,
+    impl Future<Output = Result<RequestAck, SubmitError>>,
+    tokio::sync::watch::Receiver<usize>,
+) {
+    let (sender, answer_count) = tokio::sync::watch::channel(0);
+    let count_order_answers = move |event: AttemptEvent<'_>| {
+        if event.request.request.request_id == 0 && matches!(event.kind, AttemptKind::Answered(_)) {
+            sender.send_modify(|count| *count += 1);
+        }
+    };
+    let options = ClientOptions {
+        attempt_observer: Some(Arc::new(count_order_answers)),
+        ..create_long_timeout_options()
+    };
+    let client = cluster.connect_with(options).await;
+    cluster.set_fault(MATCHERS, fault);
+    cluster.set_fault([0], Fault::AbandonsRequests);
+    let [mut order, mut cancel] = [0, 1].map(|request_id| create_request(0, request_id));
+    (order.request.actions, cancel.request.actions) = (vec![create_place(0)], vec![CANCEL_ALL]);
+    drop(client.submit_request(order));
+    limit_time(answer_count.clone().wait_for(|count| *count >= 2)).await.unwrap();
+    cluster.set_fault([0], Fault::Down);
+    cancel.request.expires_at = get_wall_time().add_us(cancel_lifetime_us);
+    let outcome = client.submit_request(cancel);
+    (client, outcome, answer_count)
+}
+
+#[tokio::test]
+async fn allowance_refusal_does_not_end_a_cancel_whose_order_is_retried() {
+    let cluster = MockCluster::start().await;
+    let fault = Fault::RefusesRequests(RequestError::AllowanceExceeded { retry_after_us: 1 });
+    let (_client, cancel, mut answer_count) =
+        submit_cancel_behind_open_copy(&cluster, fault, 50 * SECOND_US).await;
+    limit_time(answer_count.wait_for(|count| *count >= 7)).await.unwrap();
+    cluster.set_fault(MATCHERS, Fault::None);
+    limit_time(cancel).await.unwrap();
+}
+
+/// Matchers with a stale ledger answer like this.
+#[tokio::test]
+#[should_panic(expected = "the cancel expired behind the order")]
+async fn a_cancel_executes_behind_an_open_copy_that_no_block_takes() {
+    let cluster = MockCluster::start().await;
+    let fault = Fault::RefusesOrders(RequestError::Overloaded);
+    let (_client, cancel, _) = submit_cancel_behind_open_copy(&cluster, fault, 2 * SECOND_US).await;
+    limit_time(cancel).await.expect("the cancel expired behind the order");
 }

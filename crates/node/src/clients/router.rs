@@ -91,7 +91,9 @@ impl QueryRouter {
                     refuse_query(context, &query, RequestError::Syncing, CallError::Syncing);
                 refusals.push((destination, refusal, None));
             } else if pending.has_capacity(&context.config.limits, connection_id, &query)
-                && !(is_disk_low && is_new_order(&query))
+                && !(is_disk_low
+                    && is_new_order(&query)
+                    && !pending.disk_space.admit_open_copy(&query))
             {
                 if query == Query::GetStatus && connection_id != LOCAL_CONNECTION_ID {
                     pending.probing_connections.insert(connection_id);

@@ -1,10 +1,13 @@
 //! Decides whether this matcher takes requests at all.
 
 use bexley_crypto::Committee;
-use bexley_types::{MonotonicTime, NodeKey, Request, RequestError, SECOND_US};
+use bexley_types::{
+    MonotonicTime, NodeKey, Request, RequestError, SECOND_US,
+    client_protocol::OPEN_COPY_ACTIONS_PER_SECOND,
+};
 
 use super::{chains::Chains, disk_pressure::DiskPressure, membership::Membership};
-use crate::context::Context;
+use crate::{budget::Budget, context::Context};
 
 /// Without a commit for this long beyond the view timeout, requests get `NoQuorum`.
 const QUORUM_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -17,6 +20,7 @@ pub(super) struct Availability {
     /// Why requests are refused, as of the last poll.
     refusal: Option<RequestError>,
     disk_pressure: DiskPressure,
+    open_copy_budget: Budget<()>,
     /// No block takes orders then, and a batch with one would delay the cancels behind it.
     is_ledger_stale: bool,
 }
@@ -26,6 +30,7 @@ impl Availability {
         Self {
             refusal: Some(RequestError::Syncing),
             disk_pressure: DiskPressure::default(),
+            open_copy_budget: Budget::new(OPEN_COPY_ACTIONS_PER_SECOND),
             is_ledger_stale: false,
         }
     }
@@ -38,10 +43,25 @@ impl Availability {
         self.is_ledger_stale
     }
 
-    pub fn check_request(&self, now: MonotonicTime, request: &Request) -> Result<(), RequestError> {
-        let is_refused = (self.is_ledger_stale || self.disk_pressure.refuses_orders(now))
-            && !request.is_cancel_only();
-        self.refusal.or(is_refused.then_some(RequestError::Overloaded)).map_or(Ok(()), Err)
+    pub fn check_request(
+        &mut self,
+        now: MonotonicTime,
+        request: &Request,
+        has_open_copy: bool,
+    ) -> Result<(), RequestError> {
+        self.refusal.map_or(Ok(()), Err)?;
+        if (self.is_ledger_stale || self.disk_pressure.refuses_orders(now))
+            && !request.is_cancel_only()
+        {
+            if self.is_ledger_stale
+                || !has_open_copy
+                || !self.open_copy_budget.has_allowance(now, &())
+            {
+                return Err(RequestError::Overloaded);
+            }
+            self.open_copy_budget.charge_sender(now, (), request.actions.len());
+        }
+        Ok(())
     }
 
     pub fn add_disk_report(

@@ -11,7 +11,7 @@ use bexley_matching::{PayloadResults, PayloadUsage};
 use bexley_types::{
     BlockHeader, Digest, MAX_REQUEST_BATCH_BYTES, MILLISECOND_US, MonotonicTime, NodeKey, Request,
     RequestBatch, RequestError, SignedRequest,
-    client_protocol::{CallError, Response, compute_open_copy_marker},
+    client_protocol::{CallError, Response, has_open_copy_marker},
 };
 use rand::Rng;
 
@@ -117,8 +117,7 @@ impl Ingress {
         }
         self.admission.prefetch_account(signed.request.account);
         let mut waiting = WaitingRequest::new(now, caller, signed);
-        let marker = compute_open_copy_marker(waiting.signed.request.request_id);
-        waiting.has_open_copy = predecessor_ids.last() == Some(&marker);
+        waiting.has_open_copy = has_open_copy_marker(&waiting.signed.request, &predecessor_ids);
         waiting.predecessor_ids = predecessor_ids;
         if waiting.has_open_copy {
             waiting.predecessor_ids.pop();

@@ -3,6 +3,7 @@
 
 use bexley_types::{
     Digest, EpochStatus, LogPayload, NodeKey, RequestBatch, RequestError, SignedRequest,
+    client_protocol::has_open_copy_marker,
 };
 
 use super::{
@@ -26,7 +27,8 @@ impl Matcher {
         predecessor_ids: Vec<u64>,
     ) {
         self.chains.ledger.get_keys().prefetch_account(signed.request.account);
-        let result = (self.availability.check_request(context.now, &signed.request))
+        let has_open_copy = has_open_copy_marker(&signed.request, &predecessor_ids);
+        let result = (self.availability.check_request(context.now, &signed.request, has_open_copy))
             .and_then(|()| self.ingress.add_request(context.now, caller, signed, predecessor_ids));
         if let Err(error) = result {
             refuse_request(context, caller, error);

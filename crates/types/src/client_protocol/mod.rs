@@ -105,10 +105,18 @@ pub enum Query {
 }
 
 /// As the last of a request's `predecessor_ids`, this says that an earlier copy has no answer and
-/// blocks a cancel. A matcher then logs the request instead of answering `SettlementBacklog`.
+/// blocks a cancel. A matcher then logs the request despite a settlement backlog, and within limits
+/// despite its account's debt or low disk space.
 pub fn compute_open_copy_marker(request_id: u64) -> u64 {
     !request_id
 }
+
+pub fn has_open_copy_marker(request: &Request, predecessor_ids: &[u64]) -> bool {
+    predecessor_ids.last() == Some(&compute_open_copy_marker(request.request_id))
+}
+
+/// A matcher's limit on marked orders while disk space is low, since any client can set the marker.
+pub const OPEN_COPY_ACTIONS_PER_SECOND: u64 = 64;
 
 impl Query {
     /// Returns the request that the query submits, if any.

@@ -11,6 +11,7 @@ mod excess_pace;
 mod inspection;
 mod meter;
 mod queue;
+mod recent_orders;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -20,15 +21,15 @@ use std::{collections::VecDeque, sync::Arc};
 use bexley_ledger::AllowanceMultipliers;
 use bexley_matching::PayloadUsage;
 use bexley_types::{
-    AccountId, MILLISECOND_US, MonotonicTime, RequestError, RequestResult, SECOND_US,
-    SignedRequest, Timestamp,
+    AccountId, MAX_ALLOWANCE_DEBT_US, MILLISECOND_US, MonotonicTime, RequestError, RequestResult,
+    SECOND_US, SignedRequest, Timestamp,
 };
 
 pub(super) use self::deferred::DeferredRequests;
 pub(crate) use self::inspection::Inspection;
 use self::{
     cancels::CancelClaims, excess_pace::ExcessPace, meter::UsageMeter, queue::FairQueue,
-    window::Window,
+    recent_orders::RecentOrders, window::Window,
 };
 use crate::Caller;
 
@@ -129,15 +130,6 @@ impl WaitingRequest {
         self.signed.request.estimate_work() as usize
     }
 
-    /// Such a request is never refused for its account's allowance.
-    fn only_removes_orders(&self) -> bool {
-        self.signed.request.is_cancel_only()
-            && self
-                .inspection
-                .as_ref()
-                .is_some_and(|inspection| inspection.removals.contains(&true))
-    }
-
     fn get_flow_key(&self) -> FlowKey {
         FlowKey { connection_id: self.caller.connection_id, account: self.signed.request.account }
     }
@@ -152,6 +144,7 @@ pub(super) struct Admission {
     meter: UsageMeter,
     queue: FairQueue,
     claims: CancelClaims,
+    recent_orders: RecentOrders,
     window: Window,
     /// The work that is released and has no result.
     pipeline: PipelineWork,
@@ -226,18 +219,30 @@ impl Admission {
         self.claims.confirm_claims(now, waiting);
     }
 
-    /// Returns the error for a request whose account is above its allowance by `retry_after_us`.
-    fn find_allowance_error(
-        waiting: &WaitingRequest,
-        retry_after_us: Option<u64>,
-    ) -> Option<RequestError> {
-        let retry_after_us = retry_after_us.filter(|_| !waiting.only_removes_orders())?;
-        Some(RequestError::AllowanceExceeded { retry_after_us })
+    /// Such a request is never refused for its account's allowance.
+    fn may_only_remove_orders(&self, waiting: &WaitingRequest) -> bool {
+        waiting.signed.request.is_cancel_only()
+            && (waiting.inspection.as_ref().is_none_or(|it| it.removals.contains(&true))
+                || self.recent_orders.has_target_of(waiting))
     }
 
+    fn is_cancel_of_queued_order(&self, waiting: &WaitingRequest) -> bool {
+        waiting.signed.request.is_cancel_only()
+            && self.queue.find_last_predecessor(waiting).is_some()
+    }
+
+    /// Any client can claim `has_open_copy`, so it only doubles the limit on the debt.
     fn check_debt(&self, waiting: &WaitingRequest) -> Result<(), RequestError> {
         let standing = self.meter.get_standing(waiting.signed.request.account);
-        Self::find_allowance_error(waiting, standing.find_refusal_us()).map_or(Ok(()), Err)
+        let tolerance_us = if waiting.has_open_copy { MAX_ALLOWANCE_DEBT_US } else { 0 };
+        match standing.find_refusal_us() {
+            Some(retry_after_us)
+                if retry_after_us > tolerance_us && !self.may_only_remove_orders(waiting) =>
+            {
+                Err(RequestError::AllowanceExceeded { retry_after_us })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// With `is_effective_cancel`, `CancelClaims` has given the request priority.
@@ -252,7 +257,9 @@ impl Admission {
             || (waiting.signed.request.is_cancel_only() && self.trusts_cancel(lane))
         {
             self.add_cancel(now, waiting, lane);
-        } else if let Err(error) = self.check_debt(&waiting) {
+        } else if let Err(error) = self.check_debt(&waiting)
+            && !self.is_cancel_of_queued_order(&waiting)
+        {
             self.answered.push((waiting.caller, Err(error)));
         } else if self.queue.get_flow_work(key) == 0
             && self.queue.get_lane_work(lane) == 0
@@ -265,7 +272,8 @@ impl Admission {
     }
 
     /// The requests that the cancel must follow enter with it if there is room. Otherwise they are
-    /// refused, or else a cancel would be a way around the queue.
+    /// refused, or else a cancel would be a way around the queue. Its client cannot give up a request
+    /// with an open copy, so the cancel then waits behind that one.
     fn add_cancel(&mut self, now: MonotonicTime, cancel: WaitingRequest, lane: Lane) {
         if let Some(last_sequence) = self.queue.find_last_predecessor(&cancel) {
             let is_refused = lane == Lane::Excess
@@ -273,6 +281,9 @@ impl Admission {
                     && self.pipeline.normal >= self.window.get_size() * 3 / 2);
             let key = cancel.get_flow_key();
             while is_refused || self.has_cancel_capacity() {
+                if is_refused && self.queue.get_oldest(key).is_some_and(|it| it.has_open_copy) {
+                    break;
+                }
                 match self.queue.pop_oldest(&self.meter, key, last_sequence) {
                     Some(waiting) if is_refused => self.refuse_queued(&waiting, lane),
                     Some(waiting) => self.release_request(now, waiting, Lane::Normal),
@@ -301,9 +312,13 @@ impl Admission {
     }
 
     fn refuse_queued(&mut self, waiting: &WaitingRequest, lane: Lane) {
-        let retry_after_us = (lane == Lane::Excess).then_some(EXCESS_RETRY_DELAY_US);
-        let error =
-            Self::find_allowance_error(waiting, retry_after_us).unwrap_or(RequestError::Overloaded);
+        let error = match lane == Lane::Normal
+            || self.may_only_remove_orders(waiting)
+            || self.is_cancel_of_queued_order(waiting)
+        {
+            true => RequestError::Overloaded,
+            false => RequestError::AllowanceExceeded { retry_after_us: EXCESS_RETRY_DELAY_US },
+        };
         self.answered.push((waiting.caller, Err(error)));
     }
 
@@ -341,6 +356,7 @@ impl Admission {
         };
         if lane == Lane::Excess {
             self.excess_pace.record_release(now, pipeline_work.excess);
+            self.recent_orders.add_request(now, &waiting);
         }
         self.pipeline.add_work(pipeline_work);
         self.released.push_back(WaitingRequest { released_at: now, pipeline_work, ..waiting });
@@ -406,6 +422,7 @@ impl Admission {
 
     /// Charges for one executed payload, of this matcher if `is_own` and else of another.
     pub fn record_usage(&mut self, now: MonotonicTime, usage: &PayloadUsage, is_own: bool) {
+        self.recent_orders.remove_expired(now);
         let excess_work = self.meter.record_usage(usage);
         if !is_own {
             self.excess_pace.record_foreign_work(now, excess_work);

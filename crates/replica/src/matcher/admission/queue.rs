@@ -46,6 +46,10 @@ impl FairQueue {
         self.flows.get(&key).map_or(0, |(_, flow)| flow.work)
     }
 
+    pub fn get_oldest(&self, key: FlowKey) -> Option<&WaitingRequest> {
+        self.flows.get(&key)?.1.requests.front().map(|(_, waiting)| waiting)
+    }
+
     /// Applies `update` to a flow, and ranks it again.
     fn update_flow<T>(
         &mut self,

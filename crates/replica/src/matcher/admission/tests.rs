@@ -423,3 +423,41 @@ fn a_cancel_takes_priority_from_other_connections_only_once_its_signature_is_val
         }
     }
 }
+
+#[test]
+fn a_cancel_of_an_unexecuted_order_is_not_refused_for_the_allowance() {
+    for (cancel, is_queued) in
+        [(create_cancel(1), false), (create_cancel(1), true), (CANCEL_ALL, false)]
+    {
+        let mut matcher = TestMatcher::new();
+        matcher.record_usage(FLOODER, 400, 0);
+        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        let order_id = matcher.send_actions(FLOODER, vec![create_bid(1)]);
+        let other_id = matcher.send_actions(TRADER, vec![create_amend(0)]);
+        matcher.record_usage(FLOODER, if is_queued { 0 } else { 100_000 }, 0);
+        let [cancel_id, missing_id] =
+            [cancel, create_cancel(7)].map(|action| matcher.send_actions(FLOODER, vec![action]));
+        matcher.record_usage(FLOODER, 100_000, 0);
+        matcher.admission.finish_work(START.add_us(SECOND_US), work);
+        assert_eq!(matcher.take_released_ids(), [order_id, other_id, cancel_id]);
+        assert!(matcher.take_refusals().iter().map(|(id, _)| *id).eq([missing_id]));
+    }
+}
+
+#[test]
+fn a_cancel_follows_a_queued_order_with_an_open_copy_up_to_twice_the_debt_limit() {
+    for (debt_work, resting_count, expected_count) in
+        [(59_000, 0, 2), (59_000, 1, 2), (61_000, 0, 0)]
+    {
+        let mut matcher = TestMatcher::new();
+        matcher.rest_orders(if resting_count > 0 { FLOODER } else { TRADER }, 1);
+        matcher.record_usage(FLOODER, debt_work, 0);
+        let work = matcher.fill_pipeline(create_amend(0), OVERLOAD_WORK);
+        matcher.send_actions(TRADER, vec![create_amend(0)]);
+        let order = matcher.create_waiting(FLOODER, vec![create_bid(1)]);
+        assert!(matcher.offer_request(WaitingRequest { has_open_copy: true, ..order }).is_none());
+        matcher.send_actions(FLOODER, vec![CANCEL_ALL]);
+        matcher.admission.finish_work(START, work);
+        assert_eq!(matcher.take_released_ids().len(), 1 + expected_count, "{debt_work}");
+    }
+}

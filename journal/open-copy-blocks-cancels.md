@@ -1,0 +1,19 @@
+# A refused order that a hung matcher held blocked its account's cancels
+
+**Fixed for the allowance and for low disk space. Open while the matchers' ledger is stale.**
+
+- **Found by:** an independent model tester, as a lead from [the same bug in a settlement stall](cancel-all-expires-behind-refused-order.md).
+- **Symptom:** Cancel-alls and renewals of a scheduled cancel expired until the order did.
+- **Cause:** The SDK cannot end an order with an unanswered attempt, and a cancel may not pass it. The live matchers kept answering
+  `AllowanceExceeded` or `Overloaded`. A matcher that had queued the order also refused it when the cancel arrived.
+- **Fix:** The SDK marks the order after these refusals too. A matcher then takes it, and queues the cancel behind it.
+- **Cost:** Any client can set the marker. That doubles the debt that it can incur at once, and lets 64 actions a second through each matcher while disk space is
+  low. Beyond those limits the cancel waits, as before.
+- **Tests:** Cli `cancels_above_the_allowance_behind_an_order_that_a_paused_matcher_holds` and
+  `cancels_with_low_disk_space_behind_an_order_that_a_paused_matcher_holds`; replica `a_cancel_follows_a_queued_order_with_an_open_copy_up_to_twice_the_debt_limit`.
+
+## Still open
+
+While the order log's ledger is stale, voters refuse every block with an order, since its key may be revoked. The marker cannot help, and a cancel that passed the
+order could leave it resting. A fix needs a log entry that ends a request without executing it, which is a new rules version.
+`a_cancel_executes_behind_an_open_copy_that_no_block_takes` is an expected failure, with mock matchers.
