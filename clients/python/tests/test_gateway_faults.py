@@ -212,6 +212,26 @@ def test_order_stream_ends_on_a_stale_gateway(gateway, second_gateway, genesis, 
             stream.submit_request(trader.sign_actions([PLACE]))
 
 
+def test_order_stream_ends_if_the_log_grows_without_an_answer_to_a_cancel(
+    gateway, second_gateway, genesis, monkeypatch
+):
+    client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
+    trader, heights = Trader(client, 0, KEY), itertools.count(1)
+
+    def advance_log():
+        gateway.status = {"log_height": next(heights)}
+        return future.done()
+
+    with run_mock_stream(monkeypatch, list), client.open_order_stream() as stream:
+        future = stream.submit_request(trader.sign_actions([bexley.CancelAll()]))
+        call_count = len(gateway.list_calls("/status"))
+        wait_until(lambda: len(gateway.list_calls("/status")) > call_count + 6)
+        assert not future.done()
+        wait_until(advance_log)
+    trader.submit_action(bexley.CancelAll())
+    assert not gateway.list_calls("/requests")
+
+
 @pytest.mark.parametrize(
     ("later_actions", "cancel_height", "is_cancelled"),
     [

@@ -273,7 +273,7 @@ class Client:
                 self._record_ack,
                 record_error,
                 self._resent_orders.add_requests,
-                lambda: self._gateways.leave_stale_gateway(url),
+                lambda heights: self._gateways.leave_failed_gateway(url, heights),
             )
 
         return self._retry_call(lambda: self._gateways.run_attempt(open_stream))

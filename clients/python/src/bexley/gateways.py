@@ -16,6 +16,8 @@ from .errors import CodecError, GatewayError
 MAX_RESPONSE_BYTES = 512 << 20
 # Short enough that a request, which expires after 10 s, can still be sent again.
 FAILOVER_TIMEOUT_S = 3
+# An order stream samples one log height a second.
+_MAX_UNANSWERED_HEIGHT_COUNT = FAILOVER_TIMEOUT_S + 1
 _FAILOVER_ERROR_CODES = frozenset(
     {
         "chain_mismatch",
@@ -117,11 +119,20 @@ class Gateways:
             self._urls = self._urls[index:] + self._urls[:index]
         return statuses[url]
 
-    def leave_stale_gateway(self, url: str) -> bool:
-        """If the order log of `url` is stale, moves to a gateway with a current one, if any."""
+    def leave_failed_gateway(self, url: str, unanswered_heights: set[int] | None) -> bool:
+        """Moves to another gateway with a current order log, if that of `url` is stale, or keeps
+        growing while a request has no answer. Adds the log height to `unanswered_heights`."""
+        if len(self._urls) == 1:
+            return False
         try:
-            is_stale = len(self._urls) > 1 and self._read_status(url, None).is_log_stale
-            return is_stale and not self.select_gateway().is_log_stale and self._urls[0] != url
+            status = self._read_status(url, None)
+            if unanswered_heights is not None:
+                unanswered_heights.add(status.log_height)
+            if len(unanswered_heights or ()) > _MAX_UNANSWERED_HEIGHT_COUNT:
+                self.report_failure(url)
+            elif not status.is_log_stale:
+                return False
+            return not self.select_gateway().is_log_stale and self._urls[0] != url
         except (CodecError, GatewayError):
             return False
 

@@ -10,7 +10,7 @@ from typing import Any, Self
 
 from websockets.exceptions import WebSocketException
 
-from .actions import Request, SignedRequest
+from .actions import Cancel, CancelAll, Request, ScheduleCancelAll, SignedRequest
 from .codec import decode_json, encode_borsh
 from .errors import CodecError, GatewayError
 from .gateways import decode_error
@@ -20,6 +20,7 @@ from .views import RequestAck
 
 _ID_COUNT = 1 << 32
 _STATUS_INTERVAL_S = 1
+_CANCEL_TYPES = (Cancel, CancelAll, ScheduleCancelAll)
 
 
 class OrderStream:
@@ -32,7 +33,7 @@ class OrderStream:
         on_ack: Callable[[Request, RequestAck], None],
         on_error: Callable[[SignedRequest, GatewayError], GatewayError],
         on_end: Callable[[list[SentRequest]], None],
-        should_fail_over: Callable[[], bool],
+        should_fail_over: Callable[[set[int] | None], bool],
     ) -> None:
         """`on_error` returns the exception for the request's future, and `on_ack` may raise one.
 
@@ -47,6 +48,8 @@ class OrderStream:
         self._pending: dict[int, tuple[SignedRequest, Future[RequestAck]]] = {}
         # The requests from the oldest pending one.
         self._sent: OrderedDict[int, SentRequest] = OrderedDict()
+        # The log heights seen since an answer of the matchers became due, or `None` if none is.
+        self._unanswered_heights: set[int] | None = None
         self._has_ended = threading.Event()
         self._lock = threading.Lock()
         threading.Thread(target=self._receive_answers, daemon=True).start()
@@ -62,6 +65,9 @@ class OrderStream:
             message_id = next(self._ids) % _ID_COUNT
             self._pending[message_id] = (signed, future)
             self._sent[message_id] = SentRequest(signed.request)
+        # The gateway retries other requests while the matchers refuse them.
+        if all(isinstance(action, _CANCEL_TYPES) for action in signed.request.actions):
+            self._expect_answer()
         try:
             self._connection.send(json.dumps({"op": "submit", "id": message_id, "borsh": borsh}))
         except (OSError, WebSocketException):
@@ -71,10 +77,14 @@ class OrderStream:
     def close(self) -> None:
         self._connection.close()
 
-    def _monitor_gateway(self, should_fail_over: Callable[[], bool]) -> None:
+    def _expect_answer(self) -> None:
+        if self._unanswered_heights is None:
+            self._unanswered_heights = set()
+
+    def _monitor_gateway(self, should_fail_over: Callable[[set[int] | None], bool]) -> None:
         """A stale gateway answers pings, and holds each request until it expires."""
         while not self._has_ended.wait(_STATUS_INTERVAL_S):
-            if should_fail_over():
+            if should_fail_over(self._unanswered_heights if self._pending else None):
                 self.close()
 
     def _receive_answers(self) -> None:
@@ -99,6 +109,7 @@ class OrderStream:
         if message["type"] == "ack":
             ack = decode_json(RequestAck, message["data"])
             self._sent[message["id"]].ack = ack
+            self._unanswered_heights = None
             signed, future = self._remove_pending(message["id"])
             try:
                 self._on_ack(signed.request, ack)
@@ -108,6 +119,10 @@ class OrderStream:
                 future.set_result(ack)
         else:
             error = decode_error(message["data"])
+            if error.code == "request_refused" and error.reason is None:  # No matcher answered.
+                self._expect_answer()
+            else:
+                self._unanswered_heights = None
             signed, future = self._remove_pending(message["id"])
             future.set_exception(self._on_error(signed, error))
 
