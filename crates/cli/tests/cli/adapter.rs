@@ -1,6 +1,9 @@
 //! The adapter while one node gives false answers.
 
-use std::process::Stdio;
+use std::{
+    io::{BufRead, BufReader, Write, read_to_string},
+    process::Stdio,
+};
 
 use bexley_types::client_protocol::Response;
 use serde_json::Value;
@@ -19,9 +22,8 @@ impl Drop for ChildGuard {
     }
 }
 
-/// Starts the adapter of account 0 with its owner key, and also returns its `symbols`.
-fn start_adapter(test: &TestCluster) -> (ChildGuard, Value) {
-    use std::io::{BufRead, BufReader, Write, read_to_string};
+/// Starts the adapter of account 0 with its owner key, and also returns its address.
+fn start_adapter(test: &TestCluster) -> (ChildGuard, String) {
     let mut command = test.create_command(&format!(
         "adapter --directory net --json --account 0 --state-directory adapter --listen 127.0.0.1:0 --gateway {}",
         test.get_node_status("gateway-0")["url"].as_str().unwrap()
@@ -30,27 +32,34 @@ fn start_adapter(test: &TestCluster) -> (ChildGuard, Value) {
     let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let report: Value = serde_json::from_str(&line).unwrap();
     let address = report["url"].as_str().unwrap().trim_start_matches("http://");
+    (process, address.to_owned())
+}
+
+fn read_symbols(address: &str) -> Value {
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     stream.write_all(b"GET /api/v3/exchangeInfo HTTP/1.0\r\n\r\n").unwrap();
     let response = read_to_string(stream).unwrap();
     let body: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
-    (process, body["symbols"].clone())
+    body["symbols"].clone()
 }
 
 #[test]
 fn adapter_ignores_one_false_ledger_and_account() {
     let cluster = ProxiedCluster::start("--gateways 1");
-    let (_, expected) = start_adapter(&cluster.test);
+    let expected = read_symbols(&start_adapter(&cluster.test).1);
     assert_eq!(expected.as_array().unwrap().len(), 2);
     let read_deadline =
         || cluster.test.call("account show --account 0")["account"]["lock_deadline"].take();
     cluster.test.call("account set-lock-deadline --account 0 --duration-s 900");
     let first_deadline = read_deadline();
-    let (_adapter, symbols) = start_adapter(cluster.set_forgery(|response| match response {
+    let (_adapter, address) = start_adapter(cluster.set_forgery(|response| match response {
         Response::Ledger(view) => view.markets[0].base_atoms_per_lot *= 10,
         Response::Account { account: Some(view), .. } => view.balances.clear(),
         _ => {}
     }));
-    assert_eq!(symbols, expected);
     wait_until("the adapter renews the lock", || read_deadline() != first_deadline);
+    for node in &cluster.test.cluster.manifest.nodes {
+        cluster.set_faulty_node(node.node_key);
+        assert_eq!(read_symbols(&address), expected);
+    }
 }

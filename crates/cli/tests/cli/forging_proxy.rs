@@ -70,6 +70,11 @@ impl ProxiedCluster {
         Self { test, fault, _runtime: runtime, _ports: ports }
     }
 
+    /// Applies the current forgery at `node_key` only.
+    pub fn set_faulty_node(&self, node_key: NodeKey) {
+        self.fault.lock().unwrap().node_key = Some(node_key);
+    }
+
     /// Makes the previous faulty node honest.
     pub fn set_forgery(&self, forge: Forgery) -> &TestCluster {
         *self.fault.lock().unwrap() = Fault { forge, node_key: None };
