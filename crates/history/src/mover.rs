@@ -80,6 +80,8 @@ struct Worker {
     statistics: Arc<MoverStatistics>,
     next_listing_at: Instant,
     listing_interval: Duration,
+    /// Those that count as damaged only because a listing lacked them, so that a listing restores them.
+    absent_objects: HashSet<ObjectName>,
     /// The settlement blocks that have moved since the last copy of a checkpoint.
     uncheckpointed_bytes: u64,
     has_copied_checkpoint: bool,
@@ -111,6 +113,7 @@ impl Mover {
             statistics,
             next_listing_at: Instant::now(),
             listing_interval: 16 * options.poll_interval,
+            absent_objects: HashSet::new(),
             uncheckpointed_bytes: 0,
             has_copied_checkpoint: false,
             scrub_file,
@@ -194,7 +197,7 @@ impl Worker {
     /// Lists this archive's objects that the catalog lacks, as after the loss of its disk. Their
     /// tags prove that it wrote them, so none is downloaded. It marks an empty or absent object as
     /// damaged.
-    async fn adopt_objects(&self, tier: Tier) -> Result<()> {
+    async fn adopt_objects(&mut self, tier: Tier) -> Result<()> {
         let mut unlisted: HashSet<_> = self
             .shared
             .catalog
@@ -210,6 +213,9 @@ impl Worker {
             let mut names: Vec<_> =
                 objects.into_iter().filter(|it| !it.is_empty).map(|it| it.name).collect();
             names.iter().for_each(|name| _ = unlisted.remove(name));
+            let returned: HashSet<_> =
+                names.iter().filter_map(|name| self.absent_objects.take(name)).collect();
+            self.shared.catalog.lock().damaged_objects.retain(|name| !returned.contains(name));
             names.retain(|name| {
                 let catalog = self.shared.catalog.lock();
                 catalog.lacks_blocks_of(name)
@@ -222,7 +228,11 @@ impl Worker {
             }
         }
         for name in unlisted {
-            self.shared.catalog.lock().mark_damaged(&name, &name.get_keys());
+            let mut catalog = self.shared.catalog.lock();
+            if !catalog.damaged_objects.contains(&name) {
+                self.absent_objects.insert(name);
+            }
+            catalog.mark_damaged(&name, &name.get_keys());
         }
         Ok(())
     }
@@ -311,7 +321,7 @@ impl Worker {
     }
 
     /// An object can return, for example from a backup. It is forgotten once others replace it.
-    async fn restore_damaged_object(&self) -> Result<()> {
+    async fn restore_damaged_object(&mut self) -> Result<()> {
         let candidate = {
             let mut catalog = self.shared.catalog.lock();
             let mut names = std::mem::take(&mut catalog.damaged_objects);
@@ -321,7 +331,10 @@ impl Worker {
             candidate
         };
         let Some(name) = candidate else { return Ok(()) };
-        self.check_object(name).await.map(drop)
+        if self.check_object(name).await? > 0 && self.absent_objects.remove(&name) {
+            self.next_listing_at = Instant::now();
+        }
+        Ok(())
     }
 
     /// Updates the catalog, and returns the object's length.

@@ -1,6 +1,7 @@
 //! The mover and the reader on a local directory. `crates/cli/tests/history_store` uses S3.
 
 use std::{
+    collections::BTreeSet,
     fs,
     mem::ManuallyDrop,
     ops::Range,
@@ -114,15 +115,20 @@ impl Fixture {
     }
 
     fn move_second_segment(&self) {
+        self.move_segment(11..13);
+    }
+
+    /// Replaces the snapshot at the start of `heights` by one at their end.
+    fn move_segment(&self, heights: Range<u64>) {
         let store = self.open_directory().get_store();
         store.write_snapshot(
-            SnapshotId { tier: TIER, height: BlockHeight(13) },
+            SnapshotId { tier: TIER, height: BlockHeight(heights.end) },
             &mut [vec![1]].into_iter(),
         );
-        store.delete_snapshot(SnapshotId { tier: TIER, height: BlockHeight(11) });
+        store.delete_snapshot(SnapshotId { tier: TIER, height: BlockHeight(heights.start) });
         drop(store);
         let archive = self.start_archive(SEED);
-        wait_until("both segments have moved", || list_ranges(&*archive.store.local).is_empty());
+        wait_until("every segment has moved", || list_ranges(&*archive.store.local).is_empty());
     }
 
     fn open_for_command(&self, data_directory: &str) -> History {
@@ -345,4 +351,29 @@ fn counts_a_write_that_never_returns_as_a_failure() {
     fs::rename(pipe_path, fixture.get_path("data/history.scrub")).unwrap();
     fs::remove_file(fixture.find_object()).unwrap();
     wait_until("failures are counted", || archive.statistics.failure_count.load(Relaxed) > 10);
+}
+
+#[test]
+fn one_listing_restores_the_objects_of_a_remounted_store() {
+    let fixture = Fixture::new();
+    drop(fixture.move_first_segment());
+    fixture.move_second_segment();
+    for height in 13..31 {
+        let writer = fixture.open_directory().start_writer(Box::new(|_| {}));
+        writer.append_block(TIER, BlockHeight(height), create_block(height));
+        drop(writer);
+        fixture.move_segment(height..height + 1);
+    }
+    fs::rename(fixture.get_path("a store"), fixture.get_path("unmounted")).unwrap();
+    let archive = fixture.start_scrubbing_archive(SEED, Duration::from_secs(3_600));
+    let count_damaged = || archive.statistics.damaged_object_count.load(Relaxed);
+    wait_until("every object counts", || count_damaged() == 20);
+    fs::rename(fixture.get_path("unmounted"), fixture.get_path("a store")).unwrap();
+    let mut counts = BTreeSet::new();
+    wait_until("no object counts", || {
+        counts.insert(count_damaged());
+        counts.contains(&0)
+    });
+    assert!(counts.len() <= 3, "the objects return one at a time: {counts:?}");
+    archive.assert_blocks(1..31);
 }
