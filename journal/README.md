@@ -157,6 +157,8 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-amend-restores-price](adapter-amend-restores-price.md) | An adapter's amend could undo another client's amend |
 | [adapter-cancel-overtakes-order](adapter-cancel-overtakes-order.md) | The adapter's cancel overtook an earlier order |
 | [adapter-denies-order-of-listed-trade](adapter-denies-order-of-listed-trade.md) | The adapter denied the order of a trade that it listed |
+| [adapter-exits-while-gateway-restarts](adapter-exits-while-gateway-restarts.md) | The adapter exited if its only gateway restarted during its start |
+| [adapter-interrupted-recovery-loses-switch](adapter-interrupted-recovery-loses-switch.md) | An interrupted recovery left orders without their switch |
 | [adapter-keeps-gateway-that-starts-pruning](adapter-keeps-gateway-that-starts-pruning.md) | The adapter kept a gateway that began to delete fills |
 | [adapter-klines-fail-on-pruned-gateway](adapter-klines-fail-on-pruned-gateway.md) | Every klines call failed on a gateway that had deleted fills |
 | [adapter-known-issues](adapter-known-issues.md) | Three known limits of the adapter |
@@ -168,11 +170,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [adapter-reselects-closed-generation-gateway](adapter-reselects-closed-generation-gateway.md) | The adapter never moved to a healthy gateway that had deleted fills |
 | [adapter-retries-dead-pooled-connections](adapter-retries-dead-pooled-connections.md) | The adapter spent 8 s on each dead pooled connection |
 | [adapter-start-fails-on-stale-first-gateway](adapter-start-fails-on-stale-first-gateway.md) | The adapter exited if its first gateway was stale or syncing |
+| [adapter-trusts-one-ledger](adapter-trusts-one-ledger.md) | The adapter trusted one node's ledger |
 | [alerts-omit-drops-and-history-store](alerts-omit-drops-and-history-store.md) | No alert covered dropped clients or the history store |
 | [altered-genesis-snapshot-accepted](altered-genesis-snapshot-accepted.md) | An altered genesis snapshot was accepted |
+| [amend-ack-overwrites-later-quantity](amend-ack-overwrites-later-quantity.md) | An amend's ack overwrote another client's later amend |
 | [amend-exceeds-key-limit](amend-exceeds-key-limit.md) | An amend passed a trading key's size limit |
 | [amend-retry-refused-forever](amend-retry-refused-forever.md) | An amend without an answer was never resolved |
 | [amend-total-zero-does-not-cancel](amend-total-zero-does-not-cancel.md) | An amend to a total of 0 left the order filling |
+| [archive-refill-test-is-wrong](archive-refill-test-is-wrong.md) | The runbooks' test for a complete archive was wrong |
 | [archive-stop-fails-audit-after-closure](archive-stop-fails-audit-after-closure.md) | An archive that stopped during an audit failed it |
 | [audit-fails-on-restarting-archive](audit-fails-on-restarting-archive.md) | The audit reported a hole in an intact archive |
 | [audit-fails-on-stale-catalog](audit-fails-on-stale-catalog.md) | The audit reported a block that the archive held |
@@ -180,8 +185,10 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [audit-passes-unreadable-store](audit-passes-unreadable-store.md) | The audit passed an archive that it could not read |
 | [audit-shares-signature-code](audit-shares-signature-code.md) | The audit verified signatures with the nodes' own code |
 | [backward-page-skips-on-lagging-gateway](backward-page-skips-on-lagging-gateway.md) | Backward pages skipped items after a failover |
-| [balance-proof-waits-for-checkpoint-holder](balance-proof-waits-for-checkpoint-holder.md) | Balance proofs waited for the validators that stored the checkpoint (partly open) |
+| [balance-proof-waits-for-checkpoint-holder](balance-proof-waits-for-checkpoint-holder.md) | Balance proofs waited for the validators that stored the checkpoint |
 | [byte-order-mark-refused](byte-order-mark-refused.md) | A key or genesis file with a byte order mark was refused |
+| [cancel-after-renaming-amend-is-unknown](cancel-after-renaming-amend-is-unknown.md) | Calls behind an unanswered amend did not see its new name |
+| [cancel-all-expires-behind-refused-order](cancel-all-expires-behind-refused-order.md) | In a settlement stall, one hung matcher blocked an account's cancels |
 | [cancel-all-needs-validators](cancel-all-needs-validators.md) | A cancel needed the validators |
 | [cancel-blocked-without-validators](cancel-blocked-without-validators.md) | Matchers that restarted without validators answered no read |
 | [cancel-refused-for-allowance](cancel-refused-for-allowance.md) | Admission refused requests that protect an account |
@@ -191,7 +198,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [chunked-order-weighs-161](chunked-order-weighs-161.md) | A chunked order had the weight of 161 |
 | [closed-generation-denies-adapter-order](closed-generation-denies-adapter-order.md) | The adapter denied an order that rested in a new generation |
 | [closed-orders-awaiting-removal](closed-orders-awaiting-removal.md) | Orders that awaited removal changed their status, and moved the reference price |
+| [commands-trust-one-ledger](commands-trust-one-ledger.md) | One node could mislead `market` and `admin` commands |
 | [concurrent-quote-buys-expire](concurrent-quote-buys-expire.md) | Concurrent buys by `quoteOrderQty` expired |
+| [countdown-calls-starve-adapter-switch](countdown-calls-starve-adapter-switch.md) | Overlapping countdown calls let the adapter's own switch fire |
 | [countdown-lost-in-forced-rotation](countdown-lost-in-forced-rotation.md) | A countdown never fired after a forced rotation |
 | [create-member-retry-lacks-vote-log](create-member-retry-lacks-vote-log.md) | A repeated `create-member` left no vote log |
 | [damaged-adapter-journal-drops-orders](damaged-adapter-journal-drops-orders.md) | A damaged sector made the adapter forget later orders |
@@ -202,7 +211,9 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [deposit-sequence-repeat-fails-after-owner-key-change](deposit-sequence-repeat-fails-after-owner-key-change.md) | A repeated deposit counted as another after an owner key change |
 | [directory-ignores-set-archives](directory-ignores-set-archives.md) | `--directory` read only the retired archives |
 | [dropped-finalization](dropped-finalization.md) | A validator dropped a finalization while it checked another |
+| [duplicate-json-field-accepted](duplicate-json-field-accepted.md) | A signed file could hold one field twice |
 | [duplicate-market-by-queued-proposals](duplicate-market-by-queued-proposals.md) | Queued proposals listed a duplicate market |
+| [empty-first-batch-delays-orders](empty-first-batch-delays-orders.md) | The empty first batch of a late set counts as a backlog (open) |
 | [empty-frames-delay-other-clients](empty-frames-delay-other-clients.md) | Empty frames on many connections delayed other clients |
 | [empty-history-objects](empty-history-objects.md) | Empty history objects stayed unnoticed, and hid their replacements |
 | [equal-deposits-merge](equal-deposits-merge.md) | Two equal deposits were credited once |
@@ -212,23 +223,32 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [export-fails-while-archive-syncs](export-fails-while-archive-syncs.md) | An export failed while the archive waited for a quorum |
 | [export-replaces-link-or-device](export-replaces-link-or-device.md) | An export replaced a link or a pipe |
 | [export-to-stdout-appends-summary](export-to-stdout-appends-summary.md) | An export to stdout ended with its summary |
+| [export-to-stdout-replaces-redirected-file](export-to-stdout-replaces-redirected-file.md) | An export to stdout discarded the file's earlier rows |
+| [failed-sync-damages-gateway-index](failed-sync-damages-gateway-index.md) | A gateway refused its index at the reboot after a failed sync |
 | [failed-write-at-start-exits-1](failed-write-at-start-exits-1.md) | A failed write at startup exited with status 1 |
+| [fast-gateway-clock-reorders-cancel](fast-gateway-clock-reorders-cancel.md) | A fast local clock let a cancel pass its order |
+| [fill-commands-hang-without-stores](fill-commands-hang-without-stores.md) | Fill commands hung while every history store was down |
 | [fill-dated-after-matcher-stall](fill-dated-after-matcher-stall.md) | A fill before a matcher stall got the time of the stall's end |
 | [fill-proof-needs-old-blocks](fill-proof-needs-old-blocks.md) | The proof of a new fill needed the history store |
 | [filled-order-reported-expired](filled-order-reported-expired.md) | The adapter reported a filled order as `EXPIRED` |
 | [fills-expire-early-when-settlement-time-is-ahead](fills-expire-early-when-settlement-time-is-ahead.md) | Fills expired at once while settlement time was ahead |
 | [find-transaction-drops-next-payment](find-transaction-drops-next-payment.md) | A payment after `find_transaction` moved nothing |
+| [first-statement-answers-syncing](first-statement-answers-syncing.md) | A busy account's first statement answered `syncing` |
 | [foreign-key-order-blocks-owner-cancel](foreign-key-order-blocks-owner-cancel.md) | An order with a foreign key made the owner's cancel expire |
 | [forged-blocks-of-sealed-epochs](forged-blocks-of-sealed-epochs.md) | Nodes stored blocks that a sealed epoch's keys had forged |
+| [forged-proposed-block-outlives-catch-up](forged-proposed-block-outlives-catch-up.md) | A matcher kept a forged settlement block after it had the true one |
+| [full-disk-leaves-empty-key-file](full-disk-leaves-empty-key-file.md) | A full disk left empty files that blocked a repetition |
 | [future-batch-time-freezes-candles](future-batch-time-freezes-candles.md) | A batch with a future time stopped the candles |
 | [gateway-full-index-disk-exits-1](gateway-full-index-disk-exits-1.md) | A full disk was reported as a damaged index |
 | [gateway-health-ok-while-syncing](gateway-health-ok-while-syncing.md) | A rebuilding gateway reported itself healthy |
+| [gateway-memory-grows-for-hours](gateway-memory-grows-for-hours.md) | A gateway's memory kept growing under a light load |
 | [gateway-rollback-skips-reindexing](gateway-rollback-skips-reindexing.md) | A gateway skipped the reindexing after a rollback |
 | [gateway-tests-stall](gateway-tests-stall.md) | A fill stream lost `certified` messages, which hung a test |
 | [genesis-snapshot-hides-governors](genesis-snapshot-hides-governors.md) | The assembler of a genesis could hide governors in its snapshot |
 | [halt-and-reopen-in-one-block](halt-and-reopen-in-one-block.md) | A short halt cancelled no order, or all of them in one block |
 | [halted-orders-block-new-orders](halted-orders-block-new-orders.md) | Orders that a halt had cancelled counted against an account's limit |
 | [history-store-checks](history-store-checks.md) | The checks of the history store had gaps |
+| [hung-disk-raises-no-alert](hung-disk-raises-no-alert.md) | A hung disk raised no alert |
 | [hung-store-blocks-start](hung-store-blocks-start.md) | A history directory that did not answer blocked the start |
 | [idempotency-key-issuer-rotation](idempotency-key-issuer-rotation.md) | A repeated deposit credited twice after a key change |
 | [idle-generation-pauses-pruning](idle-generation-pauses-pruning.md) | Pruning paused after a forced closure until the first fill |
@@ -246,56 +266,80 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [log-write-failure-aborts-node](log-write-failure-aborts-node.md) | A failed log write aborted the node |
 | [long-running-command-keeps-no-anchor](long-running-command-keeps-no-anchor.md) | A long-running command stored no anchor |
 | [lookup-forgets-fills-after-repeated-ioc](lookup-forgets-fills-after-repeated-ioc.md) | A repeated `ioc` hid a filled order |
+| [lookup-returns-earlier-order-with-reused-id](lookup-returns-earlier-order-with-reused-id.md) | After an unknown outcome, a lookup returned an earlier order with the same ID |
 | [lookup-trusts-retired-block](lookup-trusts-retired-block.md) | A lookup by digest trusted a block of retired validators |
+| [lost-disk-raises-rollback-alert](lost-disk-raises-rollback-alert.md) | The lost-disk runbook raised a permanent critical alert |
+| [lost-history-store-reports-refilled](lost-history-store-reports-refilled.md) | An archive that had lost its history store looked complete |
 | [lying-matcher-withholds-fill-proof](lying-matcher-withholds-fill-proof.md) | One matcher could withhold the proof of a market's newest fill |
 | [lying-validator-denies-filled-order](lying-validator-denies-filled-order.md) | One validator could deny a filled order after a forced closure |
 | [lying-validator-hides-final-transaction](lying-validator-hides-final-transaction.md) | One validator could hide a final transaction |
 | [market-sell-refused-above-min-notional](market-sell-refused-above-min-notional.md) | `MARKET` orders were valued at their slippage cap |
 | [member-address-accepts-url](member-address-accepts-url.md) | A member record took an address that nobody can dial |
+| [member-record-claims-another-node-key](member-record-claims-another-node-key.md) | A joiner's record could replace another validator |
 | [members-reports-cut-off-node-voting](members-reports-cut-off-node-voting.md) | A cut-off member was listed as voting |
 | [missed-cancels](missed-cancels.md) | Cancels without an ack in an overload |
 | [my-trades-fails-for-busy-account](my-trades-fails-for-busy-account.md) | `myTrades` failed after 200,000 fills in other markets |
+| [new-key-order-executes-after-its-cancel](new-key-order-executes-after-its-cancel.md) | An order with a new key executed after its cancel |
 | [no-resend-while-validator-clocks-lag](no-resend-while-validator-clocks-lag.md) | Matchers resent nothing while the validators' clocks were behind |
 | [old-binary-deletes-snapshots](old-binary-deletes-snapshots.md) | An older binary deleted the snapshots of newer rules |
 | [old-payment-never-resolves](old-payment-never-resolves.md) | Searches of old blocks could not finish |
 | [old-rotation-record-skips-rotation](old-rotation-record-skips-rotation.md) | An old record made a new rotation report success without rotating |
 | [one-distant-matcher-stalls-order-log](one-distant-matcher-stalls-order-log.md) | One dead and one distant member stalled a chain again and again |
+| [open-copy-blocks-cancels](open-copy-blocks-cancels.md) | A refused order that a hung matcher held blocked its account's cancels |
 | [order-after-countdown-has-no-switch](order-after-countdown-has-no-switch.md) | An order just after a countdown had no switch |
 | [order-log-deadlocks-without-settlement-archive](order-log-deadlocks-without-settlement-archive.md) | The order log deadlocked without a settlement archive |
 | [order-log-halts-during-settlement-download](order-log-halts-during-settlement-download.md) | The order log halted while matchers downloaded a settlement snapshot |
 | [order-outlives-expired-switch-request](order-outlives-expired-switch-request.md) | Orders rested without a dead-man's switch |
+| [order-stream-stays-on-gateway-without-relay](order-stream-stays-on-gateway-without-relay.md) | Python's `OrderStream` stayed on a gateway that could not relay |
+| [order-stream-stays-on-stale-gateway](order-stream-stays-on-stale-gateway.md) | Python's `OrderStream` stayed on a stale gateway |
 | [order-test-skips-filters](order-test-skips-filters.md) | `order/test` passed orders that violate filters |
 | [outcome-unknown-after-validator-change](outcome-unknown-after-validator-change.md) | A payment's outcome stayed unknown after a validator change |
 | [page-faults](page-faults.md) | Faults of the trading page |
-| [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads (partly open) |
+| [partitioned-node-serves-old-reads](partitioned-node-serves-old-reads.md) | A node in a minority partition served old reads |
 | [phantom-open-orders-after-forced-rotation](phantom-open-orders-after-forced-rotation.md) | Orders of a closed generation stayed `NEW` in the adapter |
+| [pipelined-cancel-refused-for-allowance](pipelined-cancel-refused-for-allowance.md) | In a burst past the allowance, an order executed and its cancel was refused |
+| [power-loss-empties-finished-export](power-loss-empties-finished-export.md) | A power loss emptied a finished export |
 | [power-loss-forgets-acked-order](power-loss-forgets-acked-order.md) | After a power loss, the adapter denied an acked order |
 | [proof-json-numbers-break-jq](proof-json-numbers-break-jq.md) | jq and JavaScript made a valid proof fail |
 | [proposal-expires-by-local-clock](proposal-expires-by-local-clock.md) | A proposal's expiry came from the local clock |
 | [proposal-typo-changes-operation](proposal-typo-changes-operation.md) | A misspelled field changed a proposal's operation |
 | [pruned-receipt-not-found](pruned-receipt-not-found.md) | A pruned receipt was not found |
 | [python-account-read-omits-acked-order](python-account-read-omits-acked-order.md) | Python's account read omitted its own acked order |
+| [python-closure-drops-switch-silently](python-closure-drops-switch-silently.md) | A status read hid a forced closure from a Python program |
+| [python-false-rules-version-across-clients](python-false-rules-version-across-clients.md) | A new Python `Client` believed a false rules version |
+| [python-find-transaction-reuses-deposit-sequence](python-find-transaction-reuses-deposit-sequence.md) | Python reused a `deposit_sequence` that a lookup had shown as used |
 | [python-gateway-faults](python-gateway-faults.md) | The Python client trusted one answer of one gateway |
 | [python-next-nonce-merges-equal-payments](python-next-nonce-merges-equal-payments.md) | Python took another payment for its own |
 | [python-nonce-repeat-gets-expiry](python-nonce-repeat-gets-expiry.md) | Python confused a payment by nonce with an equal pending one |
 | [python-unverified-time-and-validators](python-unverified-time-and-validators.md) | The Python client verified less than the SDK |
+| [quote-market-order-blocks-cancels-in-backlog](quote-market-order-blocks-cancels-in-backlog.md) | A market order by `quoteOrderQty` made later cancels expire |
+| [raised-order-reports-overfill](raised-order-reports-overfill.md) | An order that another client raised showed more executed than ordered |
 | [read-error-deletes-open-segment](read-error-deletes-open-segment.md) | A read error at a start deleted the open segment |
 | [reads-close-order-stream](reads-close-order-stream.md) | Reads closed an order-entry WebSocket |
 | [recovered-validator-cannot-join-next-epoch](recovered-validator-cannot-join-next-epoch.md) | A recovered validator distrusted its vote log in each later epoch |
 | [refetched-blocks-not-durable](refetched-blocks-not-durable.md) | A final block was lost after disk losses in turn and a power loss |
 | [refused-countdown-executes](refused-countdown-executes.md) | A refused countdown executed later |
+| [refused-unlock-blocks-repetition](refused-unlock-blocks-repetition.md) | A refused unlock blocked its repetition for minutes |
 | [relisted-market-stays-closed-in-adapter](relisted-market-stays-closed-in-adapter.md) | The adapter could not trade a pair after a tick change |
 | [rematch-trusts-embedded-settlement](rematch-trusts-embedded-settlement.md) | `audit --rematch` passed fills that no trader signed |
+| [renew-fires-when-one-matcher-is-partitioned](renew-fires-when-one-matcher-is-partitioned.md) | One partitioned matcher fired a short dead-man's switch |
 | [renew-lost-at-forced-closure](renew-lost-at-forced-closure.md) | `--renew` left a new generation without a schedule |
+| [reopened-market-reverses-trade-ids](reopened-market-reverses-trade-ids.md) | After a tick change is undone, the adapter's trade IDs go back |
 | [repeated-forced-rotation-discards-books](repeated-forced-rotation-discards-books.md) | Repeating an interrupted forced rotation discarded the books again |
+| [repeated-key-commands-report-failure](repeated-key-commands-report-failure.md) | A repeated key command denied a change that had succeeded |
 | [repeated-revocation-leaves-key-valid](repeated-revocation-leaves-key-valid.md) | A repeated revocation left the key valid |
+| [replayed-request-blocks-owner-key](replayed-request-blocks-owner-key.md) | A replayed request made a gateway refuse the owner's key |
 | [reposted-request-refused-after-executing](reposted-request-refused-after-executing.md) | A gateway refused a request that had executed |
+| [reposted-transactions-time-out](reposted-transactions-time-out.md) | A burst of executed transactions got `outcome_unknown` |
+| [requote-cancel-expires-in-backlog](requote-cancel-expires-in-backlog.md) | In a settlement backlog, a requote's cancel expired |
+| [resent-order-executes-after-its-cancel](resent-order-executes-after-its-cancel.md) | A resent order rested after its cancel |
 | [restart-in-a-retired-epoch](restart-in-a-retired-epoch.md) | The restart option also applied to retired epochs |
 | [restart-with-pending-change-halts-again](restart-with-pending-change-halts-again.md) | A restart with a pending validator change halted again |
 | [restarted-follower-needs-matchers](restarted-follower-needs-matchers.md) | A follower that restarted without matchers served no settlement block |
 | [restarted-gateway-needs-matchers](restarted-gateway-needs-matchers.md) | A gateway that restarted without a matcher quorum served no account |
 | [retired-archive-cannot-move](retired-archive-cannot-move.md) | A default archive could not move once it had left its committee |
 | [retired-archive-refuses-start](retired-archive-refuses-start.md) | A retired archive did not start without its old key |
+| [retired-order-log-archive-never-resyncs](retired-order-log-archive-never-resyncs.md) | A wiped order log archive that was no member never caught up |
 | [reused-native-id-rewrites-cancelled-order](reused-native-id-rewrites-cancelled-order.md) | An ID reused within one block rewrote the cancelled order |
 | [reused-request-id-executes-later](reused-request-id-executes-later.md) | A request that was answered as a retry could execute later |
 | [revoked-key-blocks-owner-cancels](revoked-key-blocks-owner-cancels.md) | A revoked key's requests blocked the owner's cancels |
@@ -307,12 +351,14 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [sdk-get-order-none-for-filled-order](sdk-get-order-none-for-filled-order.md) | `get_order` returned `None` for an order that had filled |
 | [sdk-ignores-ledger-archives](sdk-ignores-ledger-archives.md) | Clients ignored the archives on the ledger |
 | [sdk-read-goes-back-after-get-order](sdk-read-goes-back-after-get-order.md) | The SDK read older state than it had seen |
+| [seal-and-schedule-exceed-limits](seal-and-schedule-exceed-limits.md) | A seal could exceed a block |
 | [sealed-set-keeps-its-backlog](sealed-set-keeps-its-backlog.md) | A sealed set did not deliver its backlog after its successor was closed |
 | [set-owner-key-repeat-says-failed](set-owner-key-repeat-says-failed.md) | A repeated `set-owner-key` reported a failure |
 | [settled-fill-announced-void](settled-fill-announced-void.md) | A restarted gateway could announce a settled fill as void |
 | [settled-fill-replayed-in-new-receipt](settled-fill-replayed-in-new-receipt.md) | A matcher quorum could settle one fill ID twice |
 | [silent-gateway-stream-unnoticed](silent-gateway-stream-unnoticed.md) | The adapter did not notice a silent gateway stream for 60 s |
 | [silent-market-omitted-receipt](silent-market-omitted-receipt.md) | A node could hide a market's last fills from a stream |
+| [split-vote-after-clock-correction](split-vote-after-clock-correction.md) | Trading resumed a view timeout after the matchers' clocks were corrected |
 | [stale-confirmation-allows-pruning](stale-confirmation-allows-pruning.md) | Nodes pruned on confirmations of any age |
 | [stale-gateway-fails-executed-transaction](stale-gateway-fails-executed-transaction.md) | A lagging gateway failed an executed transaction |
 | [stale-ledger-blocks-cancels](stale-ledger-blocks-cancels.md) | Held orders blocked cancels, and a state sync let orders through |
@@ -320,7 +366,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [stale-readiness-halts-chain](stale-readiness-halts-chain.md) | Obsolete readiness reports handed the chain to a set that was gone |
 | [stalled-download-blocks-replay](stalled-download-blocks-replay.md) | A stalled snapshot download kept a node from replaying blocks |
 | [stalled-index-served-as-current](stalled-index-served-as-current.md) | A stalled index was served as current |
-| [state-sync-livelocks-on-busy-chain](state-sync-livelocks-on-busy-chain.md) | A wiped validator does not catch up with a busy chain on a very slow link (open) |
+| [state-sync-livelocks-on-busy-chain](state-sync-livelocks-on-busy-chain.md) | A node did not catch up with a busy chain on a very slow link |
 | [state-sync-never-ends-on-slow-link](state-sync-never-ends-on-slow-link.md) | A state sync never ended on a slow link |
 | [statement-csv-repeats-fill-id](statement-csv-repeats-fill-id.md) | CSV files gave two fills one identifier |
 | [statement-empty-for-millisecond-times](statement-empty-for-millisecond-times.md) | A statement in the wrong unit was empty |
@@ -339,6 +385,7 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [transient-eio-deletes-blocks](transient-eio-deletes-blocks.md) | One failed read let pruning delete an intact block |
 | [truncated-fill-log-served-as-ready](truncated-fill-log-served-as-ready.md) | A gateway was ready with a truncated fill log |
 | [truncated-object-hangs-mover](truncated-object-hangs-mover.md) | An object that was truncated during a read stopped the mover |
+| [unauthorized-keys-stall-gateway](unauthorized-keys-stall-gateway.md) | Generated keys made other users' cancels through a gateway expire |
 | [unlock-claims-other-receipt](unlock-claims-other-receipt.md) | An unlock reported another unlock's receipt |
 | [user-stream-stays-open-while-stale](user-stream-stays-open-while-stale.md) | The user data stream stayed open without a gateway |
 | [validator-stranded-after-missed-change](validator-stranded-after-missed-change.md) | A validator that knew only retired nodes never caught up |
@@ -346,4 +393,4 @@ present, [Performance](../docs/performance.md) has the current figures, and the 
 | [wildcard-listener-announces-nothing](wildcard-listener-announces-nothing.md) | A moved node that listened on 0.0.0.0 announced no address |
 | [withdrawal-blocked-in-tier-partition](withdrawal-blocked-in-tier-partition.md) | An account read still waited for unreachable matchers |
 | [withdrawal-blocked-without-matchers](withdrawal-blocked-without-matchers.md) | A second withdrawal needed the matchers |
-| [withheld-batch-waits-for-resend](withheld-batch-waits-for-resend.md) | A withheld batch without a successor waits for its resend (open) |
+| [withheld-batch-waits-for-resend](withheld-batch-waits-for-resend.md) | A withheld batch without a successor waited for its resend |
