@@ -1,10 +1,15 @@
-# After a tick change is undone, the adapter's trade IDs go back
+# After a tick change is undone, the adapter's trade IDs went back
 
 - **Found by:** an independent model tester.
 - **Symptom:** Governance halts a market, lists a second for the pair, and later reopens the first instead. The symbol's trade IDs
-  run 1, 2^48 + 1, 2. Polls by `fromId` or `limit` then miss the new trades.
-- **Cause:** An ID is the market's fill sequence plus an offset for its position among the pair's markets.
-- **Open.** No fix was implemented. An offset for each period of use needs the history of the halts, which neither the ledger nor
-  a gateway serves. Offsets that one adapter stores would change with a lost state directory, or with a change while it is stopped.
-  Keeping the symbol on the halted market would stop trading. Governance can list a third market instead of reopening the first.
-- **Test:** `test_trade_ids_ascend_after_a_market_is_reopened`, an expected failure.
+  ran 1, 2^48 + 1, 2. Polls by `fromId` or `limit` then missed the new trades.
+- **Cause:** An ID was the market's fill sequence plus an offset for its position among the pair's markets.
+- **Fix:** Each run of the pair's fills in one market gets a higher offset than the previous run: 1, 2^48 + 1, 2^49 + 2. The adapter
+  finds the runs in the gateway's fills, or in its candles where fills are deleted. A pair that never returned keeps its IDs.
+- **Rejected:** Neither the ledger nor a gateway serves the history of the halts. Offsets that one adapter stores would change with
+  a lost state directory.
+- **Cost:** Only for a pair with several markets: a read of each other market for each block with a reported trade, and of each market
+  for each query. Trades after a past reopening get new IDs, so a bot may see those again.
+- **What remains:** IDs below 2^53 allow 32 runs. Beyond that, and while two markets of a pair are open, the former offsets apply.
+  Candles cannot show two moves in one second.
+- **Tests:** `test_trade_ids_ascend_after_a_market_is_reopened`, and those in `crates/adapter/src/trade_ids/tests.rs`.

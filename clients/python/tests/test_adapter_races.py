@@ -1,9 +1,11 @@
 """The adapter under calls that overlap, and under other clients' changes."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_support import run_cluster, wait_until
+from cluster_support import TIMEOUT_S, run_cluster, wait_until
+from websockets.sync.client import connect
 
 from bexley import Side
 
@@ -90,7 +92,6 @@ def test_quote_order_does_not_block_a_cancel_in_a_backlog(cluster, adapter):
         assert refused.result()["code"] == -1008
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="trade IDs follow the order of the listings")
 def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):
     def execute_trade(market):
         adapter.call_public("exchangeInfo")
@@ -99,6 +100,7 @@ def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):
 
     markets = cluster.client.get_json("/markets")
     market, new_market = markets[adapter.market], len(markets)
+    trade_ids = [execute_trade(adapter.market)]
     cluster.execute_proposal(f"set-market-status --market {adapter.market} --status halted")
     cluster.execute_proposal(
         f"list-market --base-asset {adapter.market + 1} --quote-asset 0"
@@ -106,7 +108,23 @@ def test_trade_ids_ascend_after_a_market_is_reopened(cluster, adapter):
         f" --quote-atoms-per-tick-lot {market['quote_atoms_per_tick_lot']}"
         " --max-price-ticks 1000000 --max-quantity-lots 1000000 --maker-ppm 200 --taker-ppm 500"
     )
-    last_id = execute_trade(new_market)
+    trade_ids.append(execute_trade(new_market))
     cluster.execute_proposal(f"set-market-status --market {new_market} --status halted")
     cluster.execute_proposal(f"set-market-status --market {adapter.market} --status open")
-    assert execute_trade(adapter.market) > last_id
+    adapter.call_public("exchangeInfo")
+    with connect(f"ws://{adapter.address}/ws/{adapter.symbol_id.lower()}@trade") as socket:
+        trade_ids.append(execute_trade(adapter.market))
+        assert json.loads(socket.recv(TIMEOUT_S))["t"] == trade_ids[2]
+    assert trade_ids == [1, 2**48 + 1, 2**49 + 2]
+
+    adapter.restart()
+    for query, expected_ids in [
+        (f"fromId={trade_ids[1] + 1}", trade_ids[2:]),
+        (f"fromId={trade_ids[2] + 1}", []),
+        ("fromId=2&limit=1", trade_ids[1:2]),
+        ("limit=1", trade_ids[2:]),
+        ("limit=9", trade_ids),
+    ]:
+        own_trades = call_json(adapter, "GET", "myTrades", query)
+        trades = adapter.call_public(f"historicalTrades?symbol={adapter.symbol_id}&{query}")
+        assert [it["id"] for it in own_trades] == [it["id"] for it in trades] == expected_ids

@@ -1,5 +1,7 @@
 //! Finds a market's first or last trade in the candles, which a gateway never deletes.
 
+use std::ops::Range;
+
 use bexley_api::Candle;
 use bexley_types::SECOND_US;
 
@@ -16,22 +18,31 @@ pub struct CandleSearch<'a> {
 impl CandleSearch<'_> {
     /// Returns the first 1 s candle before `end_us`, which is at most `candles_closed_before_us`.
     pub async fn find_first_candle(&self, end_us: u64) -> ApiResult<Option<Candle>> {
-        self.find_candle(end_us / SECOND_US, true).await
+        self.find_first_in_range(0..end_us / SECOND_US).await
+    }
+
+    /// Like `find_first_candle`, but with a lower bound.
+    pub async fn find_first_in_range(&self, times_s: Range<u64>) -> ApiResult<Option<Candle>> {
+        self.find_candle(times_s, true).await
     }
 
     /// Like `find_first_candle`, but returns the last.
     pub async fn find_last_candle(&self, end_us: u64) -> ApiResult<Option<Candle>> {
-        self.find_candle(end_us / SECOND_US, false).await
+        self.find_candle(0..end_us / SECOND_US, false).await
     }
 
-    /// It reads only intervals that end by `end_s`, because the gateway may withhold a later one.
-    async fn find_candle(&self, end_s: u64, is_forward: bool) -> ApiResult<Option<Candle>> {
-        let mut levels = Vec::from_iter(SEARCH_INTERVALS_S.into_iter().enumerate());
+    /// It reads only intervals within `times_s`, because the gateway may withhold a later one.
+    async fn find_candle(
+        &self,
+        times_s: Range<u64>,
+        is_forward: bool,
+    ) -> ApiResult<Option<Candle>> {
+        let mut segments = split_range(times_s);
         if is_forward {
-            levels.reverse();
+            segments.reverse();
         }
-        for (level, interval_s) in levels {
-            let span_s = SEARCH_INTERVALS_S.get(level + 1).map_or(end_s, |next_s| end_s % next_s);
+        for (level, Range { start: start_s, end: end_s }) in segments {
+            let (interval_s, span_s) = (SEARCH_INTERVALS_S[level], end_s - start_s);
             let mut result = self.read_candle(interval_s, span_s, end_s, is_forward).await?;
             for pair in SEARCH_INTERVALS_S[..=level].windows(2).rev() {
                 let Some(candle) = &result else { break };
@@ -64,4 +75,20 @@ impl CandleSearch<'_> {
         let mut candles = self.gateway.get_json::<Vec<Candle>>(&path).await?.into_iter();
         Ok(if is_forward { candles.next() } else { candles.next_back() })
     }
+}
+
+/// Returns runs of whole intervals, newest first, each with its index in `SEARCH_INTERVALS_S`.
+fn split_range(Range { start: start_s, end: mut end_s }: Range<u64>) -> Vec<(usize, Range<u64>)> {
+    let mut segments = Vec::new();
+    while let Some(level) = (SEARCH_INTERVALS_S.iter())
+        .rposition(|interval_s| end_s.is_multiple_of(*interval_s) && start_s + interval_s <= end_s)
+    {
+        let boundary_s =
+            SEARCH_INTERVALS_S.get(level + 1).map_or(0, |next_s| end_s - end_s % next_s);
+        let first_s = start_s.next_multiple_of(SEARCH_INTERVALS_S[level]);
+        let segment_start_s = if boundary_s < end_s { first_s.max(boundary_s) } else { first_s };
+        segments.push((level, segment_start_s..end_s));
+        end_s = segment_start_s;
+    }
+    segments
 }

@@ -11,18 +11,12 @@ use bigdecimal::{BigDecimal, RoundingMode, Zero};
 
 use crate::{
     error::{ApiError, ApiResult, Code},
-    history::get_trade_id,
     parameters::describe_malformed,
 };
-
-/// It leaves 256 book generations to each market, and 31 relistings below 2^53.
-const RELISTING_SHIFT: u32 = 48;
 
 pub struct Listing {
     pub id: u16,
     pub symbol: String,
-    /// Added to its trade IDs, so that they differ from those of the pair's earlier markets.
-    pub trade_id_offset: u64,
     pub market: Market,
     /// `None` under rules version 1.
     pub limits: Option<MarketLimits>,
@@ -61,7 +55,7 @@ impl Catalog {
         let get_assets = |market: &Market| (market.base_asset, market.quote_asset);
         let mut symbols = BTreeMap::<String, Pair>::new();
         for (id, market) in (0..=u16::MAX).zip(&ledger.markets) {
-            let Some(mut listing) = Listing::new(id, market, ledger) else { continue };
+            let Some(listing) = Listing::new(id, market, ledger) else { continue };
             let Some(pair) = symbols.get_mut(&listing.symbol) else {
                 let current = Arc::new(listing);
                 symbols.insert(
@@ -73,7 +67,6 @@ impl Catalog {
             if get_assets(&pair.current.market) != get_assets(market) {
                 continue;
             }
-            listing.trade_id_offset = (pair.listings.len() as u64) << RELISTING_SHIFT;
             let listing = Arc::new(listing);
             let is_delisted = ledger.delisted_markets.contains(&MarketId(id));
             if pair.current.market.status == MarketStatus::Halted && !is_delisted {
@@ -139,7 +132,6 @@ impl Listing {
         Some(Self {
             id,
             symbol: format!("{}{}", base.symbol, quote.symbol),
-            trade_id_offset: 0,
             market: *market,
             limits: ledger.market_limits.get(usize::from(id)).copied(),
             base,
@@ -148,11 +140,6 @@ impl Listing {
             lot_size: unit_sizes.1.format_decimal()?.parse().ok()?,
             unit_sizes,
         })
-    }
-
-    /// Returns the trade ID that clients see.
-    pub fn get_trade_id(&self, fill: &api::Fill) -> u64 {
-        self.trade_id_offset.saturating_add(get_trade_id(fill))
     }
 
     /// Returns the least `price_ticks * quantity_lots` of an order.

@@ -372,4 +372,4 @@ fn is_misconfiguration(error: &(dyn Error + 'static)) -> bool {
 }
 
 #[cfg(test)]
-mod tests;
+pub mod tests;

@@ -14,6 +14,7 @@ use crate::{
     gateway::GatewayClient,
     orders::OrderRecord,
     parameters::{MAX_LIMIT, Parameters},
+    state::AdapterState,
 };
 
 const FILL_SEQUENCE_BITS: u32 = 40;
@@ -59,6 +60,15 @@ pub struct TradeQuery {
     pub limit: usize,
     /// Whether `first_trade_id` is that of a final fill, which then needs no search.
     pub is_first_known: bool,
+    /// Otherwise the query fails if it may need a fill that the gateway has deleted.
+    pub skips_deleted_fills: bool,
+}
+
+pub struct PairTrade<'a> {
+    /// The ID that clients see.
+    pub id: u64,
+    pub fill: Fill,
+    pub listing: &'a Listing,
 }
 
 impl TradeQuery {
@@ -84,29 +94,34 @@ impl TradeQuery {
     /// `first_trade_id` is one that clients see.
     pub async fn list_pair_fills<'a>(
         self,
-        gateway: &GatewayClient,
+        state: &AdapterState,
         listings: &'a [Arc<Listing>],
         record: Option<&OrderRecord>,
-    ) -> ApiResult<Vec<(Fill, &'a Listing)>> {
+    ) -> ApiResult<Vec<PairTrade<'a>>> {
+        let gateway = &state.gateway;
         // Such an order may have had fills before the first one that the adapter has read.
         if record.is_some_and(|record| record.terms.is_none()) {
             gateway.check_retention().await?;
         }
-        let mut fills = Vec::new();
-        for listing in listings {
-            let first_trade_id =
-                self.first_trade_id.map(|id| id.saturating_sub(listing.trade_id_offset));
-            let query = Self { market: listing.id, first_trade_id, ..self };
+        let periods = state.period_cache.read_periods(gateway, listings, None).await?;
+        let mut trades = Vec::new();
+        for query in periods.split_query(self) {
+            let listing = listings.iter().find(|listing| listing.id == query.market);
+            let listing = listing.expect("the periods are those of listings");
             let query = match record {
                 Some(record) => query.select_order(record).filter(|_| record.key.0 == listing.id),
                 None => Some(query),
             };
             let Some(query) = query else { continue };
-            let market_fills = query.list_fills(gateway).await?;
-            fills.extend(market_fills.into_iter().map(|fill| (fill, &**listing)));
+            // The newest fill's lookup covers the others.
+            for fill in query.list_fills(gateway).await?.into_iter().rev() {
+                let id = state.resolve_trade_id(listing, &fill).await?;
+                trades.push(PairTrade { id, fill, listing });
+            }
         }
+        trades.sort_by_key(|trade| trade.id);
         let is_forward = record.is_some() || self.is_forward();
-        Ok(limit_items(fills, self.limit, is_forward))
+        Ok(limit_items(trades, self.limit, is_forward))
     }
 
     fn is_forward(&self) -> bool {
@@ -132,7 +147,8 @@ impl TradeQuery {
         let is_from_start = cursor == START_CURSOR;
         self.read_pages(gateway, cursor, &mut fills).await?;
         // A gateway refuses a deleted fill as a cursor, but omits it silently from the oldest page.
-        if is_from_start || !self.is_forward() && fills.len() < self.limit {
+        let may_omit_fills = is_from_start || !self.is_forward() && fills.len() < self.limit;
+        if may_omit_fills && !self.skips_deleted_fills {
             gateway.check_retention().await?;
         }
         fills.truncate(self.limit);

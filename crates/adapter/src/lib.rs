@@ -23,6 +23,7 @@ mod state;
 mod streams;
 mod time;
 mod tls;
+mod trade_ids;
 
 pub use error::StartError;
 pub use server::{AccountKeys, Adapter, AdapterOptions};

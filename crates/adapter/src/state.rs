@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use bexley_api::{Account, OrderLookup};
+use bexley_api::{Account, Fill, OrderLookup};
 use bexley_client::{Client, ClientError, sign_request};
 use bexley_crypto::Ed25519Signer;
 use bexley_types::{
@@ -26,6 +26,7 @@ use crate::{
     parameters::Parameters,
     sequencer::Sequencer,
     time::{convert_to_log_time, get_time_us},
+    trade_ids::PeriodCache,
 };
 
 /// Binance also answers with a timeout after 10 s.
@@ -49,6 +50,7 @@ pub struct AdapterState {
     /// The result of the last read.
     pub balance_sheet: Mutex<BalanceSheet>,
     pub catalog: RwLock<Arc<Catalog>>,
+    pub period_cache: PeriodCache,
     /// Signals that a symbol now names another market.
     pub symbol_changes: watch::Sender<()>,
     /// Each order holds a read lock from its submission to its outcome.
@@ -98,6 +100,13 @@ impl AdapterState {
     /// Like `take_listing`, but returns every market of the pair.
     pub fn take_pair_listings(&self, parameters: &mut Parameters) -> ApiResult<Vec<Arc<Listing>>> {
         self.get_catalog().find_pair_listings(&parameters.require::<String>("symbol")?)
+    }
+
+    /// Returns the trade ID that clients see for the settled `fill`.
+    pub async fn resolve_trade_id(&self, listing: &Listing, fill: &Fill) -> ApiResult<u64> {
+        let listings = self.get_catalog().find_pair_listings(&listing.symbol)?;
+        let periods = self.period_cache.read_periods(&self.gateway, &listings, Some(fill)).await?;
+        Ok(periods.get_trade_id(fill))
     }
 
     /// Returns the most lots that the adapter's key may order, by market.

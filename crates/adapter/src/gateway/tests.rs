@@ -20,7 +20,7 @@ async fn start_mock_gateway(first_fill_height: &str) -> GatewayClient {
     serve_routes(create_routes(first_fill_height, false)).await
 }
 
-async fn serve_routes(router: Router) -> GatewayClient {
+pub async fn serve_routes(router: Router) -> GatewayClient {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -28,14 +28,14 @@ async fn serve_routes(router: Router) -> GatewayClient {
 }
 
 /// The gateway is in a settlement halt, so it is not ready.
-fn create_routes(first_fill_height: &str, is_log_stale: bool) -> Router {
+pub fn create_routes(first_fill_height: &str, is_log_stale: bool) -> Router {
     let status = json!({
         "chain_id": "", "protocol_version": 1, "server_time_us": "0", "is_ready": false,
         "matcher_epoch": "0", "book_generation": 0, "height": "9", "indexed_height": "9",
         "first_fill_height": first_fill_height, "log_height": "9", "log_settlement_height": "9",
         "fill_count": "0", "unresolved_receipt_count": "0", "fills_per_s": 0.0,
         "is_log_stale": is_log_stale, "is_settlement_stale": true, "log_time_us": "0",
-        "settlement_time_us": "0", "ledger_clock_us": "0", "candles_closed_before_us": "0",
+        "settlement_time_us": "0", "ledger_clock_us": "0", "candles_closed_before_us": "1900000000000000",
     });
     let account = json!({
         "account": 1, "height": "9", "log_height": "9", "log_time_us": "0", "owner_key": "",
@@ -50,7 +50,15 @@ fn create_routes(first_fill_height: &str, is_log_stale: bool) -> Router {
         .route("/v1/accounts/2/fills", get(move || async { syncing }))
 }
 
-fn create_fill(market: u16, sequence: u64, height: u64) -> Value {
+pub fn create_candle(start_us: u64) -> Value {
+    json!({
+        "start_time_us": start_us.to_string(), "open_ticks": "1", "high_ticks": "1",
+        "low_ticks": "1", "close_ticks": "1", "volume_lots": "1",
+        "turnover_tick_lots": "1", "fill_count": "1", "is_closed": true,
+    })
+}
+
+pub fn create_fill(market: u16, sequence: u64, height: u64) -> Value {
     json!({
         "id": format!("0-{market}-{sequence}"), "market": market, "status": "settled",
         "fill_sequence": sequence.to_string(), "time_us": "5", "price_ticks": "1",
@@ -136,13 +144,7 @@ async fn candle_search_finds_the_first_and_last_trade_in_closed_intervals() {
             assert!(end_us <= end_s * SECOND_US && (1..=1_000).contains(&limit));
             let range_us = end_us - limit * interval_s * SECOND_US..end_us;
             let starts_us = times_s[market..].iter().map(|it| (it - it % interval_s) * SECOND_US);
-            Json(Value::from_iter(starts_us.filter(|it| range_us.contains(it)).map(|start_us| {
-                json!({
-                    "start_time_us": start_us.to_string(), "open_ticks": "1", "high_ticks": "1",
-                    "low_ticks": "1", "close_ticks": "1", "volume_lots": "1",
-                    "turnover_tick_lots": "1", "fill_count": "1", "is_closed": true,
-                })
-            })))
+            Json(Value::from_iter(starts_us.filter(|it| range_us.contains(it)).map(create_candle)))
         };
         let router = Router::new().route("/v1/markets/{market}/candles", get(list_candles));
         let gateway = serve_routes(router).await;

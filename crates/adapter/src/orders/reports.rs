@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 use super::{BookState, Execution, OrderEvent, OrderRecord, OrderStatus, OrderType, get_tick_lots};
 use crate::{
     catalog::{Listing, format_atoms},
+    error::ApiResult,
+    state::AdapterState,
     time::TimeUnit,
 };
 
@@ -47,20 +49,26 @@ impl<'a> OwnFill<'a> {
     }
 
     /// An item of a `FULL` order response's `fills`.
-    pub fn format_order_fill(&self, listing: &Listing) -> Value {
+    pub fn format_order_fill(&self, listing: &Listing, trade_id: u64) -> Value {
         let (commission, asset) = self.format_commission(listing);
         json!({
             "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
-            "commission": commission, "commissionAsset": asset, "tradeId": listing.get_trade_id(self.fill),
+            "commission": commission, "commissionAsset": asset, "tradeId": trade_id,
         })
     }
 
     /// An item of `myTrades`.
-    pub fn format_trade(&self, listing: &Listing, order_id: u64, unit: TimeUnit) -> Value {
+    pub fn format_trade(
+        &self,
+        listing: &Listing,
+        trade_id: u64,
+        order_id: u64,
+        unit: TimeUnit,
+    ) -> Value {
         let (commission, asset) = self.format_commission(listing);
         json!({
-            "symbol": listing.symbol, "id": listing.get_trade_id(self.fill), "orderId": order_id,
+            "symbol": listing.symbol, "id": trade_id, "orderId": order_id,
             "orderListId": -1, "price": listing.format_price(self.fill.price_ticks.0),
             "qty": listing.format_quantity(self.fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(self.fill)),
@@ -111,12 +119,12 @@ impl OrderRecord {
 }
 
 impl OrderEvent {
-    pub fn format_execution_report(
+    pub async fn format_execution_report(
         &self,
         listing: &Listing,
-        account: u32,
+        state: &AdapterState,
         unit: TimeUnit,
-    ) -> Value {
+    ) -> ApiResult<Value> {
         let Self { execution, status, record } = self;
         let order = record.format_order(listing, unit, Value::Null);
         let [created, updated] =
@@ -140,7 +148,13 @@ impl OrderEvent {
             }
             Execution::Closed => json!({ "x": status }),
             Execution::Trade(fill) => {
-                let trade = OwnFill::new(fill, account).format_trade(listing, record.key.1, unit);
+                let trade_id = state.resolve_trade_id(listing, fill).await?;
+                let trade = OwnFill::new(fill, state.account).format_trade(
+                    listing,
+                    trade_id,
+                    record.key.1,
+                    unit,
+                );
                 json!({
                     "x": "TRADE", "l": trade["qty"], "L": trade["price"], "Y": trade["quoteQty"],
                     "n": trade["commission"], "N": trade["commissionAsset"], "t": trade["id"],
@@ -148,7 +162,7 @@ impl OrderEvent {
                 })
             }
         };
-        merge_objects(report, fields)
+        Ok(merge_objects(report, fields))
     }
 }
 

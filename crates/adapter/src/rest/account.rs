@@ -15,7 +15,7 @@ use crate::{
     balances::BalanceSheet,
     catalog::Listing,
     error::{ApiError, ApiResult, Code},
-    history::{TradeQuery, limit_items},
+    history::{PairTrade, TradeQuery, limit_items},
     lock::can_trade,
     orders::{OrderRecord, OwnFill, check_order_name, wait_for_fills},
     parameters::{Parameters, Signed},
@@ -207,13 +207,13 @@ pub async fn list_own_trades(
         let Some((order, _)) = selector.find_record(&state)? else { return Ok(Json(json!([]))) };
         record = Some(order);
     }
-    let fills = query.list_pair_fills(&state.gateway, &listings, record.as_ref()).await?;
+    let fills = query.list_pair_fills(&state, &listings, record.as_ref()).await?;
     // This assigns each of those fills to its order, and waits until its proceeds can be spent.
-    let height = fills.iter().filter_map(|(fill, _)| fill.height).map(|height| height.0).max();
+    let height = fills.iter().filter_map(|trade| trade.fill.height).map(|height| height.0).max();
     wait_for_fills(&state, height.unwrap_or(0)).await?;
-    let trades = fills.iter().map(|(fill, listing)| {
+    let trades = fills.iter().map(|PairTrade { id, fill, listing }| {
         let order_id = state.orders.get_fill_order_id(fill)?;
-        Ok(OwnFill::new(fill, state.account).format_trade(listing, order_id, unit))
+        Ok(OwnFill::new(fill, state.account).format_trade(listing, *id, order_id, unit))
     });
     trades.collect::<ApiResult<_>>().map(Json)
 }

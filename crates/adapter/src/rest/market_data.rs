@@ -11,7 +11,7 @@ use super::{JsonResult, candles::AVERAGE_PRICE_MINUTES};
 use crate::{
     catalog::{Catalog, Listing, format_atoms, format_ratio},
     error::{ApiError, ApiResult, Code},
-    history::TradeQuery,
+    history::{PairTrade, TradeQuery},
     orders::{OrderType, PreventionMode, SymbolStatus, get_tick_lots},
     parameters::Parameters,
     state::SharedState,
@@ -176,9 +176,9 @@ pub async fn list_trades(
     unit: TimeUnit,
     parameters: Parameters,
 ) -> JsonResult {
-    list_fills(&state, parameters, |fill, listing| {
+    list_fills(&state, parameters, |PairTrade { id, fill, listing }| {
         json!({
-            "id": listing.get_trade_id(fill), "price": listing.format_price(fill.price_ticks.0),
+            "id": id, "price": listing.format_price(fill.price_ticks.0),
             "qty": listing.format_quantity(fill.quantity_lots.0),
             "quoteQty": listing.format_quote_amount(get_tick_lots(fill)),
             "time": unit.convert_time(fill.time_us.0), "isBuyerMaker": is_buyer_maker(fill), "isBestMatch": true,
@@ -192,25 +192,26 @@ pub async fn list_aggregate_trades(
     unit: TimeUnit,
     parameters: Parameters,
 ) -> JsonResult {
-    list_fills(&state, parameters, |fill, listing| format_aggregate_trade(fill, listing, unit))
-        .await
+    list_fills(&state, parameters, |PairTrade { id, fill, listing }| {
+        format_aggregate_trade(fill, listing, *id, unit)
+    })
+    .await
 }
 
 async fn list_fills(
     state: &SharedState,
     mut parameters: Parameters,
-    format_fill: impl Fn(&Fill, &Listing) -> Value,
+    format_fill: impl Fn(&PairTrade<'_>) -> Value,
 ) -> JsonResult {
     let listings = state.take_pair_listings(&mut parameters)?;
     let query = TradeQuery::take_parameters(&mut parameters)?;
     parameters.finish()?;
-    let fills = query.list_pair_fills(&state.gateway, &listings, None).await?;
-    Ok(Json(fills.iter().map(|(fill, listing)| format_fill(fill, listing)).collect()))
+    let fills = query.list_pair_fills(state, &listings, None).await?;
+    Ok(Json(fills.iter().map(format_fill).collect()))
 }
 
 /// Each aggregate holds one fill, so that it has the fill's trade ID.
-pub fn format_aggregate_trade(fill: &Fill, listing: &Listing, unit: TimeUnit) -> Value {
-    let id = listing.get_trade_id(fill);
+pub fn format_aggregate_trade(fill: &Fill, listing: &Listing, id: u64, unit: TimeUnit) -> Value {
     json!({
         "a": id, "f": id, "l": id, "p": listing.format_price(fill.price_ticks.0),
         "q": listing.format_quantity(fill.quantity_lots.0), "T": unit.convert_time(fill.time_us.0),

@@ -207,11 +207,12 @@ impl OrderRequest {
         let query =
             TradeQuery { market, account: Some(account), limit: usize::MAX, ..Default::default() };
         let Some(query) = query.select_order(record) else { return Ok(json!([])) };
-        let fills = query.list_fills(&state.gateway).await?;
-        Ok(fills
-            .iter()
-            .map(|fill| OwnFill::new(fill, account).format_order_fill(&self.listing))
-            .collect())
+        let mut items = Vec::new();
+        for fill in query.list_fills(&state.gateway).await? {
+            let trade_id = state.resolve_trade_id(&self.listing, &fill).await?;
+            items.push(OwnFill::new(&fill, account).format_order_fill(&self.listing, trade_id));
+        }
+        Ok(items.into())
     }
 }
 

@@ -147,7 +147,7 @@ impl Session {
                 _ = is_synced.changed() => self.state.check_synced()?,
                 Some((name, event)) = self.events.next() => self.handle_event(&name, event?),
                 call = receive_call(socket) => self.handle_call(call?).await?,
-                message = self.upstream.receive_message() => self.handle_message(message?)?,
+                message = self.upstream.receive_message() => self.handle_message(message?).await?,
             }
         }
     }
@@ -265,7 +265,7 @@ impl Session {
         }
         while !self.topics[&key].is_active {
             let message = self.upstream.receive_message().await?;
-            self.handle_message(message)?;
+            self.handle_message(message).await?;
         }
         let topic = self.topics.get_mut(&key).expect("it was inserted above");
         if name.ends_with(BOOK_TICKER_SUFFIX) {
@@ -285,13 +285,19 @@ impl Session {
         self.topics.values_mut().for_each(|topic| _ = topic.names.remove(name));
     }
 
-    fn handle_message(&mut self, (key, body): (String, MessageBody)) -> ApiResult<()> {
+    async fn handle_message(&mut self, (key, body): (String, MessageBody)) -> ApiResult<()> {
         let Some(topic) = self.topics.get_mut(&key) else { return Ok(()) };
+        let trade_id = match &body {
+            MessageBody::Fill(fill) if is_settled(fill) && !topic.names.is_empty() => {
+                Some(self.state.resolve_trade_id(&topic.listing, fill).await?)
+            }
+            _ => None,
+        };
         let has_new_best = topic.book.apply_message(&body);
         for name in
             topic.names.iter().filter(|name| has_new_best || !name.ends_with(BOOK_TICKER_SUFFIX))
         {
-            if let Some(mut event) = topic.format_event(name, &body, self.unit) {
+            if let Some(mut event) = topic.format_event(name, &body, trade_id, self.unit) {
                 event["s"] = json!(topic.listing.symbol);
                 self.output.push(wrap_event(self.is_combined, name, event));
             }
@@ -324,7 +330,13 @@ impl Topic {
         json!({ "u": update_id, "s": self.listing.symbol, "b": bid[0], "B": bid[1], "a": ask[0], "A": ask[1] })
     }
 
-    fn format_event(&self, name: &str, body: &MessageBody, unit: TimeUnit) -> Option<Value> {
+    fn format_event(
+        &self,
+        name: &str,
+        body: &MessageBody,
+        trade_id: Option<u64>,
+        unit: TimeUnit,
+    ) -> Option<Value> {
         let listing = &self.listing;
         match body {
             MessageBody::BookUpdate(update) if name.ends_with(BOOK_TICKER_SUFFIX) => {
@@ -335,14 +347,14 @@ impl Topic {
                 "U": self.update_id.saturating_add(1), "u": update.sequence.0,
                 "b": listing.format_levels(&update.bids), "a": listing.format_levels(&update.asks),
             })),
-            MessageBody::Fill(fill) if is_settled(fill) => {
-                let mut trade = format_aggregate_trade(fill, listing, unit);
+            MessageBody::Fill(fill) => {
+                let mut trade = format_aggregate_trade(fill, listing, trade_id?, unit);
                 (trade["e"], trade["E"]) = (json!("aggTrade"), json!(unit.get_current_time()));
                 Some(if name.ends_with(AGGREGATE_SUFFIX) {
                     trade
                 } else {
                     json!({
-                        "e": "trade", "t": listing.get_trade_id(fill), "p": trade["p"], "q": trade["q"],
+                        "e": "trade", "t": trade["a"], "p": trade["p"], "q": trade["q"],
                         "E": trade["E"], "T": trade["T"], "m": trade["m"], "M": true,
                     })
                 })

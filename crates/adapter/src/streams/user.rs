@@ -151,7 +151,7 @@ fn stream_reports(
                     };
                 }
                 if let Some(listing) = catalog.listings.get(&market) {
-                    break Ok(event.format_execution_report(listing, state.account, unit));
+                    break event.format_execution_report(listing, &state, unit).await;
                 }
             };
             Some((report, (events, state)))
