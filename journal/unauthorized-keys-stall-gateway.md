@@ -9,5 +9,5 @@
 - **Rejected:** Refusing every unlisted key would refuse a new key while the follower lags. Weighing requests by their actions
   would lower the rate of valid batches.
 - **Cost:** With a full share, one query of the follower for each unlisted request, and for each listed key every 10 s. A follower
-  that is syncing cannot tell, so the bound does not apply then.
+  that is syncing cannot tell, so only the [bound on listed keys](replays-stall-gateway.md) applies then.
 - **Test:** `unlisted_keys_of_an_address_have_one_share_and_do_not_block_an_owner`.

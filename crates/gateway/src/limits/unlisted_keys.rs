@@ -1,7 +1,8 @@
-//! Bounds the unanswered requests of the keys that the follower's ledger does not list.
+//! Bounds the unanswered requests of an address, over all their keys.
 //!
-//! Anyone can generate keys, and each has its own share of the matchers' connections. So all keys of
-//! an address also count against one share, and only a listed key may exceed that.
+//! Anyone can generate keys or replay other accounts' requests, and each key has its own share of the
+//! matchers' connections. So all keys of an address also count against one share. Only a key that the
+//! follower's ledger lists may exceed that, by a second share.
 
 use std::{collections::HashSet, net::IpAddr, time::Duration};
 
@@ -27,6 +28,8 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(10);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request is still relayed after its connection closes. Each matcher delays a refusal by up to 1 s.
 const ABANDONED_PERMIT_LIFETIME: Duration = Duration::from_secs(5);
+/// The address's rate limit alone keeps such requests far below the matchers' limit on refusals.
+const MAX_EXEMPT_COST: usize = 1;
 
 /// An address, and whether the request only cancels.
 type AddressKey = (IpAddr, bool);
@@ -35,6 +38,8 @@ type ListedKeys = HashSet<(AccountId, Ed25519PublicKey)>;
 #[derive(Default)]
 pub struct UnlistedKeyLimit {
     shares: AccountShares<AddressKey>,
+    /// For listed keys, once the address's part of `shares` is full.
+    overflow_shares: AccountShares<AddressKey>,
     /// The cache's creation time, and its keys.
     listed_keys: Mutex<Option<(Instant, ListedKeys)>>,
 }
@@ -50,13 +55,13 @@ impl UnlistedKeyLimit {
         address: IpAddr,
         request: &Request,
     ) -> ApiResult<RelayPermit> {
-        let key = (request.account, request.public_key);
-        if self.access_cache(|keys| keys.contains(&key)) {
-            return Ok(RelayPermit(None));
+        let (address_key, cost) =
+            ((address, request.is_cancel_only()), request.estimate_refusal_cost());
+        if let Some(permit) = self.shares.acquire_cost(address_key, cost) {
+            return Ok(RelayPermit(Some(permit)));
         }
-        let cost = request.estimate_refusal_cost();
-        let permit = self.shares.acquire_cost((address, request.is_cancel_only()), cost);
-        if permit.is_none() {
+        let key = (request.account, request.public_key);
+        if !self.access_cache(|keys| keys.contains(&key)) {
             if !may_be_listed(backend, request).await {
                 let message = "the gateway's ledger does not list public_key for the account, \
                     and this address has too many unanswered requests";
@@ -64,7 +69,13 @@ impl UnlistedKeyLimit {
             }
             self.access_cache(|keys| keys.insert(key));
         }
-        Ok(RelayPermit(permit))
+        match self.overflow_shares.acquire_cost(address_key, cost) {
+            None if cost > MAX_EXEMPT_COST => {
+                let message = "this address has too many unanswered requests";
+                Err(ApiError::new(ErrorCode::RateLimited, message))
+            }
+            permit => Ok(RelayPermit(permit)),
+        }
     }
 
     fn access_cache(&self, access: impl FnOnce(&mut ListedKeys) -> bool) -> bool {

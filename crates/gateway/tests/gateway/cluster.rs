@@ -39,6 +39,10 @@ pub struct ClusterState {
     pub submit_error: Option<SubmitError>,
     /// If set, it counts the relayed requests of unknown accounts, which get no answer.
     pub unanswered_count: Option<usize>,
+    /// If set, `unanswered_count` also applies to the requests with this ID.
+    pub replayed_request_id: Option<u64>,
+    /// While it is false, the follower answers reads of the ledger's accounts with `Syncing`.
+    pub is_ledger_readable: bool,
     /// While it is false, the follower answers reads of the order log with `Syncing`.
     pub is_log_readable: bool,
     /// Executed by the matchers. The follower executes its block once the test takes it from here.
@@ -72,6 +76,8 @@ impl MockCluster {
             loses_transaction_outcomes: false,
             submit_error: None,
             unanswered_count: None,
+            replayed_request_id: None,
+            is_ledger_readable: true,
             is_log_readable: true,
             delayed_request: None,
             clock_read_count: 0,
@@ -183,6 +189,9 @@ impl ClusterState {
             Query::GetTradingAccount { .. } | Query::GetRequestAck(_) if !self.is_log_readable => {
                 Response::Error(CallError::Syncing)
             }
+            Query::GetAccount { .. } if !self.is_ledger_readable => {
+                Response::Error(CallError::Syncing)
+            }
             Query::GetRequestAck(request) => {
                 Response::RequestAck { position, ack: engine.find_retained_ack(&request) }
             }
@@ -292,7 +301,10 @@ impl Backend for MockCluster {
         }
         let selector = bexley_types::client_protocol::AccountSelector::Id(request.request.account);
         let is_unknown = self.lock().chain.ledger.get_account_view(selector).is_none();
-        if is_unknown && let Some(count) = &mut self.lock().unanswered_count {
+        let is_replay = self.lock().replayed_request_id == Some(request.request.request_id);
+        if (is_unknown || is_replay)
+            && let Some(count) = &mut self.lock().unanswered_count
+        {
             *count += 1;
             return std::future::pending().boxed();
         }

@@ -51,6 +51,31 @@ fn unlisted_keys_of_an_address_have_one_share_and_do_not_block_an_owner() {
 }
 
 #[test]
+fn replays_of_an_address_are_bounded_with_a_listed_key_and_with_a_syncing_follower() {
+    for is_ledger_readable in [true, false] {
+        let gateway = TestGateway::start();
+        let mut socket = gateway.try_connect().unwrap();
+        let actions = vec![Action::CancelAll { market: None }; MAX_ACTIONS_PER_REQUEST];
+        let mut cluster = gateway.cluster.lock();
+        let mut signed = cluster.create_request(SELLER, actions.clone());
+        signed.request.request_id = u64::MAX;
+        (cluster.unanswered_count, cluster.replayed_request_id) = (Some(0), Some(u64::MAX));
+        cluster.is_ledger_readable = is_ledger_readable;
+        drop(cluster);
+        let borsh = hex::encode(encode_value(&signed));
+        for id in 1..300 {
+            socket.send_message(&json!({ "op": "submit", "id": id, "borsh": borsh }));
+        }
+        socket.send_message(&create_submission(&gateway, 0, actions[..1].to_vec()));
+        let answer = std::iter::repeat_with(|| socket.read_unchecked()).find(|it| it["id"] == 0);
+        assert_eq!(answer.unwrap()["type"], "ack");
+        let cost = signed.request.estimate_refusal_cost();
+        let expected_count = 2 * 5_462_usize.div_ceil(cost);
+        assert_eq!(gateway.cluster.lock().unanswered_count, Some(expected_count));
+    }
+}
+
+#[test]
 fn the_largest_request_fits_and_a_bad_one_gets_an_error_with_its_id() {
     let gateway = TestGateway::start();
     let mut socket = gateway.try_connect().unwrap();
