@@ -490,6 +490,14 @@ def test_repeated_revocation_executes_after_its_nonce_was_lost(client, trader):
     assert get_account_state(client, trader)[1] == []
 
 
+def test_repeated_key_executes_after_its_nonce_was_lost(client, trader):
+    add = bexley.TradingKey(SigningKey.generate().public_key)
+    execute_without_answer(client, trader, is_relayed=False, operation=add)
+    trader.execute_operation(WITHDRAWAL)
+    trader.execute_operation(add)
+    assert len(get_account_state(client, trader)[1]) == 1
+
+
 def test_key_that_is_repeated_by_nonce_needs_its_lifetime(cluster, client, trader, monkeypatch):
     public_key = SigningKey.generate().public_key
     first = trader.execute_operation(bexley.TradingKey(public_key), nonce=0)

@@ -197,7 +197,7 @@ class Trader:
         except GatewayError as error:
             if error.code != "transaction_failed" and error.reason != "sequence_used":
                 raise
-            self._remove_attempts(operation)
+            self._remove_attempts(remove_deadline(operation))
             return self._execute_locked_operation(operation, None)
         if self._has_key_lifetime(operation, first) and self._is_last_nonce(nonce):
             return first
