@@ -332,6 +332,21 @@ def test_files_may_start_with_a_byte_order_mark(tmp_path, vectors, vector_genesi
     assert bexley.GenesisHeader.read_file(genesis_path) == vector_genesis
 
 
+def test_genesis_with_a_duplicate_field_is_refused(tmp_path, vectors):
+    path, text = tmp_path / "genesis.json", json.dumps(vectors["genesis"]["value"])
+    path.write_text(text.replace('"threshold":', '"threshold": 9, "threshold":'))
+    with pytest.raises(bexley.CodecError, match="duplicate field 'threshold'"):
+        bexley.GenesisHeader.read_file(path)
+
+
+@pytest.mark.parametrize("suffix", ["json", "python.json"])
+def test_anchor_with_a_duplicate_field_is_refused(tmp_path, gateway, genesis, suffix):
+    path = tmp_path / f"anchor-{gateway.chain_id[:8]}.{suffix}"
+    path.write_text('{"handovers": ["00"], "handovers": []}')
+    with pytest.raises(bexley.ProofError, match="duplicate field 'handovers'"):
+        Client(gateway.url, genesis, anchor_directory=tmp_path)
+
+
 def test_account_read_leaves_a_gateway_without_an_order_log(gateway, second_gateway, genesis):
     client = Client([gateway.url, second_gateway.url], genesis, TIMEOUT_S)
     account = create_account(KEY.public_key)

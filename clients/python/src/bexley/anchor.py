@@ -7,7 +7,7 @@ import warnings
 from pathlib import Path
 from typing import Any
 
-from .codec import decode_json, encode_borsh
+from .codec import decode_json, encode_borsh, parse_unique_json
 from .errors import CodecError, ProofError
 from .validators import ValidatorHandover
 from .verifier import Verifier
@@ -49,7 +49,7 @@ class AnchorFile:
 
 def _read_handovers(path: Path) -> list[bytes]:
     try:
-        return list(map(_encode_handover, json.loads(path.read_bytes())["handovers"]))
+        return list(map(_encode_handover, parse_unique_json(path.read_bytes())["handovers"]))
     except FileNotFoundError:
         return []
     except (KeyError, TypeError, ValueError) as error:

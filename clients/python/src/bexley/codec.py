@@ -7,6 +7,7 @@ dataclasses that each have a `VARIANT_INDEX`. No decoder allocates more than its
 import dataclasses
 import enum
 import functools
+import json
 import re
 import types
 import typing
@@ -209,6 +210,20 @@ def decode_borsh(schema: type[T], data: bytes) -> T:
 def decode_postcard(schema: type[T], data: bytes) -> T:
     """Decodes all of `data` as `schema`. Only receipts use this encoding."""
     return _PostcardReader(data).read_input(schema)
+
+
+def parse_unique_json(text: str | bytes) -> Any:
+    """Like `json.loads`, but raises `CodecError` for a duplicate field at any depth."""
+
+    def create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        fields: dict[str, Any] = {}
+        for name, value in pairs:
+            if name in fields:
+                raise CodecError(f"duplicate field {name!r}")
+            fields[name] = value
+        return fields
+
+    return json.loads(text, object_pairs_hook=create_object)
 
 
 def decode_json(schema: type[T], value: Any) -> T:

@@ -1,11 +1,20 @@
 """The genesis header, which is all that a client trusts."""
 
-import json
 from dataclasses import dataclass
 from pathlib import Path
 from typing import ClassVar, Self
 
-from .codec import U16, U32, U64, Bytes32, Bytes48, Bytes96, UnixTime64, decode_json
+from .codec import (
+    U16,
+    U32,
+    U64,
+    Bytes32,
+    Bytes48,
+    Bytes96,
+    UnixTime64,
+    decode_json,
+    parse_unique_json,
+)
 from .errors import CodecError
 from .hashes import HashDomain, hash_value
 from .signing import PROTOCOL_VERSION
@@ -66,7 +75,7 @@ class GenesisHeader:
     @classmethod
     def read_file(cls, path: str | Path) -> Self:
         """Reads `genesis.json`. Obtain that file from the operators, not from a gateway."""
-        genesis = decode_json(cls, json.loads(Path(path).read_text("utf-8-sig")))
+        genesis = decode_json(cls, parse_unique_json(Path(path).read_text("utf-8-sig")))
         object.__setattr__(genesis, "directory", Path(path).absolute().parent)
         return genesis
 
