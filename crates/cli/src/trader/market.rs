@@ -5,10 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bexley_client::{Client, FillCursor, FillStatus};
 use bexley_terminal::output::Output;
-use bexley_types::{
-    BookGeneration, FillId, MarketId,
-    client_protocol::{LedgerView, OrderBookView},
-};
+use bexley_types::{BookGeneration, FillId, MarketId, client_protocol::OrderBookView};
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 use tokio::time::timeout;
@@ -20,6 +17,8 @@ use crate::chain::ChainOptions;
 const BOOK_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Old fills need no matcher, so the read that can save their search is optional.
 const NEXT_FILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same holds for the agreed ledger, whose read may wait for a silent node.
+const HINT_LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct LedgerCommand {
@@ -90,10 +89,17 @@ impl MarketCommand {
 }
 
 impl FillOptions {
-    async fn print_fills(self, client: &Client, output: Output) -> Result<()> {
+    async fn find_cursor(&self, client: &Client) -> Result<FillCursor> {
         let sequence = self.from_sequence.unwrap_or(1);
-        let ledger = client.get_agreed_ledger().await?;
-        let mut next_fill = create_fill_id(&ledger, self.book_generation, self.market, sequence)?;
+        let mut next_fill =
+            create_fill_id(client, self.book_generation, self.market, sequence).await?;
+        let ledger = match self.from_sequence {
+            None => client.get_agreed_ledger().await?,
+            Some(_) => match timeout(HINT_LEDGER_TIMEOUT, client.get_agreed_ledger()).await {
+                Ok(Ok(ledger)) => ledger,
+                _ => return Ok(FillCursor { next_fill, height_hint: None }),
+            },
+        };
         // After a forced closure, the new generation has no books until its first matchers are active.
         let is_future_fill = if ledger.find_generation_start(next_fill.book_generation).is_none() {
             next_fill.book_generation >= ledger.book_generation
@@ -106,8 +112,11 @@ impl FillOptions {
             matches!(result, Ok(Ok(Some(unmatched))) if unmatched <= next_fill)
         };
         // Without a hint, the stream reads back to the market's previous fill.
-        let height_hint = is_future_fill.then_some(ledger.height);
-        let mut events = client.stream_fills(FillCursor { next_fill, height_hint });
+        Ok(FillCursor { next_fill, height_hint: is_future_fill.then_some(ledger.height) })
+    }
+
+    async fn print_fills(self, client: &Client, output: Output) -> Result<()> {
+        let mut events = client.stream_fills(self.find_cursor(client).await?);
         let mut final_count = 0;
         while self.count.is_none_or(|count| final_count < count) {
             let event = events.recv_available().await?;
@@ -124,12 +133,20 @@ impl FillOptions {
 }
 
 /// Fails if `market` is not listed, because a stream would wait for it forever.
-pub fn create_fill_id(
-    ledger: &LedgerView,
+///
+/// A fill's proof verifies itself, so only the default generation and that failure need f + 1 nodes.
+pub async fn create_fill_id(
+    client: &Client,
     book_generation: Option<BookGeneration>,
     market: MarketId,
     fill_sequence: u64,
 ) -> Result<FillId> {
+    if let Some(book_generation) = book_generation
+        && usize::from(market.0) < client.get_ledger().await?.markets.len()
+    {
+        return Ok(FillId { book_generation, market, fill_sequence });
+    }
+    let ledger = client.get_agreed_ledger().await?;
     ledger
         .markets
         .get(usize::from(market.0))

@@ -132,8 +132,8 @@ impl ProofCommand {
             ProofAction::Fill { market, fill_sequence, book_generation, output: path } => {
                 let (_spinner, client) =
                     (create_spinner("Waiting for the fill"), chain.connect_client().await?);
-                let ledger = client.get_agreed_ledger().await?;
-                let fill_id = create_fill_id(&ledger, book_generation, market, fill_sequence)?;
+                let fill_id =
+                    create_fill_id(&client, book_generation, market, fill_sequence).await?;
                 let proof = client.get_fill_proof(fill_id, None).await?;
                 (client, ProofFile::Fill(proof.into()), path)
             }

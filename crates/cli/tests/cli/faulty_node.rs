@@ -110,6 +110,23 @@ fn reads_and_proposes_without_validators() {
 }
 
 #[test]
+fn reads_old_fills_from_a_single_archive() {
+    let test = TestCluster::start("");
+    test.place_order(0, "sell", 2);
+    test.buy_and_prove();
+    let get_height = |name: &str| test.get_node_status(name)["settlement_height"].as_u64().unwrap();
+    let height = (0..4).map(|index| get_height(&format!("validator-{index}"))).max().unwrap();
+    wait_until("the archive has the fill", || get_height("validator-0") >= height);
+    for node in test.cluster.manifest.nodes.iter().filter(|node| node.name != "validator-0") {
+        test.call(&format!("cluster stop --node {}", node.name));
+    }
+    test.call("proof fill --market 0 --fill-sequence 1 --book-generation 0 --output old.json");
+    let command =
+        "market fills --market 0 --from-sequence 1 --book-generation 0 --count 1 --directory net";
+    assert!(test.run_text(command).contains("settled"));
+}
+
+#[test]
 fn cancels_in_a_settlement_stall_behind_an_order_that_a_paused_matcher_holds() {
     let test = TestCluster::start("--receipt-ttl-ms 5000");
     let account = AccountId(0);

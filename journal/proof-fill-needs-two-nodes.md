@@ -1,0 +1,8 @@
+# Old fills needed more than one archive
+
+- **Found by:** an independent model tester, in an unreleased fix.
+- **Symptom:** With only one archive running, `proof fill` and `market fills --from-sequence` failed after 30 s.
+- **Cause:** Both always read a ledger from f + 1 nodes, although a fill verifies itself.
+- **Fix:** Only the default generation, the next fill and the denial of a market need that ledger. So a single archive needs `--book-generation`.
+- **Cost:** `market fills` then waits 5 s for the ledger, which could shorten its search.
+- **Test:** Cli `reads_old_fills_from_a_single_archive`.
