@@ -285,6 +285,24 @@ async fn request_of_a_future_generation_does_not_block_its_account() {
     assert_eq!(limit_time(client.submit_request(signed)).await, Err(SubmitError::Timeout));
 }
 
+#[tokio::test]
+async fn refuses_a_keys_requests_while_its_unanswered_one_has_a_future_generation() {
+    let cluster = MockCluster::start().await;
+    let client = connect_without_refusals(&cluster).await;
+    let error = RequestError::FutureGeneration { book_generation: BookGeneration(0) };
+    cluster.set_fault(MATCHERS, Fault::RefusesRequests(error));
+    cluster.set_fault([0], Fault::AbandonsRequests);
+    let [first, second] = [0, 1].map(|request_id| {
+        let mut signed = create_request(0, request_id);
+        signed.request.book_generation = BookGeneration(1);
+        signed
+    });
+    assert_eq!(relay_request(&client, first, 0).await, Err(SubmitError::Timeout));
+    cluster.set_fault(MATCHERS, Fault::None);
+    let outcome = relay_request(&client, second, 0).await;
+    assert!(matches!(outcome, Err(SubmitError::Refused(_))), "{outcome:?}");
+}
+
 fn relay_request(
     client: &Client,
     signed: SignedRequest,
